@@ -103,6 +103,21 @@ public final class ArchiveLog {
     return volumes.stream().anyMatch(volume -> volume.has(key));
   }
 
+  /** The numbers of those records that have such a key. It reads no file, but needs them all. */
+  LongStream numbers(LongPredicate key, long after, long through) {
+    List<Volume> all = volumes;
+    if (through > Math.max(after, all.isEmpty() ? 0 : all.getLast().last())) {
+      throw RpcException.declined(JobAndAuditArchive.INCOMPLETE);
+    }
+    return all.stream()
+        .flatMapToLong(
+            volume ->
+                LongStream.rangeClosed(
+                        Math.max(after, volume.after()) + 1, Math.min(through, volume.last()))
+                    .filter(
+                        number -> key.test(volume.keys()[(int) (number - volume.after() - 1)])));
+  }
+
   /**
    * The last records with such a key up to that number, oldest first, until they fill {@code
    * bytes}.

@@ -107,9 +107,16 @@ public final class JobAndAuditArchive {
     return decodeJobs(jobs.after(number, bytes));
   }
 
-  /** The job with that number, if it is a tagging. It throws if this node has yet to copy it. */
-  public Optional<JobRecord> tagging(int number) {
-    return taggings.asMap().computeIfAbsent(number, this::readTagging);
+  /**
+   * The taggings numbered above {@code after}, up to {@code through}. It throws if this node has
+   * yet to copy those jobs.
+   */
+  public List<JobRecord> taggings(int after, int through) {
+    long wanted = key(Job.Kind.TAGGING, "") & KIND_MASK;
+    return jobs.numbers(key -> (key & KIND_MASK) == wanted, after, through)
+        .mapToObj(number -> taggings.asMap().computeIfAbsent((int) number, this::readTagging))
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   private Optional<JobRecord> readTagging(int number) {

@@ -62,6 +62,18 @@ final class MaterializedTags {
     return stored.withTagsOf(rows, tags -> with(tags, number, tag));
   }
 
+  /** The stored form of those links, without what those jobs have added to {@code rows}. */
+  static Chunk remove(Chunk stored, BitSet rows, int firstJob, int lastJob) {
+    return stored.withTagsOf(
+        rows,
+        tags -> {
+          var kept = new ArrayList<>(tags);
+          kept.subList(tags.indexOf(SEPARATOR) + 1, tags.size())
+              .removeIf(added -> number(added) >= firstJob && number(added) <= lastJob);
+          return List.copyOf(kept);
+        });
+  }
+
   /** The numbers in those sent tags that look like added ones, on links that a purge has tagged. */
   SortedSet<Integer> imitatedNumbers() {
     var numbers = new TreeSet<Integer>();
@@ -75,21 +87,11 @@ final class MaterializedTags {
     return numbers;
   }
 
-  /** The rows that a purge has taken through that tagging, and that have its entry only as sent. */
-  BitSet rowsThatImitate(int number, String tag, int purgedThrough) {
+  /** The rows that a purge has tagged, and that were sent with that tagging's entry as a tag. */
+  BitSet rowsThatImitate(int number, String tag) {
     String entry = entry(number, tag);
-    var rows = new BitSet();
-    for (int row = 0; row < stored.size(); row++) {
-      int set = stored.tagSet()[row];
-      List<String> tags = stored.tagSets().get(set);
-      int last = tags.lastIndexOf(entry);
-      rows.set(
-          row,
-          last >= 0
-              && last < tags.indexOf(SEPARATOR)
-              && number <= Math.max(purgedThrough, lastTagging[set]));
-    }
-    return rows;
+    return rowsWhere(
+        stored, tags -> tags.contains(entry) && tags.indexOf(entry) < tags.indexOf(SEPARATOR));
   }
 
   /** The links as users see them, with what the first {@code jobs} jobs added. */

@@ -103,7 +103,7 @@ public final class ReadFilter {
       int purgedThrough) {
     this(
         metadata.jobs(Math.max(purgedThrough, metadata.retiredJobs()), jobsThrough),
-        new LostTagRepair(metadata, archive, shard, purgedThrough),
+        new LostTagRepair(metadata, archive, shard),
         jobsThrough,
         purgedThrough < metadata.retiredJobs() ? metadata.retiredEnd(shard) : 0);
     metadata
@@ -150,16 +150,13 @@ public final class ReadFilter {
           ? Optional.empty()
           : Optional.of(
               new ReadFilter(
-                  page,
-                  new LostTagRepair(metadata, archive, shard, purgedThrough),
-                  page.getLast().number(),
-                  0));
+                  page, new LostTagRepair(metadata, archive, shard), page.getLast().number(), 0));
     } catch (RpcException damaged) {
       return Optional.empty();
     }
   }
 
-  private static boolean applies(JobRecord job) {
+  static boolean applies(JobRecord job) {
     boolean matchedNothing =
         job.state() instanceof JobRecord.Done done && JobMatchCounts.NONE.equals(done.counts());
     return job.counts()
@@ -207,7 +204,7 @@ public final class ReadFilter {
       return List.of(stored);
     }
     var added = new ArrayList<Addition>();
-    BitSet rows = applyFilter(stored, repair.unpack(stored), stored.span(), added::add).rows();
+    BitSet rows = applyFilter(stored, stored.chunk().unpack(), stored.span(), added::add).rows();
     if (added.isEmpty()) {
       rows.flip(0, stored.links());
       return List.of(stored.without(rows));
@@ -231,7 +228,7 @@ public final class ReadFilter {
     long reached = span.from();
     for (StoredChunk stored : chunks) {
       if (stored.links() > 0) {
-        Chunk links = repair.unpack(stored);
+        Chunk links = stored.chunk().unpack();
         while (true) {
           Filtered part =
               applyFilterForOneTurn(stored, links, new PositionRange(reached, span.to()), takers);
@@ -266,13 +263,13 @@ public final class ReadFilter {
    * @throws RpcException if this replica has yet to purge retired jobs that may concern the chunk
    */
   Filtered applyFilter(StoredChunk stored, PositionRange span) {
-    return applyFilter(stored, repair.unpack(stored), span, _ -> {});
+    return applyFilter(stored, stored.chunk().unpack(), span, _ -> {});
   }
 
   /** The same for as much of the span as these rules and {@code takers} get through in one turn. */
   Filtered applyFilterForOneTurn(
       StoredChunk stored, PositionRange span, List<LinkPredicate> takers) {
-    return applyFilterForOneTurn(stored, repair.unpack(stored), span, takers);
+    return applyFilterForOneTurn(stored, stored.chunk().unpack(), span, takers);
   }
 
   private Filtered applyFilterForOneTurn(
@@ -311,14 +308,15 @@ public final class ReadFilter {
     if (inherited == 0 || new MaterializedTags(links).imitatedNumbers().isEmpty()) {
       return applyRules(rules, stored, links, rows, span, additions);
     }
-    // A restored tag changes the outcome of no job that was done without it: another replica may
-    // have purged that job before the upgrade.
+    // A restored tag changes the outcome of no cut that was done without it: another replica may
+    // have purged that cut before the upgrade.
     List<Rule> old = rules.stream().filter(it -> it.number() <= inherited).toList();
     List<Rule> rest = rules.stream().filter(it -> it.number() > inherited).toList();
     var added = new ArrayList<Addition>();
-    applyRules(old, stored, stored.chunk().unpack(), rows, span, added::add);
+    applyRules(old, stored, links, rows, span, added::add);
     added.forEach(additions);
-    return applyRules(rest, stored, with(links, added), rows, span, additions);
+    Chunk repaired = repair.repaired(with(links, added), positions, rows);
+    return applyRules(rest, stored, repaired, rows, span, additions);
   }
 
   private static Chunk with(Chunk stored, List<Addition> added) {

@@ -78,6 +78,7 @@ class ReadFilterTest {
     tag("seen", "src.startsWith('seen')");
     tag("keep", "src != 'seen-unmatched'");
     tag("other", "false");
+    metadata = metadata.withInheritedJobs(3);
     new JobAndAuditArchive(folder)
         .jobs()
         .append(0, metadata.jobs().stream().map(JobAndAuditArchive::entry).toList());
@@ -133,7 +134,9 @@ class ReadFilterTest {
     tag("safe", "'keep' in tags");
     metadata = metadata.withInheritedJobs(3);
 
-    assertThat(read(damaged, 3, 3)).as("purged before").containsExactly("lost[2 keep, seen, keep]");
+    assertThat(read(damaged, 3, 3))
+        .as("purged before")
+        .containsExactly("lost[2 keep, seen, keep, safe]");
     assertThat(read(damaged, 3, 2)).isEqualTo(read(damaged, 3, 3));
     assertThat(read(purge(damaged, 2), 3, 3)).isEqualTo(read(damaged, 3, 3));
   }
@@ -141,16 +144,15 @@ class ReadFilterTest {
   @Test
   void aLaterCutSeesWhatAnUnpurgedTaggingOfVersion02Added() {
     List<StoredChunk> damaged = linkThatLostItsTag();
-    tag("bare", "!('keep' in tags)");
+    tag("known", "'seen' in tags");
     metadata = metadata.withInheritedJobs(3);
-    cut("!('bare' in tags && 'keep' in tags)");
+    cut("!('known' in tags && 'keep' in tags)");
 
-    assertThat(read(damaged, 4, 2)).containsExactly("lost[2 keep, seen, keep, bare]");
+    assertThat(read(damaged, 4, 2)).containsExactly("lost[2 keep, seen, keep, known]");
     assertThat(read(purge(purge(damaged, 2), 2), 4, 4)).isEqualTo(read(damaged, 4, 2));
   }
 
   @Test
-  @ExpectedToFail("A replica that was away when 0.2.0 lost a tag disagrees about later taggings")
   void aReplicaThatNeverLostTheTagAgreesWithThoseThatDid() {
     List<StoredChunk> damaged = linkThatLostItsTag();
     List<StoredChunk> unpurged = chunk(List.of(link("lost", "2 keep")));
@@ -158,6 +160,54 @@ class ReadFilterTest {
     metadata = metadata.withInheritedJobs(3);
 
     assertThat(read(unpurged, 3, 0)).isEqualTo(read(damaged, 3, 3));
+  }
+
+  @Test
+  void soALaterCutDropsTheSameLinksWhateverEachHasStored() {
+    String added = "#".repeat(Link.MAX_TAG_BYTES + 1);
+    List<StoredChunk> replicas =
+        chunk(
+            List.of(
+                link("lost", "2 keep", added, "1 seen", "4 bare"),
+                link("purged-at-once", "2 keep", added, "1 seen", "3 safe"),
+                link("purged-after-the-upgrade", "2 keep", added, "1 seen", "2 keep", "3 safe")));
+    tag("seen", "true");
+    tag("keep", "true");
+    tag("safe", "'keep' in tags");
+    tag("bare", "!('safe' in tags)");
+    new JobAndAuditArchive(folder)
+        .jobs()
+        .append(0, metadata.jobs().stream().map(JobAndAuditArchive::entry).toList());
+    metadata = metadata.withInheritedJobs(4).retiring(3);
+    cut("!('safe' in tags) || 'bare' in tags");
+    tag("later", "true");
+
+    assertThat(read(replicas, 6, 4))
+        .hasSize(3)
+        .allMatch(link -> link.endsWith("[2 keep, seen, keep, safe, later]"));
+    assertThat(read(purge(replicas, 4), 6, 6)).isEqualTo(read(replicas, 6, 4));
+  }
+
+  @Test
+  void aReplicaThatLacksTheOldTaggingsDoesNotGuess() {
+    List<StoredChunk> damaged = linkThatLostItsTag();
+    var firstTwo = metadata.jobs().stream().map(JobAndAuditArchive::entry).toList();
+    new JobAndAuditArchive(folder).jobs().append(0, firstTwo);
+    tag("safe", "'keep' in tags");
+    metadata = metadata.withInheritedJobs(3).retiring(3);
+
+    assertThatThrownBy(() -> read(damaged, 3, 3)).isInstanceOf(RpcException.class);
+  }
+
+  @Test
+  @ExpectedToFail("A replica that was away keeps a link that a cut of 0.2.0 dropped for a lost tag")
+  void aReplicaThatNeverLostTheTagAgreesAboutACutOfVersion02() {
+    List<StoredChunk> damaged = linkThatLostItsTag();
+    List<StoredChunk> unpurged = chunk(List.of(link("lost", "2 keep")));
+    cut("!('keep' in tags)");
+    metadata = metadata.withInheritedJobs(3);
+
+    assertThat(read(unpurged, 3, 0)).isEqualTo(read(damaged, 3, 2));
   }
 
   private List<StoredChunk> linkThatLostItsTag() {
