@@ -412,7 +412,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [`restore` took another mute with the same id for the backup's](restore-takes-another-mute-with-the-same-id-for-the-backups.md)
 - [`restore` replaced the new cluster's hold with the backup's weaker one](restore-weakens-a-newer-hold-in-silence.md)
 - [Restoring a lost tag brought back a link that 0.2.0 had dropped](restored-tag-brings-back-a-link-that-0.2.0-dropped.md)
-- [The groups that 0.2.0 built while a tag was lost stay wrong (open)](groups-built-while-a-tag-was-lost-stay-wrong.md)
+- [The groups that 0.2.0 built while a tag was lost stayed wrong](groups-built-while-a-tag-was-lost-stay-wrong.md)
 - [`restore --resume` took any backup, and counted links twice](resume-with-another-backup-doubles-links.md)
 - [A batch on a resumed TLS 1.2 session was cut off without a reply](resumed-tls-1.2-upload-is-cut-off.md)
 - [A tagging that had failed under 0.2.0, and had been retired, stopped no later cut](retired-tagging-of-0.2.0-stops-no-cut.md)

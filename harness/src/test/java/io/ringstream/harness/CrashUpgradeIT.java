@@ -38,6 +38,7 @@ class CrashUpgradeIT {
 
     Await.until("the last mute", client::summary, summary -> summary.mutes().contains("last"));
     client.awaitCut("last", Job::purged);
+    assertThat(client.awaitCut(RecordedRelease.REBUILD, Job::purged).dropped()).isZero();
     release.replay(cluster, "graph", Set.of("watermark"));
     // How many links were left is an estimate.
     release.replay(cluster, "cluster", Set.of("watermark", "kept"));

@@ -29,6 +29,8 @@ import java.util.Set;
  * @param basePort the stored metadata holds the members' addresses
  */
 record RecordedRelease(Path files, JsonNode recorded, int basePort) {
+  static final String REBUILD = "rebuild-after-upgrade";
+
   private static final int NODES = 3;
 
   static RecordedRelease unpack(String name, int basePort, Path files) throws IOException {
@@ -118,9 +120,10 @@ record RecordedRelease(Path files, JsonNode recorded, int basePort) {
     } else if (where.endsWith(".members")) {
       assertThat(now).as(where).containsExactlyInAnyOrderElementsOf(then);
     } else if (then.isArray()) {
-      // The audit log may have grown.
+      // The audit log may have grown, and the upgrade may have ordered one cut.
       if (!where.matches("GET /v1/audit \\.\\w+")) {
-        assertThat(now.size()).as("length of " + where).isEqualTo(then.size());
+        int added = now.path(then.size()).path("id").asText().equals(REBUILD) ? 1 : 0;
+        assertThat(now.size()).as("length of " + where).isEqualTo(then.size() + added);
       }
       for (int index = 0; index < then.size(); index++) {
         assertCovers(now.path(index), then.get(index), where + "[" + index + "]", skipped);

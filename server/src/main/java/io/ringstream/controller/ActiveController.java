@@ -404,7 +404,7 @@ final class ActiveController implements CommitBatcher.Listener {
           .ifPresent(
               time -> pendingState.revise(metadata.withUpgradedMillis(Math.max(1, time.millis()))));
     }
-    InheritedJobs.takeOver(pendingState, archive);
+    InheritedJobs.takeOver(pendingState, archive, calendar.millis());
     pendingState.advance(reported);
   }
 

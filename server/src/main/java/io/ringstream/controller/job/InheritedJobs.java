@@ -31,13 +31,16 @@ public final class InheritedJobs {
   /** It carries the retired failures too. */
   private static final int MAX_PREDICATE_CHARS = 1_000;
 
+  private static final String REBUILD_ID = "rebuild-after-upgrade";
+
   private static final JobRecord.Failed UNSURE =
       new JobRecord.Failed(
           "It reads tags, and at the upgrade the history of jobs could not show that the taggings before it had been done. Nothing was changed.");
 
   private InheritedJobs() {}
 
-  public static void takeOver(NextControllerState pendingState, JobAndAuditArchive archive) {
+  public static void takeOver(
+      NextControllerState pendingState, JobAndAuditArchive archive, long nowMillis) {
     ClusterMetadata metadata = pendingState.metadata();
     if (metadata.inheritedZones() != null) {
       return;
@@ -62,6 +65,49 @@ public final class InheritedJobs {
             .ifPresent(failure -> JobScheduler.end(pendingState, job, failure));
       }
     }
+    // A forest of 0.1 is not laid out, and is built again in any case.
+    if (metadata.serving().isLaidOut() && (retired.isEmpty() || mayLackATag(all))) {
+      orderRebuild(pendingState, nowMillis);
+    }
+  }
+
+  /** Whether the groups depend on an added tag, which a purge of 0.2.0 may have lost. */
+  private static boolean mayLackATag(List<JobRecord> all) {
+    return all.stream()
+        .filter(job -> job.kind() == Job.Kind.TAGGING && job.state() instanceof JobRecord.Done)
+        .limit(1)
+        .flatMap(first -> all.stream().filter(job -> maySeeTagsOf(first, job)))
+        .flatMap(InheritedJobs::formulas)
+        .anyMatch(formula -> LinkPredicate.of(formula).readsTags());
+  }
+
+  /** A mute follows the tags as they change, and a cut reads those from before it. */
+  private static boolean maySeeTagsOf(JobRecord tagging, JobRecord job) {
+    return job.counts()
+        && (job.kind() == Job.Kind.MUTE
+            || (job.kind() == Job.Kind.CUT && job.number() > tagging.number()));
+  }
+
+  /** A cut of no links builds the forest again, with a cut's care for the disks and the watches. */
+  private static void orderRebuild(NextControllerState pendingState, long nowMillis) {
+    ClusterMetadata metadata = pendingState.metadata();
+    var spec =
+        new JobSpec(
+            Job.Kind.CUT,
+            REBUILD_ID,
+            "false",
+            new Formula.Constant(false),
+            null,
+            "the upgrade",
+            nowMillis);
+    pendingState.revise(
+        metadata.with(
+            new JobRecord(
+                metadata.placedJobs() + 1,
+                spec,
+                pendingState.nextWatermark(),
+                pendingState.positions(),
+                new JobRecord.Queued())));
   }
 
   /** The retired cuts and taggings, unless this node's archive is incomplete or damaged. */

@@ -11,6 +11,8 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
+import io.ringstream.metadata.RingAssignment;
+import io.ringstream.metadata.StageAssignment;
 import io.ringstream.metadata.StoredHold;
 import io.ringstream.model.Chunks;
 import io.ringstream.platform.codec.CborCodec;
@@ -25,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The controller starts with jobs as version 0.2.0 left them. */
 class UpgradedJobsTest extends JobQueueFixture {
@@ -72,7 +73,7 @@ class UpgradedJobsTest extends JobQueueFixture {
 
     withdraw(Job.Kind.TAGGING, "evidence", ADMIN);
     place(cut("weekly", SPARING));
-    commit(next -> InheritedJobs.takeOver(next, new JobAndAuditArchive(folder)));
+    commit(next -> InheritedJobs.takeOver(next, new JobAndAuditArchive(folder), 0));
 
     assertThat(job("weekly").hasEnded()).isFalse();
   }
@@ -135,15 +136,34 @@ class UpgradedJobsTest extends JobQueueFixture {
     assertThat(state().metadata().jobsEndedBeforeUpgrade()).isOne();
   }
 
-  @Test
-  @ExpectedToFail("A forest that 0.2.0 built while a tag was lost is wrong until the next cut")
-  void aForestThatMayHaveMissedATagIsBuiltAgain() {
+  @ParameterizedTest
+  @CsvSource({"MUTE, false", "MUTE, true", "CUT, false", "CUT, true"})
+  void aForestThatMayHaveMissedATagIsBuiltAgain(Job.Kind kind, boolean isRetired) {
+    layOutTheForest();
     inherit(EVIDENCE, new JobRecord.Done(1, 0, 0, false));
-    inherit(spec(Job.Kind.MUTE, "rest", SPARING, null, "root"), new JobRecord.Done(2, 0, 0, false));
+    inherit(spec(kind, "rest", SPARING, null, "root"), new JobRecord.Done(2, 0, 0, false));
+    if (isRetired) {
+      retireTheEvidence();
+    }
 
     upgrade();
 
     assertThat(state().metadata().building()).isNotNull();
+    assertThat(job("rebuild-after-upgrade").spec().formula())
+        .isEqualTo(new Formula.Constant(false));
+  }
+
+  @Test
+  void oneThatDependsOnNoAddedTagIsNot() {
+    layOutTheForest();
+    inherit(cut("before", SPARING), new JobRecord.Done(1, 0, 0, false));
+    inherit(EVIDENCE, new JobRecord.Done(2, 0, 0, false));
+    inherit(cut("after", "src == 'b'"), new JobRecord.Done(3, 0, 0, false));
+    inherit(cut("cancelled", SPARING), new JobRecord.Cancelled());
+
+    upgrade();
+
+    assertThat(state().metadata().placedJobs()).isEqualTo(4);
   }
 
   /** Renaming the zone stands for a node that has other rules under that name. */
@@ -180,6 +200,12 @@ class UpgradedJobsTest extends JobQueueFixture {
     assertThat(ZonePinner.pin(spec.held(), spec.heldZones())).isEqualTo(holds);
   }
 
+  private void layOutTheForest() {
+    var host = new StageAssignment(0, 1, List.of());
+    var ring = new RingAssignment(host, 0, List.of(host));
+    commit(next -> next.revise(next.metadata().with(next.metadata().serving().with(ring))));
+  }
+
   private void retireTheEvidence() {
     new JobAndAuditArchive(folder)
         .jobs()
@@ -189,7 +215,7 @@ class UpgradedJobsTest extends JobQueueFixture {
 
   private void upgrade() {
     commit(next -> next.revise(next.metadata().withInheritedZones(null)));
-    commit(next -> InheritedJobs.takeOver(next, new JobAndAuditArchive(folder)));
+    commit(next -> InheritedJobs.takeOver(next, new JobAndAuditArchive(folder), 0));
     reconcile();
   }
 
