@@ -83,6 +83,11 @@ final class AgingSample {
     return before;
   }
 
+  /** Whether it was drawn from all links, and not from slices of a shard. */
+  boolean isOfAllLinks() {
+    return shards.stream().allMatch(CountedMatches::exact);
+  }
+
   /** The links at even steps through all stored links, in the order of their dates. */
   List<SampledLink> points() {
     return points;

@@ -6,6 +6,7 @@ import static io.ringstream.job.AgingSample.DAY_MILLIS;
 import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
 import io.ringstream.shard.protocol.ShardMessages.SampledLink;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -111,19 +112,19 @@ final class FloodEstimator {
     List<SampledLink> later = points.stream().skip(start).sorted(BY_ARRIVAL).toList();
     List<SampledLink> sampled =
         arrivedBefore(later.get(later.size() / 50), points.stream().limit(start));
+    List<SampledLink> days =
+        arrivedBefore(
+            later.getFirst(),
+            lastOfEachDate.stream().filter(link -> sample.date(link) < dates[start]));
     if (sampled.size() * MIN_HISTORY >= dates.length) {
       // It is measured from its median, which a few very old links do not change.
       long millis = 2 * (dates[start] - sample.date(sampled.get(sampled.size() / 2)));
       double rate =
           Math.min(
-              sampled.size() / (double) millisWithoutLongestGap(sampled, start),
+              sampled.size() / (double) activeMillis(sampled, days, start),
               busiestBefore(start, DAY_MILLIS - 1) / (double) DAY_MILLIS);
       return history(sampled, start, millis, rate);
     }
-    List<SampledLink> days =
-        arrivedBefore(
-            later.getFirst(),
-            lastOfEachDate.stream().filter(link -> sample.date(link) < dates[start]));
     return days.size() > 1 ? history(days, start, days.size() * DAY_MILLIS, 0) : null;
   }
 
@@ -139,6 +140,19 @@ final class FloodEstimator {
         sample.droppedPerMilliBefore(dates[start]),
         usualArrivedPerStored(links),
         millis < Math.min(WEEK_MILLIS, laterMillis / 3) ? QUIET_FACTOR : 1);
+  }
+
+  /** A sample of slices has gaps that the store has not, and the days between fill those. */
+  private long activeMillis(List<SampledLink> sampled, List<SampledLink> days, int start) {
+    long millis = millisWithoutLongestGap(sampled, start);
+    if (sample.isOfAllLinks()) {
+      return millis;
+    }
+    List<SampledLink> both =
+        Stream.concat(sampled.stream(), days.stream())
+            .sorted(Comparator.comparingLong(sample::date))
+            .toList();
+    return Math.max(millis, millisWithoutLongestGap(both, start));
   }
 
   /**

@@ -27,8 +27,7 @@ public final class ArrivalSampler {
 
   public void offer(long position, long timeMillis, long receivedMillis, boolean matches) {
     if (matches) {
-      byTime.offer(Math.min(timeMillis, receivedMillis), position, timeMillis, receivedMillis);
-      byArrival.offer(receivedMillis, position, timeMillis, receivedMillis);
+      noteDay(position, timeMillis, receivedMillis);
     }
     long slot = offered < SIZE ? offered : random.nextLong(offered + 1);
     offered++;
@@ -40,6 +39,12 @@ public final class ArrivalSampler {
         drawn.set((int) slot, link);
       }
     }
+  }
+
+  /** Takes a matching link for {@link #lastOfEachDay} only. */
+  void noteDay(long position, long timeMillis, long receivedMillis) {
+    byTime.offer(Math.min(timeMillis, receivedMillis), position, timeMillis, receivedMillis);
+    byArrival.offer(receivedMillis, position, timeMillis, receivedMillis);
   }
 
   /**

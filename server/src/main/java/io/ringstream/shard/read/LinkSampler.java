@@ -15,6 +15,11 @@ import java.util.concurrent.CompletableFuture;
 final class LinkSampler {
   private static final long SLICE_POSITIONS = 16_384;
 
+  /**
+   * However little time there is, one link is looked at for each of this many of the first days.
+   */
+  private static final int MIN_DAYS = 16;
+
   private final CompletableFuture<Share> result = new CompletableFuture<>();
   private final EventLoop loop;
   private final LinkStore store;
@@ -62,6 +67,29 @@ final class LinkSampler {
   CompletableFuture<Share> feed(MatchCounter counter) {
     step(counter);
     return result;
+  }
+
+  /**
+   * Shows the counter links of the days that the slices may miss. That takes about half of the time
+   * at most, and counts for no part of the sample.
+   */
+  void showDays(MatchCounter counter) {
+    long untilMillis = (loop.nowMillis() + deadlineMillis) / 2;
+    List<PositionRange> chunks = DaySearch.chunksBefore(store, end);
+    for (int i = 0; i < chunks.size(); i++) {
+      boolean isLate = loop.nowMillis() >= untilMillis;
+      if (isLate && i >= MIN_DAYS) {
+        return;
+      }
+      long from = chunks.get(i).from();
+      var span = isLate ? new PositionRange(from, from + 1) : chunks.get(i);
+      rules.applyFilterUntil(
+          () -> true,
+          ShardReadService.read(store, span, 1),
+          span,
+          counter.predicates(),
+          counter::noteDays);
+    }
   }
 
   private void step(MatchCounter counter) {

@@ -61,6 +61,21 @@ final class MatchCounter {
     }
   }
 
+  /** Notes the days of matching links that are no part of the sample. */
+  void noteDays(ReadFilter.Filtered filtered) {
+    Chunk chunk = filtered.chunk();
+    BitSet rows = predicate.matchesAmong(chunk, filtered.rows());
+    if (holds != null && !rows.isEmpty()) {
+      rows.andNot(holds.matchesAmong(chunk, rows));
+    }
+    for (int row = rows.nextSetBit(0);
+        arrivals != null && row >= 0;
+        row = rows.nextSetBit(row + 1)) {
+      arrivals.noteDay(
+          filtered.positions()[row], chunk.timeMillis()[row], chunk.receivedMillis()[row]);
+    }
+  }
+
   CountedMatches result(LinkSampler.Share seen) {
     return new CountedMatches(
         seen.scaleUp(matching),

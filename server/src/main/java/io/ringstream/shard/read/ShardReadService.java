@@ -161,13 +161,18 @@ public final class ShardReadService {
     ReadFilter rules =
         rules(metadata, request.shard(), metadata.jobsInEffectAt(request.watermark()), replica);
     var surveyor = new MatchCounter(request);
-    return new LinkSampler(
+    var sampler =
+        new LinkSampler(
             loop,
             replica.store(),
             rules,
             request.to(),
             request.budgetMillis(),
-            request.slicesBefore())
+            request.slicesBefore());
+    if (request.withSample() && request.slicesBefore() == 0) {
+      sampler.showDays(surveyor);
+    }
+    return sampler
         .feed(surveyor)
         .thenApply(
             seen -> {
