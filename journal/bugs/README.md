@@ -215,6 +215,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [Aging cannot thin links that share one time (open)](aging-cannot-thin-links-that-share-one-time.md)
 - [After a history with gaps, aging saw no flood and deleted that history](aging-misses-a-flood-after-a-weekly-history.md)
 - [Aging deleted history for a flood that was backdated, huge, or short after a long history](aging-misses-backdated-huge-and-short-floods.md)
+- [A flood that was backdated over an import made aging delete half of that import (partly open)](flood-backdated-over-an-import.md)
 - [On a sampled store, aging missed a small history and deleted it for a flood](aging-misses-a-history-between-its-slices.md)
 - [Aging took a steady stream for a flood after a gap in the history, and missed a flood after a short history](aging-stops-after-a-lifted-hold-or-an-outage.md)
 - [After a restore, a few links that cuts had spared make aging take a steady stream for a flood (open)](aging-stops-after-a-restore-of-spared-links.md)

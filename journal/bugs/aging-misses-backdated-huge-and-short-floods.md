@@ -7,5 +7,5 @@
 - **Test:** Three cases of `MinimumAgeTest`, of which two were expected to fail. `AgingShapesTest` draws 16 shapes of traffic from a seed. Each must be aged three times in a row, and not at all after any of five kinds of flood. `-Daging.seeds=30` tries more.
 - **Cost:** Aging's count has up to 800 more links for each shard.
 - **Rejected on paper:** A bound on the harm, in place of a rule for floods: a cut must leave about `keep` of the time that the store covers. It fails both ways. A flood on the third of twenty days costs those three days and keeps the bound, and an outage breaks it. Counting only days with links mends the outage, and lets a flood push out weekly runs.
-- **Still open:** A flood that is dated like an imported history has the same times, arrivals and positions as the import of one more sensor, so no rule can spare the one and age the other (`norDoesOneThatIsBackdatedOverAnImport`, expected to fail).
+- **Partly fixed later:** [A flood that is dated like an imported history](flood-backdated-over-an-import.md).
 - **Fixed later:** [A small history between the slices of a sample](aging-misses-a-history-between-its-slices.md).

@@ -8,6 +8,8 @@ import io.ringstream.shard.protocol.ShardMessages.SampledLink;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -205,7 +207,8 @@ final class FloodEstimator {
   /**
    * The links that arrived from then on, but are dated into the time in which the earlier ones
    * arrived, as far as they outnumber all others. An import of older logs is dated before that
-   * time, and a backlog after it.
+   * time, and a backlog after it. But an import is history too once it is a day old, so the days
+   * that it is dated on count as well.
    */
   private Flood backdatedFrom(long startMillis) {
     List<SampledLink> days =
@@ -221,13 +224,24 @@ final class FloodEstimator {
         Stream.concat(days.stream(), sampled.stream())
             .mapToLong(SampledLink::receivedMillis)
             .summaryStatistics();
+    Set<Long> datedDays = daysOfLinksThatCameBy(startMillis - DAY_MILLIS);
     long backdated =
         points.stream()
             .filter(link -> link.receivedMillis() >= startMillis)
             .mapToLong(SampledLink::timeMillis)
-            .filter(time -> time >= arrivals.getMin() && time <= arrivals.getMax())
+            .filter(
+                time ->
+                    (time >= arrivals.getMin() && time <= arrivals.getMax())
+                        || datedDays.contains(Math.floorDiv(time, DAY_MILLIS)))
             .count();
     return new Flood(2.0 * backdated / dates.length - 1, Instant.ofEpochMilli(startMillis), true);
+  }
+
+  private Set<Long> daysOfLinksThatCameBy(long millis) {
+    return points.stream()
+        .filter(link -> link.matches() && link.receivedMillis() <= millis)
+        .map(link -> Math.floorDiv(sample.date(link), DAY_MILLIS))
+        .collect(Collectors.toSet());
   }
 
   private int firstAtOrAfter(long millis) {

@@ -312,12 +312,38 @@ class MinimumAgeTest {
   }
 
   @Test
-  @ExpectedToFail("A flood that is dated like an imported history passes for another such import")
   void norDoesOneThatIsBackdatedOverAnImport() {
     IntStream.range(20, 45).forEach(day -> store(5, "history", day, 9));
     IntStream.range(20, 45).forEach(day -> store(50, "flood", day, 8));
 
+    assertThat(run().warnings()).singleElement().asString().contains("dated into the history");
+  }
+
+  @Test
+  @ExpectedToFail(
+      "A flood that comes with an import, and is dated like it, passes for a part of it")
+  void norDoesOneThatComesOnTheDayOfThatImport() {
+    IntStream.range(20, 45).forEach(day -> store(5, "history", day, 9));
+    IntStream.range(20, 45).forEach(day -> store(50, "flood", day, 9));
+
     assertThat(run().warnings()).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("The sample has too few links of a small import to show which days it has")
+  void norDoesOneThatDwarfsThatImport() {
+    IntStream.range(20, 45).forEach(day -> store(5, "history", day, 9));
+    IntStream.range(20, 45).forEach(day -> store(2_000, "flood", day, 8));
+
+    assertThat(run().warnings()).isNotEmpty();
+  }
+
+  @Test
+  void aLaterImportOfTheSameSizeIsNoFlood() {
+    IntStream.range(20, 45).forEach(day -> store(50, "history", day, 9));
+    IntStream.range(20, 45).forEach(day -> store(50, "second sensor", day, 8));
+
+    assertThat(run().warnings()).isEmpty();
   }
 
   @Test
