@@ -306,6 +306,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [`send --follow` skipped a missed file under a CSV header of over 4 KiB](follow-skips-a-missed-file-with-a-long-header.md)
 - [`send --follow` skipped a rotated file that lay beside the log](follow-skips-a-missed-rotation-in-silence.md)
 - [`send --follow` skipped missed files in silence if their suffixes differed in letters](follow-skips-files-dated-with-a-months-name-in-silence.md)
+- [A stray line that began with a bracket cost every row of a batch of Zeek's TSV](zeek-stray-bracket-costs-a-batch.md)
 - [`send --follow` spoiled Zeek's rows after Zeek turned from JSON to TSV](follow-spoils-zeeks-rows-after-json.md)
 - [`send --follow` ended at every start at a record of over 8 MiB](follow-stops-for-good-at-a-record-of-8-mib.md)
 - [After a restart, `send --follow` took a missed file for the copy of one that had only a header](follow-takes-a-missed-file-for-the-copy-of-a-header-only-one.md)

@@ -102,7 +102,7 @@ public final class BodyParser {
         case ZEEK -> {
           window.skipSpace();
           var table = new ZeekTsvParser(rules);
-          lines.readUntil(first -> (first == '{' || first == '[') && !table.hasBegun(), table);
+          lines.readUntil(() -> table.yieldsToJson(window), table);
           json.readAll(asLog(new ZeekFormat(), rules));
         }
         case SURICATA -> json.readAll(asLog(new SuricataFormat(), rules));

@@ -7,13 +7,16 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Splits a body into records, one on each line. Blank lines are skipped. */
 final class LineSplitter {
   interface Reader {
     void read(String line) throws BadRecordException;
+  }
+
+  interface Stop {
+    boolean isHere() throws IOException;
   }
 
   interface CsvReader {
@@ -32,7 +35,7 @@ final class LineSplitter {
   }
 
   void readAll(Reader reader) throws IOException {
-    readUntil(_ -> false, reader);
+    readUntil(() -> false, reader);
   }
 
   /**
@@ -76,9 +79,9 @@ final class LineSplitter {
     return new CsvLine(number, text, fault);
   }
 
-  /** Stops at the end, or before a line whose first byte passes the test. */
-  void readUntil(IntPredicate stop, Reader reader) throws IOException {
-    while (window.peek() != RecordBuffer.END && !stop.test(window.peek())) {
+  /** Stops at the end, or before a line at whose start the test passes. */
+  void readUntil(Stop stop, Reader reader) throws IOException {
+    while (window.peek() != RecordBuffer.END && !stop.isHere()) {
       ParsedBodyBuilder.requireFewEnough(window.line(), "lines");
       window.beginRecord();
       window.skipToLineEnd();

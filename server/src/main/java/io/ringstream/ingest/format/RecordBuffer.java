@@ -1,5 +1,6 @@
 package io.ringstream.ingest.format;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ringstream.ingest.format.field.BadRecordException;
@@ -117,6 +118,18 @@ final class RecordBuffer {
   /** Only right after {@link #offer} has taken something. */
   boolean isAtLineStart() {
     return bytes[position - 1] == '\n';
+  }
+
+  /** The first bytes of the line from here on, without stepping over them. Not within a record. */
+  String peekLine(int maxBytes) throws IOException {
+    beginRecord();
+    for (int count = 0; count < maxBytes && peek() != END && peek() != '\n'; count++) {
+      position++;
+    }
+    var start = new String(bytes, recordStart, position - recordStart, ISO_8859_1);
+    position = recordStart;
+    recordStart = NO_RECORD;
+    return start;
   }
 
   void beginRecord() {

@@ -50,6 +50,29 @@ class TextFormatsTest {
   }
 
   @Test
+  void aStrayLineAtTheStartOfAZeekBatchCostsNoRow() {
+    String header = "#path\tconn\n#fields\tts\tid.orig_h\tid.resp_h\n";
+    String row = "1\t10.0.0.1\t10.0.0.2\n";
+    String bare = "1.0 Cabc 10.0.0.1 5000 10.0.0.2 80 tcp - 0.1 5 6 SF T F 0 ShAD 1 2 3 4 -";
+    String json =
+        "{\"ts\":1,\"id.orig_h\":\"10.0.0.1\",\"id.resp_h\":\"10.0.0.2\",\"_path\":\"conn\"}";
+    // The padding moves the stray line across the end of the parser's buffer.
+    String padding = "#" + "x".repeat(RecordBuffer.USUAL_BYTES - header.length() - 6) + "\n";
+    for (String log :
+        List.of(
+            header + "[warn] disk full\n" + row,
+            header + padding + "[warn] disk full\n" + row,
+            header + "{\"level\":\"warn\"}\n" + row,
+            header + "[warn] disk full\n" + json,
+            "[warn] disk full\n" + bare.replace(' ', '\t'))) {
+      ParsedBody body = read(as(BodyFormat.ZEEK), log);
+
+      assertThat(pairs(body)).containsExactly("host:10.0.0.1 host:10.0.0.2");
+      assertThat(body.skipped()).isEqualTo(Map.of("unreadable", 1L));
+    }
+  }
+
+  @Test
   void zeekRowsWithoutAHeaderAreKnownByTheirShape() {
     String log =
         """

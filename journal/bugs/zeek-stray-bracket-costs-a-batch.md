@@ -1,0 +1,12 @@
+# A stray line that began with a bracket cost every row of a batch of Zeek's TSV
+
+**Found by:** an independent test of the clients.
+
+**How it showed:** `[warn] disk full` came first in a batch of `send`, and the 1,000 good rows after it were reported as unreadable.
+
+**Cause:** A body counted as JSON if a line began with `{` or `[` before any row, even after `#fields`.
+
+**Fix:** After `#fields`, only a line with Zeek's key `orig_h` begins JSON, as when a file of JSON is joined to one of TSV. Without `#fields`, text in brackets does not begin JSON either.
+A stray object before rows that have no header still does, since it may be a record of Zeek's, and the rows are then reported.
+
+**Test:** `TextFormatsTest.aStrayLineAtTheStartOfAZeekBatchCostsNoRow`.
