@@ -15,6 +15,8 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
+import org.apache.ratis.util.AwaitToRun;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +41,23 @@ final class RatisInternals {
   private static final Method PAUSE_ELECTIONS = method("RoleInfo", "setLeaderElectionPause");
   private static final Field ELECTION = field("RoleInfo", "leaderElection");
   private static final Field CONFIGURATIONS = field("ServerState", "configurationManager");
+  private static final Field EVICTOR = field(SegmentedRaftLog.class, "cacheEviction");
 
   private RatisInternals() {}
+
+  /**
+   * Ends the thread that evicts entries from memory. Ratis would wait for it as the log closes,
+   * holding a lock that the thread may need. The caller must hold no lock.
+   */
+  static void stopEvicting(RaftServer.Division member) {
+    try {
+      ((AwaitToRun) EVICTOR.get(member.getRaftLog())).close();
+    } catch (IllegalStateException neverOpened) {
+      // Ratis does not close such a log.
+    } catch (IllegalAccessException impossible) {
+      throw new LinkageError(impossible.getMessage(), impossible);
+    }
+  }
 
   /** Takes a member out of the state {@code STARTING}, and starts its election timer. */
   static void startAsFollower(RaftServer.Division member) throws IOException {
@@ -144,8 +161,12 @@ final class RatisInternals {
   }
 
   private static Field field(String type, String name) {
+    return field(type(type), name);
+  }
+
+  private static Field field(Class<?> type, String name) {
     try {
-      Field field = type(type).getDeclaredField(name);
+      Field field = type.getDeclaredField(name);
       field.setAccessible(true);
       return field;
     } catch (NoSuchFieldException missing) {

@@ -301,6 +301,9 @@ final class RatisLog<R> implements ReplicatedLog<R> {
     if (diverged) {
       machine.salvage(division().getRaftLog());
     }
+    if (division != null) {
+      RatisInternals.stopEvicting(division);
+    }
     try {
       server.close();
     } catch (IOException | RuntimeException failure) {
