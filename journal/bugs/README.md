@@ -26,6 +26,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [The first node of a grown cluster elected itself while its empty disk was refilled](first-node-elects-itself-while-it-is-refilled.md)
 - [A thread that stood still let a member stand for election by a wrong list of members](stalled-thread-lets-a-member-stand-by-a-wrong-list.md)
 - [A follower could acknowledge an entry and elect a leader that lacked it](follower-acknowledges-an-entry-and-votes-against-it.md)
+- [A repeated append made a member forget a later list of members](repeated-append-drops-later-members.md)
 - [A copied log could pass for the original if it got the same inode](fresh-copy-with-the-old-inode-passes-for-the-original.md)
 - [Two mistakes about damaged segments: a foreign one was read, and one that was set aside could be deleted](another-shards-segment-is-read-as-a-damaged-one.md)
 

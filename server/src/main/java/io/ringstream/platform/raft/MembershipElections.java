@@ -84,11 +84,16 @@ final class MembershipElections {
    * @param appended the entries that the call brings
    */
   <R> R correcting(List<LogEntryProto> appended, RatisCall<R> call) throws IOException {
+    List<Long> later =
+        appended.isEmpty()
+            ? List.of()
+            : RatisInternals.configurationsFrom(division.get(), appended.getLast().getIndex() + 1);
     pause();
     try {
       return call.run();
     } finally {
       restore(appended);
+      restoreFromLog(later);
       unite();
       resume();
     }
@@ -120,6 +125,16 @@ final class MembershipElections {
             RatisInternals.adopt(member, entry);
           }
         }
+      }
+    }
+  }
+
+  /** Ratis drops the configurations after an append too, though the log may keep their entries. */
+  private void restoreFromLog(List<Long> indexes) throws IOException {
+    for (long index : indexes) {
+      LogEntryProto kept = division.get().getRaftLog().get(index);
+      if (kept != null) {
+        restore(List.of(kept));
       }
     }
   }

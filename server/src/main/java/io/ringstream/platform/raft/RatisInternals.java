@@ -7,6 +7,8 @@ import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -41,6 +43,7 @@ final class RatisInternals {
   private static final Method PAUSE_ELECTIONS = method("RoleInfo", "setLeaderElectionPause");
   private static final Field ELECTION = field("RoleInfo", "leaderElection");
   private static final Field CONFIGURATIONS = field("ServerState", "configurationManager");
+  private static final Field BY_INDEX = field("ConfigurationManager", "configurations");
   private static final Field EVICTOR = field(SegmentedRaftLog.class, "cacheEviction");
 
   private RatisInternals() {}
@@ -115,6 +118,19 @@ final class RatisInternals {
       Object configurations = CONFIGURATIONS.get(state(member));
       synchronized (configurations) {
         call(PUT_CONFIGURATION, configurations, configuration.getLogEntryIndex(), configuration);
+      }
+    } catch (IllegalAccessException impossible) {
+      throw new LinkageError(impossible.getMessage(), impossible);
+    }
+  }
+
+  /** The indexes of the configurations in memory from that index on, in order. Needs no monitor. */
+  static List<Long> configurationsFrom(RaftServer.Division member, long first) throws IOException {
+    try {
+      Object configurations = CONFIGURATIONS.get(state(member));
+      synchronized (configurations) {
+        return ((Map<?, ?>) BY_INDEX.get(configurations))
+            .keySet().stream().map(Long.class::cast).filter(index -> index >= first).toList();
       }
     } catch (IllegalAccessException impossible) {
       throw new LinkageError(impossible.getMessage(), impossible);

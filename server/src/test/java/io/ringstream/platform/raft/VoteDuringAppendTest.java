@@ -88,7 +88,7 @@ class VoteDuringAppendTest {
     }
   }
 
-  private static boolean acknowledges(RatisLog<?> member, RaftCall call) {
+  static boolean acknowledges(RatisLog<?> member, RaftCall call) {
     try {
       return AppendEntriesReplyProto.parseFrom(member.responder().handle(call).proto()).getResult()
           == AppendEntriesReplyProto.AppendResult.SUCCESS;
@@ -97,11 +97,11 @@ class VoteDuringAppendTest {
     }
   }
 
-  private static RaftMessages.Opening opening(InProcessGroup group, int node) {
+  static RaftMessages.Opening opening(InProcessGroup group, int node) {
     return ((RatisLog<?>) group.log(node)).fence().own();
   }
 
-  private static RaftRpcRequestProto.Builder header(int from, RatisLog<?> to) {
+  static RaftRpcRequestProto.Builder header(int from, RatisLog<?> to) {
     return RaftRpcRequestProto.newBuilder()
         .setRequestorId(RatisTransport.peerId(from).toByteString())
         .setReplyId(to.division().getId().toByteString())
