@@ -87,8 +87,12 @@ final class FollowedLog implements AutoCloseable {
     return withHistory(Place.in(first, first.place()));
   }
 
-  /** Returns whether the first file is the one of that place. If not, it is a later one. */
-  boolean resume(Place place) throws IOException {
+  /**
+   * Returns whether the first file is the one of that place. If not, it is a later one.
+   *
+   * @param earlier the places that {@link #resumeRotated} will be given
+   */
+  boolean resume(Place place, List<Place> earlier) throws IOException {
     passed.restore(place);
     wasAway = true;
     folder.restoreArchive(place.archive());
@@ -102,8 +106,7 @@ final class FollowedLog implements AutoCloseable {
       }
       return false;
     }
-    LogFile found =
-        patiently(() -> finder.find(fingerprint, place.key(), place.bornMillis())).orElse(null);
+    LogFile found = find(place, earlier).orElse(null);
     if (found == null) {
       passed.remember(fingerprint.headHash());
       passed.add(End.now(fingerprint, true, place.bornMillis()));
@@ -345,6 +348,23 @@ final class FollowedLog implements AutoCloseable {
       }
     }
     files.add(file);
+  }
+
+  /** A short file is known only under a rotation's name, and earlier files show which those are. */
+  private Optional<LogFile> find(Place place, List<Place> earlier) throws IOException {
+    FileFinder.Search<Optional<LogFile>> search =
+        () -> finder.find(place.fingerprint(), place.key(), place.bornMillis());
+    Optional<LogFile> found = patiently(search);
+    if (found.isPresent() || earlier.isEmpty()) {
+      return found;
+    }
+    for (Place before : earlier) {
+      Optional<LogFile> file = patiently(() -> findLeft(before));
+      if (file.isPresent()) {
+        file.get().close();
+      }
+    }
+    return patiently(search);
   }
 
   private Optional<LogFile> findLeft(Place place) throws IOException {

@@ -78,14 +78,15 @@ final class LogReader {
         .map(it -> inheritanceOf(it).layout())
         .filter(Objects::nonNull)
         .forEach(layout -> format = layout.format());
-    if (log.resume(state.place())) {
+    List<Place> places = state.rotated().stream().map(FollowState::place).toList();
+    if (log.resume(state.place(), places)) {
       cursorOf(Objects.requireNonNull(log.current())).resume(state.line());
     } else if (state.place().fingerprint().offset() > 0) {
       inheritance =
           new Inheritance(
               inheritance.layout(), inheritance.header(), log.isNamedAsAt(state.place()));
     }
-    var files = log.resumeRotated(state.rotated().stream().map(FollowState::place).toList());
+    var files = log.resumeRotated(places);
     for (FollowState earlier : state.rotated()) {
       LogFile file = files.get(earlier.place());
       if (file != null) {

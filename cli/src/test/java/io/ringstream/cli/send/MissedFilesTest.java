@@ -220,4 +220,22 @@ class MissedFilesTest extends FollowedLogFixture {
     assertThatThrownBy(() -> Input.followed(path, stateFile, null, Duration.ZERO))
         .hasMessageContaining("Cannot read");
   }
+
+  @Test
+  void shortFileIsFoundByTheNamesThatEarlierOnesWereGiven() throws IOException {
+    follow("app.log");
+    write("a b\n".repeat(500));
+    read();
+    compress(rename("app.2.log"));
+    write("c d\n");
+    assertThat(read()).containsExactly("c d");
+    write("e f\n");
+    compress(rename("app.1.log"));
+    write("g h\n");
+
+    restart();
+
+    assertThat(read()).containsExactly("e f", "g h");
+    assertThat(losses).isEmpty();
+  }
 }
