@@ -306,6 +306,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [`send --follow` sends an edited log again (open)](follow-resends-an-edited-log.md)
 - [`send --follow` ended with code 2 if it started between a log's rename and its next file](follow-ends-if-it-starts-amid-a-rotation.md)
 - [After a restart, `send --follow` called a short file lost, and then sent it again](follow-doubles-a-short-rotation.md)
+- [An edge list with weights was dated 1970 with no warning](edges-with-weights-are-dated-1970.md)
 - [`send --follow` skipped a missed file under a CSV header of over 4 KiB](follow-skips-a-missed-file-with-a-long-header.md)
 - [`send --follow` skipped a rotated file that lay beside the log](follow-skips-a-missed-rotation-in-silence.md)
 - [`send --follow` skipped missed files in silence if their suffixes differed in letters](follow-skips-files-dated-with-a-months-name-in-silence.md)

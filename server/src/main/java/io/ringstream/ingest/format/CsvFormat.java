@@ -25,7 +25,7 @@ final class CsvFormat implements LineSplitter.CsvReader {
   private static final int MAX_COLUMNS = 1024;
 
   /** In 1973. A port or a count, read as seconds, lies before that. */
-  private static final long MIN_LIKELY_MILLIS = 100_000_000_000L;
+  static final long MIN_LIKELY_MILLIS = 100_000_000_000L;
 
   private static final Pattern PORT = Pattern.compile("\\d{1,5}");
   private static final Pattern NUMBER = Pattern.compile("[+-]?[\\d.]+");
@@ -33,7 +33,7 @@ final class CsvFormat implements LineSplitter.CsvReader {
   /** The first title in Wireshark's exports, whose times count from the start of the capture. */
   private static final String PACKET_NUMBER = "no.";
 
-  private static final String EARLY_WARNING =
+  static final String EARLY_WARNING =
       "Some times are numbers too small for seconds since 1970: those links were saved with dates before 1974, so a cut by age will drop them.";
   private static final Pattern BETWEEN_TAGS = Pattern.compile("',? *'");
   private static final Pattern OTHER_LIST = Pattern.compile("(?s)[\\[{(](?=.*[,'\"]).*[\\]})]");

@@ -37,6 +37,9 @@ final class EdgeListFormat implements LineSplitter.Reader {
     }
     long timeMillis = words.size() == 3 ? TimestampParser.ofSeconds(words.get(2)) : nowMillis;
     packer.link(src.set(words.get(0)), dst.set(words.get(1)), timeMillis, null, List.of(), null);
+    if (words.size() == 3 && timeMillis < CsvFormat.MIN_LIKELY_MILLIS) {
+      packer.warn(CsvFormat.EARLY_WARNING);
+    }
   }
 
   /** The words before any comment. The second is a name whatever it begins with. */

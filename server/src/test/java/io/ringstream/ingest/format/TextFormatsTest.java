@@ -50,6 +50,12 @@ class TextFormatsTest {
   }
 
   @Test
+  void anEdgeListWithWeightsForTimesGetsAWarning() {
+    assertThat(read(as(BodyFormat.EDGES), "u v 0.5\nv w 3\n").warnings()).hasSize(1);
+    assertThat(read(as(BodyFormat.EDGES), "u v\nv w 1767225600\n").warnings()).isEmpty();
+  }
+
+  @Test
   void aStrayLineAtTheStartOfAZeekBatchCostsNoRow() {
     String header = "#path\tconn\n#fields\tts\tid.orig_h\tid.resp_h\n";
     String row = "1\t10.0.0.1\t10.0.0.2\n";
