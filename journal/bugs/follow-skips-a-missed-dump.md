@@ -9,7 +9,8 @@
 **Fix:** The state also has where each closed file ended, with a hash of its last 1 KiB. `AlikeFiles` compares a rotation with every known file that begins alike, where the shorter one ends.
 It sends one that differs from all, and the rest of one that continues an open file. It warns of one that may be an edited or partial copy of a file that is gone.
 
-**Still open:** Files that agree at both places pass for copies.
+**Still open:** Files that agree at both places pass for copies. A checksum of all that was sent would tell them apart, and is left to try. As inodes are used again,
+every restart would then have to read the whole log, and a log that was edited in place would be sent again.
 
 **Test:** `AlikeFilesTest`, `LogReaderTest.missedFileIsSentThoughItsFirstRecordsAreThoseOfTheLast` and `FollowModelTest.soIsEveryLineOfFilesThatBeginWithTheSameRecords`.
 `AlikeFilesTest.missedDumpIsSentThoughOnlyItsMiddleDiffers` is expected to fail.

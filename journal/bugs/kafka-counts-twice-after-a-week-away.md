@@ -16,11 +16,11 @@ messages that are older than that. If the partition has any, the command ends wi
 ask about [a partition that it knows to be added](kafka-ends-at-an-added-partition-with-old-messages.md).
 
 **Still open:** Whoever leaves `auto.offset.reset=earliest` set has answered "new" for good, and brokers may keep offsets for less than
-a week. Neither Kafka nor a sensor's token can then tell the command more.
+a week. Neither Kafka nor a sensor's token can then tell the command more: a new group and a forgotten one get the same replies from both, and must do opposite things.
 
 **Test:** `GroupMemberTest.anOpenBatchIsNotSentAfterAWeek` and `aGroupThatKafkaHasForgottenDoesNotBeginAgain`.
 `aForgottenGroupIsKnownThoughOtherMachinesReadAllOfThisPartition` covers what a first fix missed.
-`aGroupThatKafkaHasForgottenDoesNotBeginAgainOnAnotherMachine` covers a new machine. `norDoesOneThatKafkaHasForgottenWithinAWeek` is expected to fail.
+`aGroupThatKafkaHasForgottenDoesNotBeginAgainOnAnotherMachine` covers a new machine. `aGroupThatKafkaForgotSoonerDoesNotBeginAgainOnAnotherMachine` is expected to fail. `norDoesOneThatKafkaHasForgottenWithinAWeek` is expected to fail.
 
 **Cost:** One small file is written for each commit. Whoever deletes a group to read a topic again must delete its files too.
 The first start on a topic with old messages needs an option.

@@ -271,6 +271,16 @@ class GroupMemberTest {
   }
 
   @Test
+  @ExpectedToFail("On a new machine, a group that Kafka forgot within a week passes for a new one")
+  void aGroupThatKafkaForgotSoonerDoesNotBeginAgainOnAnotherMachine() {
+    write(0, 0, "a b", "c d");
+    commits.clear();
+    home = home.resolve("another");
+
+    assertThatThrownBy(() -> join("secret")).isInstanceOf(Failure.class);
+  }
+
+  @Test
   void aForgottenGroupAsksAboutAnOldPartitionThoughItHasBegunAYoungOne() {
     home = home.resolve("another");
     partitions = 2;

@@ -393,4 +393,15 @@ class LogReaderTest extends FollowedLogFixture {
 
     assertThat(read()).containsExactly("c d");
   }
+
+  @Test
+  @ExpectedToFail("Without --skip-errors, the rows after a stray quote are reported and not sent")
+  void rowsAfterAStrayQuoteAreSentAtARotation() throws IOException {
+    write("src,dst\na,\"b\nc,d\n");
+    read();
+    rename("log.1");
+    write("e,f\n");
+
+    assertThat(read()).contains("c,d");
+  }
 }
