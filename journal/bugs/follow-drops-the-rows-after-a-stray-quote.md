@@ -9,4 +9,4 @@
 **Fix:** Rotated files do too, and the warning names the remedy. Without the option the rows are still reported and not sent, since a file
 that a copy or a late writer has left amid a cell looks the same.
 
-**Test:** `MissedFilesTest.skippingErrorsSendsTheRowsThatAStrayQuoteHeldInARotatedFile`. `LogReaderTest.rowsAfterAStrayQuoteAreSentAtARotation` is expected to fail. `rowsAfterAStrayQuoteInARotatedFileAreSent` is expected to fail.
+**Test:** `MissedFilesTest.skippingErrorsSendsTheRowsThatAStrayQuoteHeldInARotatedFile`. `LogReaderTest.rowsAfterAStrayQuoteAreSentAtARotation` is expected to fail.

@@ -20,7 +20,7 @@ a week. Neither Kafka nor a sensor's token can then tell the command more: a new
 
 **Test:** `GroupMemberTest.anOpenBatchIsNotSentAfterAWeek` and `aGroupThatKafkaHasForgottenDoesNotBeginAgain`.
 `aForgottenGroupIsKnownThoughOtherMachinesReadAllOfThisPartition` covers what a first fix missed.
-`aGroupThatKafkaHasForgottenDoesNotBeginAgainOnAnotherMachine` covers a new machine. `aGroupThatKafkaForgotSoonerDoesNotBeginAgainOnAnotherMachine` is expected to fail. `norDoesOneThatKafkaHasForgottenWithinAWeek` is expected to fail.
+`aGroupThatKafkaHasForgottenDoesNotBeginAgainOnAnotherMachine` covers a new machine. `aGroupThatKafkaForgotSoonerDoesNotBeginAgainOnAnotherMachine` is expected to fail.
 
 **Cost:** One small file is written for each commit. Whoever deletes a group to read a topic again must delete its files too.
 The first start on a topic with old messages needs an option.

@@ -260,17 +260,6 @@ class GroupMemberTest {
   }
 
   @Test
-  @ExpectedToFail("A group that Kafka has forgotten within a week passes for a new one")
-  void norDoesOneThatKafkaHasForgottenWithinAWeek() {
-    write(0, 0, "a b", "c d");
-    commits.clear();
-    home = home.resolve("another");
-    firstMessageAge = Duration.ofDays(2);
-
-    assertThatThrownBy(() -> join("secret")).isInstanceOf(Failure.class);
-  }
-
-  @Test
   @ExpectedToFail("On a new machine, a group that Kafka forgot within a week passes for a new one")
   void aGroupThatKafkaForgotSoonerDoesNotBeginAgainOnAnotherMachine() {
     write(0, 0, "a b", "c d");

@@ -54,17 +54,6 @@ class MissedFilesTest extends FollowedLogFixture {
   }
 
   @Test
-  @ExpectedToFail("Without --skip-errors, a stray quote passes for the start of a cell")
-  void rowsAfterAStrayQuoteInARotatedFileAreSent() throws IOException {
-    write("src,dst\na,b\nc,\"d\ne,f\n");
-    read();
-    rename("log.1");
-    write("g,h\n");
-
-    assertThat(read()).contains("e,f");
-  }
-
-  @Test
   void skippingErrorsSendsTheRowsThatAStrayQuoteHeldInARotatedFile() throws IOException {
     write("src,dst\na,b\nc,\"d\ne,f\n");
     read();
