@@ -19,6 +19,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [A new journal's name was never synced, so a power cut could force a rebuild of the forest](power-cut-loses-journals-whose-names-were-never-synced.md)
 - [A power cut in the middle of a log write lost a shard's links, or stopped the controller for good](power-cut-torn-log-loses-acknowledged-links.md)
 - [After a kill, an entry that was never synced was acknowledged](restart-acknowledges-unsynced-log-entry.md)
+- [A copy of a running node brought dropped links back, and let a cut drop held ones](copy-of-a-running-node-skips-a-purge.md)
 - [Two old disks and an absent member turned the controller back](two-old-disks-turn-the-controller-back.md)
 - [Old copies or empty folders of most members followed a leader that had been suspended](old-copies-follow-a-suspended-leader.md)
 - [A cluster of one forgot a hold that its own copy of the metadata still had](sole-member-forgets-a-change-that-its-node-has-seen.md)
@@ -424,6 +425,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [A batch on a resumed TLS 1.2 session was cut off without a reply](resumed-tls-1.2-upload-is-cut-off.md)
 - [A tagging that had failed under 0.2.0, and had been retired, stopped no later cut](retired-tagging-of-0.2.0-stops-no-cut.md)
 - [A returning node fills its own small disk, stops, and cannot start](returning-node-fills-its-own-small-disk-and-cannot-start.md)
+- [A returning node with a large gap can still fill its own disk (open)](returning-node-with-a-gap-still-fills-its-disk.md)
 - [A second `token rotate` ended the secret that all sensors used](rotating-again-ends-the-secret-in-use.md)
 - [`scrub-every = 0s` kept a cut from being purged](scrub-every-zero-stops-purges.md)
 - [The scrub verified the page cache, and not the disk](scrub-reads-the-page-cache.md)

@@ -188,8 +188,8 @@ public final class LocalShardReplicas {
       Path folder = folder(shard);
       if (!replicas.containsKey(shard)
           && (placement.holders().contains(config.id()) || Files.exists(folder))) {
-        Supplier<ShardStateMachine> machine =
-            () -> new ShardStateMachine(folder, metadata.shards().size());
+        int number = shard;
+        Supplier<ShardStateMachine> machine = () -> newMachine(number);
         replicas.put(
             shard,
             new Replica(
@@ -199,6 +199,22 @@ public final class LocalShardReplicas {
     }
     replicas.forEach(this::tick);
     arrangedVersion = metadata.version();
+  }
+
+  /**
+   * A copy of a running node can have segments from before a purge, and the record of that purge.
+   * So a copy purges all jobs again, unless it is alone and has lost some of those.
+   */
+  private ShardStateMachine newMachine(int shard) {
+    ClusterMetadata metadata = metadataCache.metadata();
+    var machine = new ShardStateMachine(folder(shard), metadata.shards().size());
+    boolean canGetAllJobs =
+        metadata.members().size() > 1
+            || metadataCache.archive().jobs().last() >= metadata.retiredJobs();
+    if (canGetAllJobs && logs.isCopy(folder(shard).resolve("log"))) {
+      machine.notePurged(0);
+    }
+    return machine;
   }
 
   private void tick(int shard, Replica replica) {

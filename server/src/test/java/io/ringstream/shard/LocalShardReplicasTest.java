@@ -1,6 +1,7 @@
 package io.ringstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
@@ -14,6 +15,7 @@ import io.ringstream.metadata.ReplicaPlacement;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.config.Configs;
 import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.disk.ChecksummedFile;
 import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
@@ -21,13 +23,17 @@ import io.ringstream.platform.raft.RecoveryEpoch;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.raft.ReplicatedStateMachine;
 import io.ringstream.platform.rpc.ManualRpc;
+import io.ringstream.shard.state.ShardStateMachine;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LocalShardReplicasTest {
   private final ManualEventLoop loop = new ManualEventLoop();
@@ -65,6 +71,51 @@ class LocalShardReplicasTest {
     metadataCache.adopt(MetadataUpdate.of(old.withVersion(9), 0));
     loop.runFor(500);
     assertThat(replica).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 7"})
+  void aCopiedReplicaPurgesAllJobsAgain(boolean isCopy, long expected, @TempDir Path data)
+      throws IOException {
+    Path replica = Files.createDirectories(data.resolve("shard-0"));
+    new ShardStateMachine(replica, 3).notePurged(7);
+    ClusterMetadata metadata = TestMetadata.founding(3).retiring(5);
+    MetadataCache metadataCache = TestMetadata.metadataCache(data, metadata);
+    NodeConfig config =
+        Configs.of("c", 0, metadata.members(), data, Duration.ZERO, Duration.ofDays(1));
+    var logs =
+        new ReplicatedLog.Factory() {
+          @Override
+          public <R> ReplicatedLog<R> open(
+              int group,
+              Path folder,
+              List<Integer> members,
+              RecoveryEpoch epoch,
+              long snapshotBytes,
+              ReplicatedStateMachine<R> machine) {
+            throw new IllegalStateException("opening renews the log's mark");
+          }
+
+          @Override
+          public boolean isCopy(Path folder) {
+            return isCopy;
+          }
+        };
+    new LocalShardReplicas(
+        config,
+        1,
+        peers,
+        EventLoops.named(_ -> loop),
+        logs,
+        metadataCache,
+        new ControllerClient(config, new LoopRpc(peers, loop), metadataCache),
+        new ForestMemoryLimits(4, 0, 0, 1_000),
+        () -> new NodeReport.Disk(0, false));
+
+    assertThatThrownBy(() -> loop.runFor(500)).hasMessageContaining("opening");
+
+    byte[] purged = ChecksummedFile.read(replica.resolve("purged"), ShardStateMachine.PURGED_MAGIC);
+    assertThat(ByteBuffer.wrap(purged).getLong()).isEqualTo(expected);
   }
 
   private static <R> ReplicatedLog<R> noLog(
