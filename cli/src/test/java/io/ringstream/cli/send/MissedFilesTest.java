@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -144,6 +145,7 @@ class MissedFilesTest extends FollowedLogFixture {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 2000})
+  @Timeout(300) // It syncs hundreds of files.
   void oldRotationsThatGetANewTimeAreNotSentAgain(int sameRecords) throws IOException {
     clockMillis = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
     String same = "a b\n".repeat(sameRecords);
