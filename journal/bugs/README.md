@@ -94,6 +94,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [A follower without room asked for a snapshot only once](follower-short-of-room-asks-for-a-snapshot-only-once.md)
 - [The active controller exited when a node went down in the middle of a round](controller-exits-when-a-node-goes-down-amid-a-round.md)
 - [Closing a log could deadlock, and leave a shard without a leader](closing-a-log-deadlocks.md)
+- [A flipped bit in the file of members kept a replica out of its group](flipped-bit-in-the-file-of-members.md)
 - [A follower without room leaves a shard without a leader if another node is down (open)](follower-short-of-room-leaves-a-shard-without-a-leader.md)
 - [An old machine that was switched on stopped a cluster with one node down](stray-old-machine-stops-a-cluster-with-one-node-down.md)
 - [A cut filled disks whose reserve something else had used](cut-on-a-short-reserve-fills-the-disks.md)

@@ -26,7 +26,7 @@ record RejoinDriver(
     }
     var asked = new ArrayList<CompletableFuture<?>>();
     if (!guard.knowsTerm()) {
-      for (int member : guard.review(log.standing())) {
+      for (int member : guard.toAsk(log.standing())) {
         asked.add(
             endpoint
                 .call(member, new Rejoin(group, fence.own()), CALL_MILLIS)

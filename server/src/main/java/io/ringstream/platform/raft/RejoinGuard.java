@@ -143,6 +143,18 @@ final class RejoinGuard {
     return Set.of();
   }
 
+  /**
+   * Whom to ask next. While one has never answered, the others are asked again too, since they may
+   * have a later list of members by now, without that one.
+   */
+  synchronized Set<Integer> toAsk(TermAndConfig own) {
+    var members = new TreeSet<>(review(own));
+    if (!heard.keySet().containsAll(members)) {
+      members.addAll(heard.keySet());
+    }
+    return members;
+  }
+
   /** The rule allows for one disk that has forgotten. If this is one, no other may be. */
   private boolean vouchesForTerm(int member, TermAndConfig own) {
     TermAndConfig standing = heard.get(member);
