@@ -35,6 +35,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 
 - [A DELETE that got 200 was carried out again later, and lifted a newer hold](acknowledged-lift-is-repeated-later.md)
 - [Aging with a keep of 0.5 left 15%, because its sample saw only the newest links](aging-deletes-far-more-than-keep-from-a-skewed-sample.md)
+- [A mute made aging delete half of the links on a disk far below its threshold](mute-sets-off-aging.md)
 - [Cutting a flood by hand made aging delete half of the real history](aging-halves-the-history-after-a-flood-is-cut.md)
 - [Aging deleted new links when the active controller's clock was ahead](aging-ignores-its-minimum-age-when-the-leaders-clock-is-ahead.md)
 - [Aging with a keep above 0.91 let the disk fill, and then waited for ever](aging-stops-for-good-on-a-full-disk.md)

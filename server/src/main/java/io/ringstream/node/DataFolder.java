@@ -23,7 +23,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -173,8 +172,7 @@ final class DataFolder {
       total = config.diskLimitBytes();
       free = Math.min(free, total - usedBytes(folder));
     }
-    LongSummaryStatistics generations =
-        generationBytes(new ForestFolders(config.data()).forest().toFile());
+    List<Generation> generations = generations(new ForestFolders(config.data()).forest().toFile());
     double highestFill = hasRoomForBacklog(free, generations) ? Math.nextDown(1.0) : 1;
     free -= cutReserve(generations);
     long margin =
@@ -192,25 +190,44 @@ final class DataFolder {
 
   /**
    * Twice the largest generation, less what a cut has written. A merge holds its input and its
-   * output at once, and all partitions merge after the same stage.
+   * output at once, and all partitions merge after the same stage. That output makes no generation
+   * larger, or it would count three times.
    */
-  private static long cutReserve(LongSummaryStatistics generations) {
-    long largest = Math.max(0, generations.getMax());
-    return Math.max(0, 2 * largest - (generations.getSum() - largest));
+  private static long cutReserve(List<Generation> generations) {
+    long all = generations.stream().mapToLong(Generation::bytes).sum();
+    long largest = generations.stream().mapToLong(Generation::finishedBytes).max().orElse(0);
+    return Math.max(0, 2 * largest - (generations.size() > 1 ? all - largest : 0));
   }
 
   /**
    * The serving forest stops growing at a fill of 1. Version 0.2.0 reserved only 1.25 times the
    * forest, so the links that it acknowledged may need the rest of the reserve, unless a job does.
    */
-  private static boolean hasRoomForBacklog(long free, LongSummaryStatistics generations) {
-    return generations.getCount() == 1 && free > generations.getMax() * 5 / 4;
+  private static boolean hasRoomForBacklog(long free, List<Generation> generations) {
+    return generations.size() == 1 && free > generations.getFirst().bytes() * 5 / 4;
   }
 
-  private static LongSummaryStatistics generationBytes(File forest) {
+  /** The size of a generation's folder, with and without the files that are being written. */
+  private record Generation(long bytes, long finishedBytes) {
+    static Generation of(File file) {
+      File[] children = file.listFiles();
+      if (children == null) {
+        long bytes = file.length();
+        return new Generation(
+            bytes, file.getName().endsWith(DurableFiles.TEMPORARY_SUFFIX) ? 0 : bytes);
+      }
+      return Stream.of(children).map(Generation::of).reduce(new Generation(0, 0), Generation::plus);
+    }
+
+    Generation plus(Generation other) {
+      return new Generation(bytes + other.bytes, finishedBytes + other.finishedBytes);
+    }
+  }
+
+  private static List<Generation> generations(File forest) {
     return Stream.of(requireNonNullElse(forest.listFiles(), new File[0]))
-        .mapToLong(DataFolder::usedBytes)
-        .summaryStatistics();
+        .map(Generation::of)
+        .toList();
   }
 
   /** A File gives 0 if it fails, and a disk that passed for full could set off aging. */

@@ -68,6 +68,20 @@ class DataFolderTest {
         .isEqualTo(HalfFull.SIZE / 2 - (2 << 20));
   }
 
+  @Test
+  void aJobsMergeTakesFromTheReserveAndDoesNotAddToIt(@TempDir Path data) throws Exception {
+    Path serving = Files.createDirectories(data.resolve("forest/1/0"));
+    Files.write(serving.resolve("0-4.run"), new byte[1 << 20]);
+    NodeConfig config = limitedTo(10 << 20, data);
+    double atRest = DataFolder.measure(data.toFile(), config).fill();
+
+    Path building = Files.createDirectories(data.resolve("forest/2/0"));
+    Files.write(building.resolve("0-1.run"), new byte[1 << 20]);
+    Files.write(building.resolve("0-4.run.7.tmp"), new byte[1 << 20]);
+
+    assertThat(DataFolder.measure(data.toFile(), config).fill()).isEqualTo(atRest);
+  }
+
   /** A stage's journal and export take three times its memory, and nothing counts them ahead. */
   @Test
   void theMarginOfASmallDiskHoldsTheStagesOfItsNode(@TempDir Path data) {

@@ -7,7 +7,10 @@ import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.RingCheckpoint;
+import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
 /** Tells whether the nodes that are up report their disks as they are after all done cuts. */
@@ -22,6 +25,7 @@ final class FreedSpace {
 
   private final NodeLiveness liveness;
   private final LongSupplier nowMillis;
+  private final NavigableMap<Long, Double> recentFills = new TreeMap<>();
   private long lastUnpurgedMillis;
 
   FreedSpace(NodeLiveness liveness, LongSupplier nowMillis) {
@@ -36,6 +40,10 @@ final class FreedSpace {
 
   /** It must be called regularly. */
   void observe(ClusterMetadata metadata) {
+    long now = nowMillis.getAsLong();
+    recentFills.headMap(now - MEASURED_WITHIN_MILLIS).clear();
+    recentFills.put(
+        now, disks(metadata).stream().mapToDouble(NodeReport.Disk::fill).max().orElse(0));
     // A member that returns with an old disk has yet to purge even the cuts that count as purged.
     int last =
         metadata.jobs().stream()
@@ -51,19 +59,22 @@ final class FreedSpace {
   Usage usage(ControllerState state) {
     ClusterMetadata metadata = state.metadata();
     observe(metadata);
-    List<NodeReport.Disk> disks =
-        metadata.memberIds().stream()
-            .flatMap(node -> liveness.nodeReport(node).stream())
-            .map(NodeReport::disk)
-            .toList();
     RingCheckpoint counted = state.checkpoint(metadata.serving());
     long saved = state.ledger().saved();
     return new Usage(
         state.ledger().watermark(),
         saved,
         counted.links() + saved - counted.fed(),
-        disks.stream().mapToDouble(NodeReport.Disk::fill).max().orElse(0),
-        disks.stream().anyMatch(NodeReport.Disk::full),
+        // A merge's inputs outlive it for a moment, which is no reason to delete links.
+        Collections.min(recentFills.values()),
+        disks(metadata).stream().anyMatch(NodeReport.Disk::full),
         nowMillis.getAsLong() - lastUnpurgedMillis < MEASURED_WITHIN_MILLIS);
+  }
+
+  private List<NodeReport.Disk> disks(ClusterMetadata metadata) {
+    return metadata.memberIds().stream()
+        .flatMap(node -> liveness.nodeReport(node).stream())
+        .map(NodeReport::disk)
+        .toList();
   }
 }

@@ -303,7 +303,8 @@ public final class ControllerMessages {
    *
    * @param linksSaved all that were ever saved
    * @param linksStored those that no cut has dropped
-   * @param diskFill that of the fullest disk among the nodes that are up
+   * @param diskFill that of the fullest disk among the nodes that are up, at its lowest in the last
+   *     seconds
    * @param freeing a cut has taken effect, and {@code diskFill} may not show that yet
    */
   public record Usage(

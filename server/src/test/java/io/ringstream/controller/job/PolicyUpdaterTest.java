@@ -88,6 +88,18 @@ class PolicyUpdaterTest extends JobQueueFixture {
     assertThat(job("flood").awaitsPurge()).isTrue();
   }
 
+  @Test
+  void agingGoesByAFillOnlyOnceItHasLasted() {
+    reconcile();
+    nowMillis++;
+    report(0, 0);
+    assertThat(scheduler.usage(state()).diskFill()).isZero();
+
+    passTime(0);
+
+    assertThat(scheduler.usage(state()).diskFill()).isEqualTo(0.9);
+  }
+
   /** Node 1 stays away. */
   private void passTime(int purgedThrough) {
     nowMillis += FreedSpace.MEASURED_WITHIN_MILLIS;
