@@ -1,9 +1,15 @@
-# A mute made aging delete half of the links on a disk far below its threshold
+# A mute set off aging on a disk far below its threshold
 
-- **Found by:** an independent test of the operator's tools
-- **How it showed:** A cluster rested at 64% with a threshold of 78%. During a mute that matched nothing, the fill read 83% for a moment, and aging dropped 413,310 of 840,000 links.
-- **Cause:** The reserve is twice the largest generation, whose size included the output of a running merge. So that file counted three times, although the reserve had been doubled to hold it. Aging acted on one such reading.
-- **Fix:** `DataFolder` sizes the reserve by finished files. A merge's inputs outlive it for a moment, so `FreedSpace` also gives aging the lowest fill of the last 3 s.
-- **Test:** `DataFolderTest.aJobsMergeTakesFromTheReserveAndDoesNotAddToIt` and `PolicyUpdaterTest.agingGoesByAFillOnlyOnceItHasLasted`. The tester's case now loses nothing on real processes, and the fill peaks at 70%.
-- **Cost:** Aging begins 3 s later.
-- **Limit:** A merge of the serving forest does take room, and counts once while it runs, unless a job runs too.
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** Three disks rested at 64%, under an aging policy with a threshold of 78%. A mute that matched nothing made them read 83% for a moment, and aging dropped half of all links. With default stages, a disk at 69% read 100%.
+
+**Cause.** The reserve for a cut was twice the size of the largest generation's folder, which held the output of a running merge. So that file counted three times, though the reserve exists to hold it. A job repeats every merge of the forest, and aging acted on one measurement.
+
+**Fix.** The reserve goes by the files that last, and merges and jobs take their room from it (`ForestSize`). A job that outgrows it still stops before the disk's last bytes.
+Aging goes by the lowest fill of the last 3 s (`FreedSpace`), since a node can measure while a forest is being deleted.
+The same disks now read at most 68% during a mute. That rest is truly in use, by the second ring's journals.
+
+**Test.** `DataFolderTest.mergesAndJobsTakeTheirRoomFromTheReserve` and `aJobThatOutgrowsTheReserveStillLeavesTheLastBytes`, and `PolicyUpdaterTest.agingGoesByAFillOnlyOnceItHasLasted`.
+
+**Cost.** Aging begins 3 s later. A heartbeat has one more field (protocol 7).

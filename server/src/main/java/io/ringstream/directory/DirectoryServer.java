@@ -264,7 +264,6 @@ public final class DirectoryServer {
   private boolean mustStop(long generation) {
     NodeReport.Disk measured = disk.get();
     return generation != metadataCache.metadata().serving().id()
-        && measured.hasOnlyItsReserve()
         && measured.isNearItsLastByte(folders.forest().toFile().getUsableSpace());
   }
 }

@@ -1,7 +1,5 @@
 package io.ringstream.node;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.directory.ForestFolders;
 import io.ringstream.platform.config.MemoryBudget;
@@ -172,9 +170,9 @@ final class DataFolder {
       total = config.diskLimitBytes();
       free = Math.min(free, total - usedBytes(folder));
     }
-    List<Generation> generations = generations(new ForestFolders(config.data()).forest().toFile());
-    double highestFill = hasRoomForBacklog(free, generations) ? Math.nextDown(1.0) : 1;
-    free -= cutReserve(generations);
+    ForestSize forest = ForestSize.of(new ForestFolders(config.data()).forest().toFile());
+    double highestFill = hasRoomForBacklog(free, forest) ? Math.nextDown(1.0) : 1;
+    free -= forest.reserve();
     long margin =
         Math.min(
             total / MARGINS_PER_DISK,
@@ -185,49 +183,16 @@ final class DataFolder {
         free,
         margin,
         unused,
+        Math.min(margin, forest.lasting()),
         List.of());
-  }
-
-  /**
-   * Twice the largest generation, less what a cut has written. A merge holds its input and its
-   * output at once, and all partitions merge after the same stage. That output makes no generation
-   * larger, or it would count three times.
-   */
-  private static long cutReserve(List<Generation> generations) {
-    long all = generations.stream().mapToLong(Generation::bytes).sum();
-    long largest = generations.stream().mapToLong(Generation::finishedBytes).max().orElse(0);
-    return Math.max(0, 2 * largest - (generations.size() > 1 ? all - largest : 0));
   }
 
   /**
    * The serving forest stops growing at a fill of 1. Version 0.2.0 reserved only 1.25 times the
    * forest, so the links that it acknowledged may need the rest of the reserve, unless a job does.
    */
-  private static boolean hasRoomForBacklog(long free, List<Generation> generations) {
-    return generations.size() == 1 && free > generations.getFirst().bytes() * 5 / 4;
-  }
-
-  /** The size of a generation's folder, with and without the files that are being written. */
-  private record Generation(long bytes, long finishedBytes) {
-    static Generation of(File file) {
-      File[] children = file.listFiles();
-      if (children == null) {
-        long bytes = file.length();
-        return new Generation(
-            bytes, file.getName().endsWith(DurableFiles.TEMPORARY_SUFFIX) ? 0 : bytes);
-      }
-      return Stream.of(children).map(Generation::of).reduce(new Generation(0, 0), Generation::plus);
-    }
-
-    Generation plus(Generation other) {
-      return new Generation(bytes + other.bytes, finishedBytes + other.finishedBytes);
-    }
-  }
-
-  private static List<Generation> generations(File forest) {
-    return Stream.of(requireNonNullElse(forest.listFiles(), new File[0]))
-        .map(Generation::of)
-        .toList();
+  private static boolean hasRoomForBacklog(long free, ForestSize forest) {
+    return forest.generations() == 1 && free > forest.lasting() * 5 / 4;
   }
 
   /** A File gives 0 if it fails, and a disk that passed for full could set off aging. */

@@ -17,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,18 +69,37 @@ class DataFolderTest {
         .isEqualTo(HalfFull.SIZE / 2 - (2 << 20));
   }
 
+  /** A disk that only looked fuller would set off aging. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"1/0/0-16.run.merge.tmp", "1/0/0-16.run", "2/0/0-16.run.merge.tmp", "2/0/0-4.run"})
+  void mergesAndJobsTakeTheirRoomFromTheReserve(String written, @TempDir Path data)
+      throws Exception {
+    for (String file : List.of("1/0/0-4.run", "1/0/4-8.run", "1/0/0-1.stage")) {
+      Files.createDirectories(data.resolve("forest/" + file).getParent());
+      Files.write(data.resolve("forest/" + file), new byte[1 << 20]);
+    }
+    NodeConfig config = limitedTo(20 << 20, data);
+    long atRest = DataFolder.measure(data.toFile(), config).freeBytes();
+
+    Files.createDirectories(data.resolve("forest/" + written).getParent());
+    Files.write(data.resolve("forest/" + written), new byte[2 << 20]);
+
+    assertThat(DataFolder.measure(data.toFile(), config).freeBytes())
+        .isEqualTo(atRest)
+        .isEqualTo(11 << 20);
+  }
+
   @Test
-  void aJobsMergeTakesFromTheReserveAndDoesNotAddToIt(@TempDir Path data) throws Exception {
-    Path serving = Files.createDirectories(data.resolve("forest/1/0"));
-    Files.write(serving.resolve("0-4.run"), new byte[1 << 20]);
-    NodeConfig config = limitedTo(10 << 20, data);
-    double atRest = DataFolder.measure(data.toFile(), config).fill();
+  void aJobThatOutgrowsTheReserveStillLeavesTheLastBytes(@TempDir Path data) throws Exception {
+    Path partition = Files.createDirectories(data.resolve("forest/1/0"));
+    Files.write(partition.resolve("0-4.run"), new byte[1 << 20]);
+    Files.write(partition.resolve("0-16.run.merge.tmp"), new byte[3 << 20]);
 
-    Path building = Files.createDirectories(data.resolve("forest/2/0"));
-    Files.write(building.resolve("0-1.run"), new byte[1 << 20]);
-    Files.write(building.resolve("0-4.run.7.tmp"), new byte[1 << 20]);
+    NodeReport.Disk disk = DataFolder.measure(data.toFile(), limitedTo(20 << 20, data));
 
-    assertThat(DataFolder.measure(data.toFile(), config).fill()).isEqualTo(atRest);
+    assertThat(disk.isNearItsLastByte(1 << 20)).isFalse();
+    assertThat(disk.isNearItsLastByte(1 << 19)).isTrue();
   }
 
   /** A stage's journal and export take three times its memory, and nothing counts them ahead. */

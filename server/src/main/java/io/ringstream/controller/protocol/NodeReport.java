@@ -33,6 +33,7 @@ public record NodeReport(
    *
    * @param full it takes no more links; this comes a margin before {@code fill} reaches 1
    * @param unusedBytes what the file system has free, whatever the reserve and the limit
+   * @param lastBytes a job leaves this many unused, even if it has written more than the reserve
    * @param shards what the replicas held at least, when the disk was measured
    */
   public record Disk(
@@ -41,6 +42,7 @@ public record NodeReport(
       long freeBytes,
       long marginBytes,
       long unusedBytes,
+      long lastBytes,
       List<ShardSize> shards) {
     private static final long UNKNOWN_BYTES = 1L << 60;
 
@@ -52,7 +54,7 @@ public record NodeReport(
     /** A disk that keeps no room for a cut. */
     public Disk(
         double fill, boolean full, long freeBytes, long marginBytes, List<ShardSize> shards) {
-      this(fill, full, freeBytes, marginBytes, freeBytes, shards);
+      this(fill, full, freeBytes, marginBytes, freeBytes, 0, shards);
     }
 
     /** The cluster alone never takes a disk this far, while its forest fits. */
@@ -61,7 +63,7 @@ public record NodeReport(
     }
 
     public boolean isNearItsLastByte(long unusedBytesNow) {
-      return hasOnlyItsReserve() && unusedBytesNow < marginBytes;
+      return unusedBytesNow < (hasOnlyItsReserve() ? marginBytes : lastBytes);
     }
 
     public boolean hasOnlyItsReserve() {
@@ -81,7 +83,7 @@ public record NodeReport(
     }
 
     public Disk including(List<ShardSize> sizes) {
-      return new Disk(fill, full, freeBytes, marginBytes, unusedBytes, sizes);
+      return new Disk(fill, full, freeBytes, marginBytes, unusedBytes, lastBytes, sizes);
     }
   }
 

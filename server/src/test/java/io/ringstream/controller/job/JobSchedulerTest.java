@@ -161,7 +161,7 @@ class JobSchedulerTest {
   }
 
   private void reconcileWithUnused(long bytes, ForestGeneration forest, boolean isPaused) {
-    var disk = new NodeReport.Disk(1, true, 0, 100, bytes, List.of());
+    var disk = new NodeReport.Disk(1, true, 0, 100, bytes, 0, List.of());
     var replica = new NodeReport.Partition(forest.id(), 0, 0, 0, isPaused);
     liveness.heard(
         0,
