@@ -39,6 +39,7 @@ import io.vertx.core.http.HttpMethod;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
@@ -194,10 +195,14 @@ public final class Routes {
       AdmissionControl.Cost cost,
       List<String> parameters,
       Route.Endpoint endpoint) {
+    // These replies read nothing that a removal takes from the metadata, and a node may remove
+    // itself.
+    boolean outlastsRemoval = permission == SEND || path.equals("/v1/nodes/{id}");
     Route.Endpoint forMembers =
         call -> {
           cluster.requireMember();
-          return endpoint.serve(call);
+          CompletableFuture<?> reply = endpoint.serve(call);
+          return outlastsRemoval ? reply : unlessRemoved(reply);
         };
     // A node that is no member gives its status, and nothing else.
     all.add(
@@ -209,6 +214,17 @@ public final class Routes {
             cost,
             parameters,
             permission == WATCH ? endpoint : forMembers));
+  }
+
+  /** A node that was removed meanwhile has gone by metadata that lacks the jobs and holds. */
+  private CompletableFuture<?> unlessRemoved(CompletableFuture<?> reply) {
+    return reply
+        .handle(
+            (_, _) -> {
+              cluster.requireMember();
+              return reply;
+            })
+        .thenCompose(same -> same);
   }
 
   private static List<String> asking(String... own) {

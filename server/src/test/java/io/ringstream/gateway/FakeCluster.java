@@ -86,9 +86,14 @@ public final class FakeCluster
   public volatile CompletableFuture<Void> fenceGate = CompletableFuture.completedFuture(null);
   public final List<Batch> batches = new CopyOnWriteArrayList<>();
   public final List<List<Object>> calls = new CopyOnWriteArrayList<>();
+  public volatile boolean removedByNextCall;
+
   public volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
 
   <T> CompletableFuture<T> answer(T answer, Object... call) {
+    if (removedByNextCall) {
+      removed = true;
+    }
     CompletableFuture<T> future = gate.thenApply(_ -> answer);
     calls.add(Arrays.asList(call));
     return future;

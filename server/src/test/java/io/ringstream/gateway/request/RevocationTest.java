@@ -28,6 +28,14 @@ class RevocationTest extends GatewayFixture {
   }
 
   @Test
+  void aNodeThatIsRemovedWhileItAnswersRefuses() throws Exception {
+    start();
+    cluster.removedByNextCall = true;
+
+    assertThat(connect().get("/v1/holds").status()).isEqualTo(503);
+  }
+
+  @Test
   void aNodeThatIsNoMemberGivesOnlyItsStatus() throws Exception {
     start();
     cluster.removed = true;
