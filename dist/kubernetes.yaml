@@ -48,7 +48,7 @@ spec:
               labelSelector: {matchLabels: {app: ringstream}}
       containers:
         - name: node
-          image: registry.example/ringstream:0.2.0 # Build the Containerfile, and name your own registry.
+          image: registry.example/ringstream:0.2.1 # Build the Containerfile, and name your own registry.
           command:
             - bash
             - -ec

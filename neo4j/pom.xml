@@ -7,7 +7,7 @@
   <parent>
     <groupId>io.ringstream</groupId>
     <artifactId>ringstream</artifactId>
-    <version>0.2.0</version>
+    <version>0.2.1</version>
   </parent>
 
   <artifactId>ringstream-neo4j</artifactId>
