@@ -120,6 +120,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 
 ## Answers and alerts
 
+- [A node that was being removed answered without the holds and mutes](node-that-is-being-removed-answers-without-holds.md)
 - [After a change of targets, a name that reached the new target never alerted](alert-lost-after-change-of-targets.md)
 - [A cut on a slow network hid connections from the watches](alert-lost-when-a-cut-goes-ahead-unchecked.md)
 - [A match just before its watch was replaced never alerted](alert-lost-when-its-watch-is-replaced.md)
