@@ -196,7 +196,8 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [A comment with three commas made every row of four or five columns unreadable](csv-a-comment-costs-every-row.md)
 - [A forgotten group of two members saved old messages again without asking](kafka-forgotten-group-begins-again-with-two-members.md)
 - [`kafka` ended at an added partition that had old messages](kafka-ends-at-an-added-partition-with-old-messages.md)
-- [With `--skip-errors`, `send --follow` read a late writer's cell as rows](follow-reads-a-late-cell-as-rows.md)
+- [With `--skip-errors`, `send --follow` reads a late writer's cell as rows (open)](follow-reads-a-late-cell-as-rows.md)
+- [`send --follow` lost the rows that waited after a stray quote in a rotated file](follow-loses-rows-that-wait-in-a-rotated-file.md)
 - [One bad first row made every row of four or five columns unreadable](csv-one-bad-first-row-costs-the-whole-log.md)
 - [`send --follow` did not send the rows after a stray quote in a rotated file, even with `--skip-errors`](follow-drops-the-rows-after-a-stray-quote.md)
 - [`send --follow` sent over 64 missed files again and again](follow-repeats-files-without-end-after-65-missed.md)

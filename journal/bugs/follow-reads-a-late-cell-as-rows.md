@@ -1,17 +1,12 @@
-# With `--skip-errors`, `send --follow` read a late writer's cell as rows
+# With `--skip-errors`, `send --follow` reads a late writer's cell as rows (open)
 
 **Found by:** an independent test of the fixes to `send --follow`.
 
 **How it showed:** A writer added a cell of several lines to a rotated file, in two writes a second apart. One of its lines became a link.
 
-**Cause:** With that option, `LogReader` gave up on an open quote as soon as a rotated file had no unread bytes.
+**Cause:** With that option, `LogReader.readRotated` gives up on an open quote as soon as the file has no unread bytes.
 
-**Fix:** It gives up once the file has been quiet for a minute, or can grow no more, or is closed.
+**Still open:** Never giving up [leaves the rows after a stray quote unsent](follow-drops-the-rows-after-a-stray-quote.md). Until the writer goes on, both files have the same bytes,
+so no wait is right for both. A wait of a minute was tried and undone, because it [lost rows at a restart](follow-loses-rows-that-wait-in-a-rotated-file.md).
 
-**Still open:** A writer may pause for longer. Until it goes on, its file has the same bytes as one with a stray quote, whose rows
-[must be sent](follow-drops-the-rows-after-a-stray-quote.md) at some time. So no wait is right for both.
-
-**Test:** `MissedFilesTest.skippingErrorsWaitsForTheRestOfALateWritersCell`, `rowsAfterAStrayQuoteAreSentOnceTheirFileCanGrowNoMore` and `rowsAfterAStrayQuoteAreSentWhenTheirFileIsClosed`.
-`skippingErrorsWaitsHoweverLongTheWriterPauses` is expected to fail.
-
-**Cost:** The rows after a stray quote come up to a minute later. They are lost if the command is stopped within that minute, and the file is deleted before its next start.
+**Test:** `MissedFilesTest.skippingErrorsWaitsForTheRestOfALateWritersCell` is expected to fail.

@@ -127,11 +127,6 @@ final class FileCursor {
     }
   }
 
-  /** Whether lines wait after a quote that will be taken for a stray one, unless another comes. */
-  boolean hasSkippableQuote() {
-    return skipsErrors && splitter != null && splitter.openQuoteLine() != 0;
-  }
-
   boolean hasBegun() {
     return splitter != null;
   }
@@ -167,9 +162,7 @@ final class FileCursor {
       mayBeginMidLine |= file.endsMidLine();
       return new Inheritance(layout, header, mayBeginMidLine);
     }
-    if (!hasSkippableQuote()) {
-      reportRest();
-    }
+    reportRest();
     splitter.shrink();
     return new Inheritance(layout, splitter.header(), file.endsMidLine());
   }

@@ -4,7 +4,6 @@ import io.ringstream.cli.send.FileCursor.Inheritance;
 import io.ringstream.cli.send.FollowState.Layout;
 import io.ringstream.ingest.format.BodyFormat;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,10 +22,7 @@ import org.jspecify.annotations.Nullable;
  * each rotated one, and they take turns, so that no writer's lines wait for another's to end.
  */
 final class LogReader {
-  private static final Duration CELL_WAIT = Duration.ofMinutes(1);
-
   private final FollowedLog log;
-  private final Duration cellWait;
   private final @Nullable BodyFormat givenFormat;
   private final boolean skipsErrors;
   private final Consumer<String> onLoss;
@@ -51,19 +47,6 @@ final class LogReader {
       @Nullable BodyFormat givenFormat,
       boolean skipsErrors,
       Consumer<String> onLoss) {
-    this(log, givenFormat, skipsErrors, CELL_WAIT, onLoss);
-  }
-
-  /**
-   * @param cellWait how long a rotated file must be quiet before its open quote is skipped
-   */
-  LogReader(
-      FollowedLog log,
-      @Nullable BodyFormat givenFormat,
-      boolean skipsErrors,
-      Duration cellWait,
-      Consumer<String> onLoss) {
-    this.cellWait = cellWait;
     this.skipsErrors = skipsErrors;
     this.log = log;
     this.givenFormat = givenFormat;
@@ -103,7 +86,7 @@ final class LogReader {
     forgetClosedFiles();
     if (batches.isEmpty()) {
       var order = new ArrayList<>(log.rotated());
-      order.removeIf(file -> !file.hasUnreadBytes() && !hasSkippableQuote(file));
+      order.removeIf(file -> !file.hasUnreadBytes());
       Optional.ofNullable(log.current()).ifPresent(order::add);
       Collections.rotate(order, -turn++);
       for (int at = 0; at < order.size() && batches.isEmpty(); at++) {
@@ -134,7 +117,7 @@ final class LogReader {
       if (!cursor.isAtEnd() || !log.isCurrentOver()) {
         return;
       }
-      flushUnlessAmidACell(file);
+      cursor.flushAtRotation(sinkOf(cursor));
       inheritance = cursor.leave();
       log.advance();
     }
@@ -142,25 +125,10 @@ final class LogReader {
 
   private void readRotated(LogFile file) throws IOException {
     FileCursor cursor = cursorOf(file);
-    if (file.hasUnreadBytes()) {
-      read(cursor);
-    }
+    read(cursor);
     if (!file.hasUnreadBytes()) {
-      flushUnlessAmidACell(file);
-    }
-  }
-
-  /** A writer that still has a rotated file open may be amid a cell, and end it later. */
-  private void flushUnlessAmidACell(LogFile file) {
-    if (!hasSkippableQuote(file) || file.isExhausted() || file.isQuiet(cellWait.toNanos())) {
-      FileCursor cursor = cursorOf(file);
       cursor.flushAtRotation(sinkOf(cursor));
     }
-  }
-
-  private boolean hasSkippableQuote(LogFile file) {
-    FileCursor cursor = cursors.get(file);
-    return cursor != null && cursor.hasSkippableQuote();
   }
 
   private void read(FileCursor cursor) throws IOException {
@@ -193,9 +161,7 @@ final class LogReader {
   private void forgetClosedFiles() {
     for (LogFile file : List.copyOf(cursors.keySet())) {
       if (!log.holds(file)) {
-        FileCursor cursor = cursorOf(file);
-        cursor.flushAtRotation(sinkOf(cursor));
-        cursor.reportRest();
+        cursorOf(file).reportRest();
         cursors.remove(file);
       } else if (!cursorOf(file).hasBegun()
           && !file.equals(log.current())

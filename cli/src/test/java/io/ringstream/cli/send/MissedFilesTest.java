@@ -65,82 +65,46 @@ class MissedFilesTest extends FollowedLogFixture {
 
     log.close();
     open();
-    reader = new LogReader(log, BodyFormat.CSV, true, Duration.ZERO, losses::add);
+    reader = new LogReader(log, BodyFormat.CSV, true, losses::add);
     reader.resume(state);
 
     assertThat(read()).containsExactly("src,dst", "c,\"d", "e,f");
   }
 
   @Test
-  void skippingErrorsWaitsForTheRestOfALateWritersCell() throws IOException {
-    pauseAmidALateCell(Duration.ofDays(1));
-    assertThat(read()).isEmpty();
-
-    append("log.1", "bye\"\n");
-
-    assertThat(read()).containsExactly("src,dst,note", "e,f,\"it said:", "g,h,hello", "bye\"");
-    assertThat(losses).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail("With --skip-errors, a rotated file's open quote is given up after a minute")
-  void skippingErrorsWaitsHoweverLongTheWriterPauses() throws IOException {
-    pauseAmidALateCell(Duration.ZERO);
-
-    assertThat(read()).isEmpty();
-  }
-
-  @Test
-  void rowsAfterAStrayQuoteAreSentOnceTheirFileCanGrowNoMore() throws IOException {
-    reader = new LogReader(log, BodyFormat.CSV, true, Duration.ofDays(1), losses::add);
-    write("src,dst\na,b\nc,\"d\ne,f\n");
+  void rowsAfterAnEarlyStrayQuoteAreSentThoughARestartFindsTheirFileCompressed()
+      throws IOException {
+    reader = new LogReader(log, BodyFormat.CSV, true, losses::add);
+    write("src,dst\na,b\n");
     read();
-    rename("log.1");
+    write("c,\"d\n" + "e,f\n".repeat(2000));
+    read();
+    Path rotated = rename("log.1");
     write("g,h\n");
-    assertThat(read()).containsExactly("src,dst", "g,h");
+    var lines = new ArrayList<>(read());
     log.close();
-    compress(dir.resolve("log.1"));
+    compress(rotated);
 
     open();
-    reader = new LogReader(log, BodyFormat.CSV, true, Duration.ofDays(1), losses::add);
+    reader = new LogReader(log, BodyFormat.CSV, true, losses::add);
     reader.resume(state);
+    lines.addAll(read());
 
-    assertThat(read()).containsExactly("src,dst", "c,\"d", "e,f");
-    assertThat(losses).isEmpty();
+    assertThat(lines).filteredOn("e,f"::equals).hasSize(2000);
   }
 
   @Test
-  void rowsAfterAStrayQuoteAreSentWhenTheirFileIsClosed() throws IOException {
-    reader = new LogReader(log, BodyFormat.CSV, true, Duration.ofDays(1), losses::add);
-    write("src,dst\na,b\nc,\"d\ne,f\n");
-    var lines = new ArrayList<>(read());
-    for (int file = 0; file < 8; file++) {
-      Files.delete(path);
-      write("file," + file + "\n");
-      lines.addAll(read());
-      lines.addAll(read());
-    }
-    assertThat(lines).containsOnlyOnce("e,f");
-
-    restart();
-    assertThat(read()).isEmpty();
-  }
-
-  private Path storeState() throws IOException {
-    try (var file = new FollowStateFile(dir.resolve("state"))) {
-      file.write(state);
-      return file.path();
-    }
-  }
-
-  private void pauseAmidALateCell(Duration wait) throws IOException {
-    reader = new LogReader(log, BodyFormat.CSV, true, wait, losses::add);
+  @ExpectedToFail("With --skip-errors, a rotated file's open quote is given up at once")
+  void skippingErrorsWaitsForTheRestOfALateWritersCell() throws IOException {
+    reader = new LogReader(log, BodyFormat.CSV, true, losses::add);
     write("src,dst,note\na,b,x\n");
     read();
     rename("log.1");
     write("c,d,x\n");
     read();
     append("log.1", "e,f,\"it said:\ng,h,hello\n");
+
+    assertThat(read()).isEmpty();
   }
 
   @ParameterizedTest
@@ -228,5 +192,12 @@ class MissedFilesTest extends FollowedLogFixture {
 
     assertThat(read()).containsExactly("e f", "g h");
     assertThat(losses).isEmpty();
+  }
+
+  private Path storeState() throws IOException {
+    try (var file = new FollowStateFile(dir.resolve("state"))) {
+      file.write(state);
+      return file.path();
+    }
   }
 }
