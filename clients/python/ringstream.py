@@ -23,6 +23,7 @@ import weakref
 __all__ = ["Client", "Listing", "MissedAlerts", "Refusal", "UnknownEntity", "to_networkx"]
 
 _BATCH_BYTES = 1 << 20
+_MAX_BODY_BYTES = 16 << 20
 _REPLY_SECONDS = 8  # A node needs at most 5.
 _UPLOAD_SECONDS = 60  # What a node gives a body.
 _SLOWEST_BYTES_PER_SECOND = 8 << 10
@@ -501,6 +502,9 @@ class _Nodes:
         self._cluster_ahead = 0
 
     def call(self, method, target, body=None, headers=None):
+        if len(body or b"") > _MAX_BODY_BYTES:  # A node may hang up before its refusal is read.
+            detail = "A body may have 16 MiB. Send it in smaller parts."
+            raise Refusal(413, {"code": "too_large", "detail": detail})
         deadline = time.monotonic() + self._timeout
         backoff, has_had_doubt = 0.02, False
         while True:
@@ -651,6 +655,8 @@ def _link(link):
         fields = {name: link[name] for name in link.keys()}
     elif {"src", "dst"} & set(getattr(link, "_fields", ())):
         fields = dict(zip(link._fields, link))
+    elif {"src", "dst"} & set(getattr(getattr(link, "dtype", None), "names", None) or ()):
+        fields = dict(zip(link.dtype.names, link))  # A record of NumPy's.
     elif isinstance(link, (str, bytes)) or "Index" in getattr(link, "_fields", ()):
         raise TypeError(f"{link!r} is no link: give a mapping with src and dst, or a pair.")
     else:

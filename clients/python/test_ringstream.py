@@ -399,6 +399,20 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(stored, [(self.hub, "b", ["x"])] * 3)
         self.assertRaises(TypeError, self.client.send, ["ab"])
 
+    def test_numpy_records_are_read_by_the_names_of_their_fields(self):
+        records = pandas.DataFrame({"dst": ["b"], "src": [self.hub]}).to_records(index=False)
+
+        self.client.send(records)
+
+        stored = [(link["src"], link["dst"]) for link in self.client.links(self.hub)]
+        self.assertEqual(stored, [(self.hub, "b")])
+
+    def test_a_body_that_no_node_would_read_to_its_end_is_too_large_and_not_in_doubt(self):
+        with self.assertRaises(Refusal) as refused:
+            Client(timeout=1).send_body(bytes(200 << 20))
+
+        self.assertEqual((refused.exception.status, refused.exception.is_in_doubt), (413, False))
+
     def test_a_frame_may_lack_a_time_or_have_it_as_its_index(self):
         table = pandas.DataFrame({"src": self.hub, "dst": "b", "time": [1767225600000, None]})
 

@@ -174,10 +174,12 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [A proxy's bare 409, or any JSON with a 200, counted as saved](kafka-takes-a-proxys-reply-for-saved.md)
 - [In joined CSV files, a later header with `client` or `from` was saved as a link](later-csv-header-is-saved-as-a-link.md)
 - [Python raised a final refusal for a batch that was saved](python-calls-a-saved-batch-refused.md)
+- [Python called a body of 200 MB unavailable and in doubt](python-calls-a-huge-body-in-doubt.md)
 - [Python could not send a frame of millisecond times in which one is missing](python-cannot-send-a-frame-with-a-missing-time.md)
 - [One node's untrusted certificate failed Python's requests](python-gives-up-at-one-nodes-untrusted-certificate.md)
 - [Python saved `<generator object ...>` as the tag](python-saves-a-generator-as-the-tag.md)
 - [Python saved every mapping that is no `dict` as the link `src` to `dst`](python-saves-a-mapping-as-the-link-src-to-dst.md)
+- [Python read NumPy's records by position](python-reads-numpy-records-by-position.md)
 - [`send --follow` kept no place, so each restart stored the whole file again](restarted-follow-stores-the-whole-file-again.md)
 - [`send` of a JSON array that was cut short exited with 0](send-calls-a-json-array-that-is-cut-short-done.md)
 - [`send` said that a line was not saved when most of it was](send-calls-a-line-not-saved-that-mostly-is.md)
