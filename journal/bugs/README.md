@@ -311,6 +311,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [`send --follow` sent old rotations again once their time had changed](follow-resends-old-rotations.md)
 - [`send --follow` sent a rotation in xz or bzip2 as records](follow-reads-xz-as-records.md)
 - [`send --follow` sends an edited log again (open)](follow-resends-an-edited-log.md)
+- [`send --follow` skips a rotation such as `app.1.log` in silence after an empty start (open)](follow-is-silent-about-a-rotation-after-an-empty-start.md)
 - [`send --follow` ended with code 2 if it started between a log's rename and its next file](follow-ends-if-it-starts-amid-a-rotation.md)
 - [After a restart, `send --follow` called a short file lost, and then sent it again](follow-doubles-a-short-rotation.md)
 - [An edge list with weights was dated 1970 with no warning](edges-with-weights-are-dated-1970.md)
@@ -434,6 +435,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [A returning node with a large gap can still fill its own disk (open)](returning-node-with-a-gap-still-fills-its-disk.md)
 - [A second `token rotate` ended the secret that all sensors used](rotating-again-ends-the-secret-in-use.md)
 - [`scrub-every = 0s` kept a cut from being purged](scrub-every-zero-stops-purges.md)
+- [The scrub does not read votes, and `check` misses damage to three small files (open)](scrub-and-check-miss-damage-to-small-files.md)
 - [The scrub verified the page cache, and not the disk](scrub-reads-the-page-cache.md)
 - [A search for a mistyped network said that nothing matches](search-for-an-impossible-network-finds-nothing.md)
 - [A search gives no names while a large index is being built (open)](search-gives-no-names-while-the-index-is-built.md)

@@ -10,3 +10,4 @@
 - **Test:** `MinimumAgeTest.aGapInTheHistoryMakesNoFlood` and the two after it, which were expected to fail, `norDoTwoRunsJustBeforeIt`, `aFloodAfterAShortHistoryStaysOneAsTimePasses`, and `AgingShapesTest`
 - **Cost:** One batch, a pause, and then as much every day is a stream after an outage, and is aged.
 - **Still open:** Two long outages look like a rhythm (`norDoTwoOutages`). A restore numbers the links anew, so what cuts had thinned looks like a lull (`norDoesARestoreOfAStreamThatARegularCutThins`). Both tests are expected to fail. The stored links are the same as before a real flood, so aging warns and waits.
+  The same goes for `norDoesAStreamThatTriples`, `norDoesABacklogThatComesAfterNewerLinks` and, for a later import, `norIsOneOfTwiceTheSize`. The other way round, a slow flood looks like growth (`aSlowFloodCostsNoneOfTheHistory`). These are expected to fail too.

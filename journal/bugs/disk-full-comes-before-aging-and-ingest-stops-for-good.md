@@ -9,4 +9,4 @@
 **Fix.** A leader reports the batch that its share does not cover, and `controller.state.LargeBatches` reserves room for it from the whole disk. A batch is now refused only if
 it alone might not fit, and the status then says so. Such a refusal does not set off aging: a batch that was never saved must not delete links below the operator's threshold.
 
-**Test.** `DiskRoomTest.aBatchBeyondItsShardsShareGetsRoomOneAtATimeAndARefusalIsShown`.
+**Test.** `DiskRoomTest.aBatchBeyondItsShardsShareGetsRoomOneAtATimeAndARefusalIsShown`. No test expects aging to make room for such a batch, because that would delete links below the threshold.

@@ -8,7 +8,7 @@
 
 **Fix:** A file is remembered for as long as it is among the newest 4,096 rotations in the folder.
 
-**Test:** `MissedFilesTest.oldRotationsThatGetANewTimeAreNotSentAgain`.
+**Test:** `MissedFilesTest.oldRotationsThatGetANewTimeAreNotSentAgain`. `theOldestOfThousandsOfRotationsIsNotSentWhenItGetsANewTime` is expected to fail.
 
 **Cost:** The state, which is written with each batch, has 35 bytes for each rotation that is kept, and 200 more if they begin alike. The beginnings of all rotations are read
 after a start and about every 64 rotations. Files that an older state had forgotten stay forgotten.

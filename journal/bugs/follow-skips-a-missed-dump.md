@@ -12,6 +12,8 @@ It sends one that differs from all, and the rest of one that continues an open f
 **Still open:** Files that agree at both places pass for copies. A checksum of all that was sent would tell them apart, and is left to try. As inodes are used again,
 every restart would then have to read the whole log, and a log that was edited in place would be sent again.
 One of 2,000 runs of the model sent a dump twice, when `copytruncate` ran twice within one search for a copy, and the command went on in the wrong one.
+The copy had moved, so `FileFinder.rescue` sought any file with the part that had been sent, and an earlier dump had that too
+(`AlikeFilesTest.dumpIsSentOnceThoughTheLogIsCopiedAgainWhileItsCopyIsSought`, expected to fail).
 
 **Test:** `AlikeFilesTest`, `LogReaderTest.missedFileIsSentThoughItsFirstRecordsAreThoseOfTheLast` and `FollowModelTest.soIsEveryLineOfFilesThatBeginWithTheSameRecords`.
 `AlikeFilesTest.missedDumpIsSentThoughOnlyItsMiddleDiffers` is expected to fail.

@@ -9,5 +9,6 @@
 - **Test:** `ClockVoteTest.theOnlyClockIsNotTrustedAfterAJumpUntilItIsBack`, `norAreMostClocksIfTheyJumpAlike` and `LastTimeFileTest`
 - **Cost:** A large correction of all clocks, a suspended machine, and a stop of over a week need an operator's word before policies go on. The data folder has one more file.
 - **Still open:** A node that starts five days after its last run reads the same clock and the same files, whether it was stopped that long or its clock is wrong. Nor
-  has a first start anything to compare with. So no rule in the node can tell these apart, and a week is a judgement (`aSmallerJumpAtARestartIsNoticedToo`,
+  has a first start anything to compare with. So no rule in the node can tell these apart, and a week is a judgement (`aSmallerJumpAtARestartIsNoticedToo` and
+  `ClockVoteTest.clocksThatAreWrongAlikeFromTheFirstStartAreNotBelieved`,
   expected to fail). [The command's own clock](cut-goes-by-clocks-that-are-wrong-alike.md) is a witness for the cuts that it orders.

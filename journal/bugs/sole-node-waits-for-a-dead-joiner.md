@@ -11,4 +11,4 @@ The first node has the same files and hears the same silence in both. If it led 
 **Fix.** None is possible for the controller, which has no witness. A shard has one, and [goes on by its word](old-disk-leads-alone-while-the-second-node-joins.md) while the joiner is not yet being replaced.
 After that it would have to lead by a list that its placement contradicts, which [the rule for a first node that is refilled](first-node-elects-itself-while-it-is-refilled.md) forbids. That was left as it is.
 
-**Test.** `SecondMemberTest.withoutAWitnessTheFirstGoesOnThoughTheSecondDiedBeforeItJoined` is expected to fail.
+**Test.** `SecondMemberTest.withoutAWitnessTheFirstGoesOnThoughTheSecondDiedBeforeItJoined` and, for a shard, `withAWitnessTheFirstGoesOnThoughTheSecondIsBeingReplaced` are expected to fail.

@@ -9,7 +9,8 @@ only the one that has the log's name.
 
 **Fix:** The configuration has a reliable `disk-buffer`, so reading goes on during an outage. Vector's has one too, but was not run.
 
-**Test:** `SyslogNgIT.losesNothingWhenItsLogIsRotatedTwiceDuringAnOutage`.
+**Test:** `SyslogNgIT.losesNothingWhenItsLogIsRotatedTwiceDuringAnOutage`. `losesNothingWhenItsBufferIsFullAcrossTwoRotations` is expected to fail.
+One run of it, with buffers of 1 MiB, also lacked 25 records beyond the 100 of the skipped file. We did not find out why.
 
 **Cost:** Up to 10 GiB of the sensor's disk for each worker. An outage that fills it can still lose a file. Lowering `workers`
 strands the last worker's buffer, as an independent test showed, so the page no longer ties their number to the URLs.

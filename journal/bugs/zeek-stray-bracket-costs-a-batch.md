@@ -9,4 +9,4 @@
 **Fix:** After `#fields`, only a line with Zeek's key `orig_h` begins JSON, as when a file of JSON is joined to one of TSV. Without `#fields`, text in brackets does not begin JSON either.
 A stray object before rows that have no header still does, since it may be a record of Zeek's, and the rows are then reported.
 
-**Test:** `TextFormatsTest.aStrayLineAtTheStartOfAZeekBatchCostsNoRow`.
+**Test:** `TextFormatsTest.aStrayLineAtTheStartOfAZeekBatchCostsNoRow`. `aStrayObjectBeforeZeekRowsWithoutAHeaderCostsNoRow` is expected to fail.

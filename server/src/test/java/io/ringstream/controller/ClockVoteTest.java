@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three members, of which node 2 has a wrong clock. */
 class ClockVoteTest {
@@ -218,6 +219,18 @@ class ClockVoteTest {
 
   private ClockReading jumped() {
     return new ClockReading(now(), now() - Duration.ofDays(5).toMillis(), true);
+  }
+
+  @Test
+  @ExpectedToFail("Clocks that are wrong alike from the first start are believed")
+  void clocksThatAreWrongAlikeFromTheFirstStartAreNotBelieved() {
+    errorMillis = Duration.ofDays(40).toMillis();
+    leadersErrorMillis = errorMillis;
+    ClusterClock[] clocks = {ofNode2, clock(() -> errorMillis), clock(() -> errorMillis)};
+
+    beat(clocks);
+
+    assertThat(clocks).noneMatch(it -> it.isAgreed() && it.millis() != now());
   }
 
   @Test

@@ -193,6 +193,24 @@ class MinimumAgeTest {
     assertThat(run().warnings()).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail("Real traffic that triples looks like a flood")
+  void norDoesAStreamThatTriples() {
+    IntStream.range(0, 30).forEach(day -> store(day < 10 ? 300 : 100, "history", day, day));
+
+    assertThat(run().warnings()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("A backlog that comes after newer links looks like a flood")
+  void norDoesABacklogThatComesAfterNewerLinks() {
+    IntStream.range(20, 40).forEach(day -> store(100, "history", day, day));
+    store(100, "history", 1, 1);
+    IntStream.range(2, 20).forEach(day -> store(100, "backlog", day, 0));
+
+    assertThat(run().warnings()).isEmpty();
+  }
+
   private void assertNoFloodAfter(int daysBefore, int gapDays) {
     IntStream.range(0, daysBefore)
         .map(day -> 20 + gapDays + day)
@@ -347,6 +365,27 @@ class MinimumAgeTest {
   }
 
   @Test
+  @ExpectedToFail("A larger import of days that are already stored looks like a backdated flood")
+  void norIsOneOfTwiceTheSize() {
+    IntStream.range(20, 45).forEach(day -> store(50, "history", day, 9));
+    IntStream.range(20, 45).forEach(day -> store(100, "second sensor", day, 8));
+
+    assertThat(run().warnings()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("A flood of under half the earlier rate passes for history, and displaces it")
+  void aSlowFloodCostsNoneOfTheHistory() {
+    IntStream.range(0, 40).forEach(day -> store(100, "history", day, day));
+    Set<Link> dueAnyway = Set.copyOf(droppedByAging());
+    IntStream.range(0, 20).forEach(day -> store(45, "flood", day, day));
+
+    assertThat(droppedByAging())
+        .filteredOn(link -> link.sensor().equals("history") && !dueAnyway.contains(link))
+        .isEmpty();
+  }
+
+  @Test
   @ExpectedToFail("Aging cannot thin links that share one time, so the disk fills")
   void linksThatShareOneTimeAreThinned() {
     Instant time = NOW.minus(Duration.ofDays(30));
@@ -375,6 +414,13 @@ class MinimumAgeTest {
       Instant received = NOW.minus(Duration.ofDays(daysSinceArrival));
       stored.add(new Link("a", "b" + i, time, sensor, List.of(), "", "token", received));
     }
+  }
+
+  private List<Link> droppedByAging() {
+    run();
+    return peers.waiting(SubmitJob.class).stream()
+        .flatMap(job -> matching(job.spec().formula()).stream())
+        .toList();
   }
 
   private static boolean isNoise(Link link) {

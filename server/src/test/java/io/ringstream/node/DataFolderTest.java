@@ -1,7 +1,9 @@
 package io.ringstream.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.metadata.TestMetadata;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DataFolderTest {
   @Test
@@ -46,6 +49,19 @@ class DataFolderTest {
 
     assertThat(Syncs.below(data, () -> new DataFolder(config, new ManualEventLoop())))
         .contains("", "forest", "forest/1", "forest/1/0");
+  }
+
+  /** Every write to that device fails as on a disk without a free byte. */
+  @Test
+  @ExpectedToFail("A node that has filled its disk cannot start, and so cannot purge")
+  void aFolderOpensWithoutAFreeByte(@TempDir Path data) throws Exception {
+    Path full = Path.of("/dev/full");
+    assumeTrue(Files.isWritable(full));
+    var config = Configs.of("c", 0, TestMetadata.members(1), data, Duration.ZERO, Duration.ZERO);
+    new DataFolderIdentity("c", 0).write(data.resolve("identity"));
+    Files.createSymbolicLink(data.resolve("identity" + DurableFiles.TEMPORARY_SUFFIX), full);
+
+    assertThatNoException().isThrownBy(() -> new DataFolder(config, new ManualEventLoop()));
   }
 
   @ParameterizedTest

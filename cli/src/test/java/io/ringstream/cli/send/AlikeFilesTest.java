@@ -7,6 +7,7 @@ import io.ringstream.api.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -141,6 +142,39 @@ class AlikeFilesTest extends FollowedLogFixture {
     rename("log.1");
 
     assertThat(read()).contains("e f");
+  }
+
+  @Test
+  @ExpectedToFail("If its copy moves during the search, an emptied log goes on in an earlier dump")
+  void dumpIsSentOnceThoughTheLogIsCopiedAgainWhileItsCopyIsSought() throws IOException {
+    Path copy = dir.resolve("log.1");
+    log.close();
+    var folder =
+        new LogFolder(path, dir, null) {
+          @Override
+          LogFile open(Sibling sibling) throws IOException {
+            if (sibling.path().equals(copy) && Files.notExists(dir.resolve("log.2"))) {
+              // The next copy gets the name and the inode of the one that was listed.
+              stamp(Files.copy(copy, dir.resolve("log.2")));
+              stamp(Files.write(copy, Files.readAllBytes(path)));
+              stamp(Files.writeString(path, SAME + "fourth dump\n"));
+            }
+            return super.open(sibling);
+          }
+        };
+    log = new FollowedLog(folder, Duration.ZERO, losses::add);
+    reader = new LogReader(log, null, losses::add);
+    log.start();
+    write(SAME + "first dump\n");
+    read();
+    copyAndEmpty("log.3");
+    write(SAME + "second dump\n");
+    Files.setLastModifiedTime(dir.resolve("log.3"), Files.getLastModifiedTime(path));
+    log.poll();
+    copyAndEmpty("log.1");
+    write(SAME + "third dump\n");
+
+    assertThat(read()).filteredOn(it -> it.endsWith("dump")).doesNotContain("first dump");
   }
 
   @Test

@@ -107,6 +107,24 @@ class MissedFilesTest extends FollowedLogFixture {
     assertThat(read()).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail("Only the newest 4,096 rotations are remembered")
+  void theOldestOfThousandsOfRotationsIsNotSentWhenItGetsANewTime() throws IOException {
+    for (int file = 0; file <= PassedFiles.MAX_PRESENT; file++) {
+      append("old." + file, "before " + file + "\n");
+    }
+    follow("old");
+    write("a b\n");
+    read();
+    rename("old.9999");
+    stamp(dir.resolve("old.0"));
+    stamp(dir.resolve("old.1"));
+
+    restart();
+
+    assertThat(read()).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 2000})
   @Timeout(300) // It syncs hundreds of files.

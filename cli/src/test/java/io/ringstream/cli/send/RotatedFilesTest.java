@@ -239,6 +239,22 @@ class RotatedFilesTest extends FollowedLogFixture {
     assertThat(losses).singleElement().asString().contains("lost");
   }
 
+  /** The log keeps its inode here. After renames, it may be given the same one again. */
+  @Test
+  @ExpectedToFail("A log that was empty and has the same inode passes for one that was not rotated")
+  void rotationWithAnExtensionAfterAnEmptyStartIsSentOrReported() throws IOException {
+    follow("app.log");
+    write("a b\n");
+    copyAndEmpty("app.1.log");
+    compress(dir.resolve("app.1.log"));
+    write("c d\n");
+
+    restart();
+    List<String> sent = read();
+
+    assertThat(sent.contains("a b") || !losses.isEmpty()).as("sent %s", sent).isTrue();
+  }
+
   @Test
   void copyInAnotherFolderIsReadAfterATruncation() throws IOException {
     Files.createDirectory(dir.resolve("old"));

@@ -133,6 +133,27 @@ class SyslogNgIT {
     }
   }
 
+  /** The first file is many times what the buffers hold, so the shipper cannot leave it. */
+  @Test
+  @ExpectedToFail("A shipper whose buffer is full skips a rotated file")
+  void losesNothingWhenItsBufferIsFullAcrossTwoRotations() throws IOException {
+    write(60_000, "x".repeat(200));
+    try (var doorman = new Doorman(cluster.endpoint(0).url(), Mood.PUSHING_BACK);
+        var _ = ship(_ -> doorman.url(), page -> page.replace("10737418240", "1048576"))) {
+      Await.until("a first try", doorman::pushedBack, count -> count > 0);
+      for (int rotation = 0; rotation < 2; rotation++) {
+        Files.move(log, folder.resolve("eve.json." + rotation));
+        Files.createFile(log);
+        write(100, "");
+      }
+      doorman.turn(Mood.OPEN);
+
+      Await.until("the newest file", () -> hasAnyOf(60_100, 60_200), it -> it);
+
+      assertThat(hasAnyOf(60_000, 60_100)).as("the file between them").isTrue();
+    }
+  }
+
   @Test
   @ExpectedToFail("With copytruncate, a shipper loses the records that it had not read")
   void losesNothingWhenItsLogIsCopiedAndEmptied() throws IOException {
@@ -214,6 +235,11 @@ class SyslogNgIT {
             .collect(joining());
     Io.run(() -> Files.writeString(log, lines, APPEND));
     written += count;
+  }
+
+  private boolean hasAnyOf(int firstRecord, int endRecord) {
+    return IntStream.range(firstRecord, endRecord)
+        .anyMatch(it -> cluster.client().connected("host:10.0.0.1", "domain:n" + it + ".example"));
   }
 
   private Answer.Summary awaitAll() {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TextFormatsTest {
   @Test
@@ -53,6 +54,16 @@ class TextFormatsTest {
   void anEdgeListWithWeightsForTimesGetsAWarning() {
     assertThat(read(as(BodyFormat.EDGES), "u v 0.5\nv w 3\n").warnings()).hasSize(1);
     assertThat(read(as(BodyFormat.EDGES), "u v\nv w 1767225600\n").warnings()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("A stray object makes Zeek's rows without a header pass for broken JSON")
+  void aStrayObjectBeforeZeekRowsWithoutAHeaderCostsNoRow() {
+    String bare = "1.0 Cabc 10.0.0.1 5000 10.0.0.2 80 tcp - 0.1 5 6 SF T F 0 ShAD 1 2 3 4 -";
+
+    ParsedBody body = read(as(BodyFormat.ZEEK), "{\"level\":\"warn\"}\n" + bare.replace(' ', '\t'));
+
+    assertThat(pairs(body)).as("%s", body.skipped()).containsExactly("host:10.0.0.1 host:10.0.0.2");
   }
 
   @Test

@@ -81,6 +81,15 @@ class CatchUpRoomTest {
     }
   }
 
+  /** A write takes none of the free space until it has reached the file. */
+  @Test
+  @ExpectedToFail("A gap and a log are given the same room, so a returning node fills its disk")
+  void roomForAWriteThatIsUnderWayIsNotGivenAgain(@TempDir Path folder) {
+    var room = new CatchUpRoom(folder.toFile(), _ -> 100 << 20, List.of());
+
+    assertThat(List.of(room.fits(60 << 20), room.fits(60 << 20))).containsExactly(true, false);
+  }
+
   private static String missEntries(InProcessGroup group, int away) throws InterruptedException {
     group.network = (from, to, _) -> from != away && to != away;
     group.fullDisk = group.folderOf(away);

@@ -88,6 +88,10 @@ final class InProcessGroup implements AutoCloseable {
   }
 
   Taker taker(int node, List<Integer> joiners) {
+    return taker(node, List.of(node), joiners);
+  }
+
+  Taker taker(int node, List<Integer> members, List<Integer> joiners) {
     Text machine = new Text();
     machines.put(node, machine);
     var endpoint = new LoopRpc(new FaultyRpc(node), new ThreadEventLoop("member-" + node));
@@ -104,7 +108,7 @@ final class InProcessGroup implements AutoCloseable {
       if (floor != null) {
         handle.learnFloor(floor);
       }
-      handle.take(List.of(node), joiners, false, RecoveryEpoch.ONLY);
+      handle.take(members, joiners, false, RecoveryEpoch.ONLY);
       loop.runFor(0);
       handle.taken().ifPresent(taken -> logs.put(node, taken.log()));
       return handle.taken().isPresent();

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ratis itself, as the only member of its group, on a network where nobody ever replies. */
 @Timeout(60)
@@ -102,6 +103,33 @@ class RatisLogTest {
     log.scrub();
 
     assertThat(peers.waiting(AppendErasure.class)).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("The scrub does not read the vote")
+  void aScrubFindsAFlippedBitInTheVote() throws IOException {
+    append(3, 1_000);
+    Path vote = RaftLogVerifier.foldersIn(folder).getFirst().resolve(RaftLogVerifier.VOTE);
+    byte[] sound = Files.readAllBytes(vote);
+    byte[] damaged = sound.clone();
+    damaged[damaged.length / 2] ^= 1;
+    Files.write(vote, damaged);
+
+    log.scrub();
+
+    assertThat(Files.readAllBytes(vote)).isEqualTo(sound);
+  }
+
+  @Test
+  @ExpectedToFail("A mark that lacks its last bytes passes for one that does not name its inode")
+  void checkFindsThatTheMarkIsCutShort() throws IOException {
+    append(3, 1_000);
+    Path own = RaftLogVerifier.foldersIn(folder).getFirst();
+    try (var mark = FileChannel.open(own.resolve(SyncMark.FILE), StandardOpenOption.WRITE)) {
+      mark.truncate(mark.size() - 3);
+    }
+
+    assertThat(LogRecovery.plan(own, true).repairable()).isNotEmpty();
   }
 
   @Test

@@ -111,6 +111,18 @@ class SecondMemberTest {
     assertThat(group.taker(0, List.of(1)).opens(null)).isTrue();
   }
 
+  /** The placement then names both as members, while the log names one. */
+  @Test
+  @ExpectedToFail("A shard of one that restarts waits for a dead joiner that is being replaced")
+  void withAWitnessTheFirstGoesOnThoughTheSecondIsBeingReplaced() throws Exception {
+    LogEntryId floor = group.append(FIRST, "second ");
+    group.stop(0);
+    group.stop(1);
+
+    assertThat(group.taker(0, BOTH, List.of(2)).opens(floor)).isTrue();
+    group.append(FIRST, "third");
+  }
+
   @Test
   void theFirstKeepsItsLogIfTheSecondHasNotJoined() throws Exception {
     group.stop(0);
