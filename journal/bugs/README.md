@@ -308,6 +308,8 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [`send --follow` skipped a rotated file because of its time](follow-skips-a-file-by-its-time.md)
 - [`send --follow` skipped a file that svlogd had rotated while it was down](follow-skips-a-missed-file-of-svlogd-in-silence.md)
 - [`send --follow` skipped a missed file that began with the same records as another](follow-skips-a-missed-dump.md)
+- [`send --follow` skipped a dump that was rotated as soon as it was written](follow-skips-a-dump-rotated-at-once.md)
+- [`send --follow` sends a rotated dump again if it is edited, or lacks a late line (open)](follow-repeats-a-changed-dump.md)
 - [`send --follow` sent old rotations again once their time had changed](follow-resends-old-rotations.md)
 - [`send --follow` sent a rotation in xz or bzip2 as records](follow-reads-xz-as-records.md)
 - [`send --follow` sends an edited log again (open)](follow-resends-an-edited-log.md)

@@ -1,5 +1,6 @@
 package io.ringstream.cli.send;
 
+import io.ringstream.cli.send.FileFinder.Search;
 import io.ringstream.cli.send.LogFolder.RotatingException;
 import io.ringstream.cli.send.LogFolder.Sibling;
 import io.ringstream.cli.send.PassedFiles.End;
@@ -31,6 +32,9 @@ final class AlikeFiles {
 
   /** The files that need not be compared again, unless they change. */
   private final Set<Version> compared = new HashSet<>();
+
+  /** The files like which no other rotation began, so that all need not be listed at each poll. */
+  private final Set<Version> withoutTwin = new HashSet<>();
 
   private final List<Copy> copies = new ArrayList<>();
 
@@ -86,14 +90,32 @@ final class AlikeFiles {
     }
   }
 
-  /** Opens a rotation that begins as a known file does, if it is a different one. */
-  Optional<LogFile> openIfDifferent(Sibling sibling, View view) throws IOException {
+  /**
+   * Opens a rotation that begins as a known file does, if it is a different one.
+   *
+   * @param all lists the older rotations too, which {@code recent} lacks
+   */
+  Optional<LogFile> openIfDifferent(Sibling sibling, View recent, Search<List<Sibling>> all)
+      throws IOException {
     if (!Fingerprint.isFull(sibling.head())
         || compared.contains(Version.of(sibling))
-        || view.open().anyMatch(it -> it.key().equals(sibling.key()))
-        || !(view.wasAway() || view.hasTwinOf(sibling))) {
+        || recent.open().anyMatch(it -> it.key().equals(sibling.key()))) {
       return Optional.empty();
     }
+    if (recent.wasAway() || recent.hasTwinOf(sibling)) {
+      return openIfDifferent(sibling, recent);
+    }
+    if (!withoutTwin.contains(Version.of(sibling))) {
+      var whole = new View(all.run(), recent.held(), recent.named(), false);
+      if (whole.hasTwinOf(sibling)) {
+        return openIfDifferent(sibling, whole);
+      }
+      withoutTwin.add(Version.of(sibling));
+    }
+    return Optional.empty();
+  }
+
+  private Optional<LogFile> openIfDifferent(Sibling sibling, View view) throws IOException {
     LogFile file = finder.openIfReadable(sibling).orElse(null);
     if (file == null) {
       return Optional.empty();
@@ -146,7 +168,9 @@ final class AlikeFiles {
     Predicate<Copy> isOrphan = it -> !open.contains(it.original());
     copies.stream().filter(isOrphan).map(Copy::version).forEach(compared::remove);
     copies.removeIf(isOrphan);
-    compared.retainAll(rotations.stream().map(Version::of).collect(Collectors.toSet()));
+    Set<Version> listed = rotations.stream().map(Version::of).collect(Collectors.toSet());
+    compared.retainAll(listed);
+    withoutTwin.retainAll(listed);
   }
 
   private sealed interface Verdict {

@@ -269,7 +269,7 @@ final class FollowedLog implements AutoCloseable {
   private void forgetDeletedFiles() throws IOException {
     try {
       if (passed.needsReview()) {
-        passed.forgetAllExcept(rotationsIn(folder.modifiedSince(0, 0)), soughtSinceMillis());
+        passed.forgetAllExcept(allRotations(), soughtSinceMillis());
       }
     } catch (RotatingException _) {
       // It can wait for the next listing.
@@ -331,6 +331,10 @@ final class FollowedLog implements AutoCloseable {
   /** The files that wait are not stored, so a restart must find them again. */
   private long soughtSinceMillis() {
     return files.stream().mapToLong(LogFile::bornMillis).reduce(unseenSinceMillis, Math::min);
+  }
+
+  private List<Sibling> allRotations() throws IOException {
+    return rotationsIn(folder.modifiedSince(0, 0));
   }
 
   private List<Sibling> rotationsIn(List<Sibling> siblings) {
@@ -417,7 +421,7 @@ final class FollowedLog implements AutoCloseable {
       }
       if (isKnown(sibling, named)) {
         var view = new AlikeFiles.View(rotations, held().toList(), named, wasAway);
-        alike.openIfDifferent(sibling, view).ifPresent(this::add);
+        alike.openIfDifferent(sibling, view, this::allRotations).ifPresent(this::add);
       } else {
         finder.openIfReadable(sibling).ifPresent(this::add);
       }

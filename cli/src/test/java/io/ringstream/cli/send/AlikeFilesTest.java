@@ -1,5 +1,6 @@
 package io.ringstream.cli.send;
 
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -10,6 +11,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Logs whose files all begin with the same records, as sorted dumps do. */
@@ -33,6 +36,24 @@ class AlikeFilesTest extends FollowedLogFixture {
     restart();
 
     assertThat(read()).hasSize(2001).contains("e f");
+    restart();
+    assertThat(read()).isEmpty();
+    assertThat(losses).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dumpThatComesAndGoesBetweenTwoPollsIsSent(boolean isCompressed) throws IOException {
+    for (int dump = 1; dump <= 4; dump++) {
+      write(SAME + "dump " + dump + "\n");
+      Path rotated = rename("log." + dump);
+      if (isCompressed) {
+        compress(rotated);
+      }
+
+      assertThat(read()).hasSize(2001).contains("dump " + dump);
+      assertThat(read()).isEmpty();
+    }
     restart();
     assertThat(read()).isEmpty();
     assertThat(losses).isEmpty();
@@ -175,6 +196,57 @@ class AlikeFilesTest extends FollowedLogFixture {
     write(SAME + "third dump\n");
 
     assertThat(read()).filteredOn(it -> it.endsWith("dump")).doesNotContain("first dump");
+  }
+
+  @Test
+  @ExpectedToFail("A dump that is rotated at once is skipped if no other is kept")
+  void dumpThatComesAndGoesIsSentThoughNoOtherIsKept() throws IOException {
+    write(SAME + "first dump\n");
+    read();
+    Path rotated = rename("log.1");
+    read();
+    Files.delete(rotated);
+    write(SAME + "c d\n");
+    rename("log.1");
+
+    assertThat(String.join("\n", read()) + losses).containsAnyOf("c d", "log.1 is not sent");
+  }
+
+  @Test
+  @ExpectedToFail("A rotated dump that was edited is sent again")
+  void dumpThatWasEditedIsNotSentAgain() throws IOException {
+    write(SAME + "secret line\nc d\n");
+    read();
+    Path rotated = rename("log.2");
+    write(SAME + "e f\n");
+    read();
+    Files.delete(rotated);
+    append("log.2", SAME + "c d\n");
+    rename("log.1");
+
+    assertThat(read()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("A compressed dump that lacks a late line is sent again after a restart")
+  void dumpThatWasCompressedBeforeItsLastLineIsNotSentAgain() throws IOException {
+    write(SAME + "first dump\n");
+    read();
+    Path rotated = rename("log.2");
+    write(SAME + "second dump\n");
+    read();
+    append("log.2", "late one\n");
+    read();
+    try (var writer = Files.newBufferedWriter(rotated, APPEND)) {
+      compress(rotated);
+      writer.write("late two\n");
+    }
+    read();
+    rename("log.1");
+
+    restart();
+
+    assertThat(read()).isEmpty();
   }
 
   @Test
