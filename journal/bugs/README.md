@@ -310,6 +310,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [`send --follow` skipped a missed file that began with the same records as another](follow-skips-a-missed-dump.md)
 - [`send --follow` skipped a dump that was rotated as soon as it was written](follow-skips-a-dump-rotated-at-once.md)
 - [`send --follow` sends a rotated dump again if it is edited, or lacks a late line (open)](follow-repeats-a-changed-dump.md)
+- [`send --follow` can open a later file in place of the one that it listed (open)](follow-opens-a-later-file-with-the-same-inode.md)
 - [`send --follow` sent old rotations again once their time had changed](follow-resends-old-rotations.md)
 - [`send --follow` sent a rotation in xz or bzip2 as records](follow-reads-xz-as-records.md)
 - [`send --follow` sends an edited log again (open)](follow-resends-an-edited-log.md)

@@ -1,5 +1,6 @@
 package io.ringstream.cli.send;
 
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -91,6 +92,38 @@ class MissedFilesTest extends FollowedLogFixture {
     lines.addAll(read());
 
     assertThat(lines).filteredOn("e,f"::equals).hasSize(2000);
+  }
+
+  @Test
+  @ExpectedToFail("A file that takes the name and the inode of a listed one is read in its place")
+  void missedFileIsSentThoughAnotherTakesItsNameAndInodeAsItIsOpened() throws IOException {
+    write("a b\n");
+    read();
+    rename("log.3");
+    write("c d\n");
+    Path missed = rename("log.1");
+    write("g h\n");
+    log.close();
+    var folder =
+        new LogFolder(path, dir, null) {
+          @Override
+          LogFile open(Sibling sibling) throws IOException {
+            if (sibling.path().equals(missed) && Files.notExists(dir.resolve("log.2.gz"))) {
+              // Overwriting stands for a later rotation that is given the inode that gzip freed.
+              compress(Files.copy(missed, dir.resolve("log.2"), COPY_ATTRIBUTES));
+              stamp(Files.writeString(missed, "e f\n"));
+            }
+            return super.open(sibling);
+          }
+        };
+    log = new FollowedLog(folder, Duration.ZERO, losses::add);
+    reader = new LogReader(log, null, losses::add);
+    reader.resume(state);
+
+    var lines = new ArrayList<>(read());
+    lines.addAll(read());
+
+    assertThat(lines).containsExactlyInAnyOrder("c d", "e f", "g h");
   }
 
   @Test
