@@ -264,6 +264,7 @@ public final class DirectoryServer {
   private boolean mustStop(long generation) {
     NodeReport.Disk measured = disk.get();
     return generation != metadataCache.metadata().serving().id()
+        && (measured.hasOnlyItsReserve() || measured.lastBytes() > 0)
         && measured.isNearItsLastByte(folders.forest().toFile().getUsableSpace());
   }
 }
