@@ -90,6 +90,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 
 ## Recovery
 
+- [A cut takes a disk's last byte for its journals (open)](cut-takes-the-last-byte-for-its-journals.md)
 - [After an upgrade, the larger reserve for a cut can stop answers](upgrade-with-the-larger-reserve-stops-answers.md)
 - [A cut did not fit on a disk that only the cluster had filled](ordinary-cut-fails-on-a-disk-that-the-cluster-filled.md)
 - [A follower without room asked for a snapshot only once](follower-short-of-room-asks-for-a-snapshot-only-once.md)

@@ -9,7 +9,8 @@
 **Fix.** The reserve goes by the files that last, and merges and jobs take their room from it (`ForestSize`). A job that outgrows it still stops before the disk's last bytes.
 Aging goes by the lowest fill of the last 3 s (`FreedSpace`), since a node can measure while a forest is being deleted.
 The same disks now read at most 68% during a mute. That rest is truly in use, by the second ring's journals.
+Two independent tests of this fix showed that it still set off aging near the threshold, also during the rebuild after an upgrade. So while a job builds a forest, aging acts only if a disk is full.
 
-**Test.** `DataFolderTest.mergesAndJobsTakeTheirRoomFromTheReserve` and `aJobThatOutgrowsTheReserveStillLeavesTheLastBytes`, and `PolicyUpdaterTest.agingGoesByAFillOnlyOnceItHasLasted`.
+**Test.** `DataFolderTest.mergesAndJobsTakeTheirRoomFromTheReserve` and `aJobThatOutgrowsTheReserveStillLeavesTheLastBytes`, and `PolicyUpdaterTest.agingGoesByAFillOnlyOnceItHasLasted` and `theRoomThatAJobTakesCountsOnlyIfLinksAreRefused`.
 
-**Cost.** Aging begins 3 s later. A heartbeat has one more field (protocol 7).
+**Cost.** Aging begins 3 s later. If jobs follow each other without a pause, it begins only at a full disk, so links are refused until its cut is done. A heartbeat has one more field (protocol 7).

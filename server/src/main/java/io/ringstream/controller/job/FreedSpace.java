@@ -42,8 +42,7 @@ final class FreedSpace {
   void observe(ClusterMetadata metadata) {
     long now = nowMillis.getAsLong();
     recentFills.headMap(now - MEASURED_WITHIN_MILLIS).clear();
-    recentFills.put(
-        now, disks(metadata).stream().mapToDouble(NodeReport.Disk::fill).max().orElse(0));
+    recentFills.put(now, lastingFill(metadata));
     // A member that returns with an old disk has yet to purge even the cuts that count as purged.
     int last =
         metadata.jobs().stream()
@@ -69,6 +68,17 @@ final class FreedSpace {
         Collections.min(recentFills.values()),
         disks(metadata).stream().anyMatch(NodeReport.Disk::full),
         nowMillis.getAsLong() - lastUnpurgedMillis < MEASURED_WITHIN_MILLIS);
+  }
+
+  /**
+   * A job takes room that it gives back, and aging's cut would have to wait for it anyway. So the
+   * fill during a job counts only if links are being refused.
+   */
+  private double lastingFill(ClusterMetadata metadata) {
+    List<NodeReport.Disk> disks = disks(metadata);
+    return metadata.generations().size() > 1 && disks.stream().noneMatch(NodeReport.Disk::full)
+        ? 0
+        : disks.stream().mapToDouble(NodeReport.Disk::fill).max().orElse(0);
   }
 
   private List<NodeReport.Disk> disks(ClusterMetadata metadata) {

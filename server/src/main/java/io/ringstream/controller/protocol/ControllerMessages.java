@@ -304,7 +304,7 @@ public final class ControllerMessages {
    * @param linksSaved all that were ever saved
    * @param linksStored those that no cut has dropped
    * @param diskFill that of the fullest disk among the nodes that are up, at its lowest in the last
-   *     seconds
+   *     seconds; 0 during a job, unless a disk is full
    * @param freeing a cut has taken effect, and {@code diskFill} may not show that yet
    */
   public record Usage(

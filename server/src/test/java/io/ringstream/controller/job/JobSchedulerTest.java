@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobSchedulerTest {
   private final NodeLiveness liveness = new NodeLiveness(() -> 0);
@@ -133,6 +134,17 @@ class JobSchedulerTest {
 
     assertThat(pendingState.metadata().jobs().getLast().state())
         .isInstanceOf(JobRecord.Failed.class);
+  }
+
+  @Test
+  @ExpectedToFail("A cut begins on a disk that has no room for its journals, and stops the node")
+  void aCutFailsIfADiskHasNoRoomForItsJournals() {
+    placeLargeCut(1);
+    reconciler.reconcile(pendingState, _ -> true);
+
+    reconcileWithUnused(1, requireNonNull(pendingState.metadata().building()), true);
+
+    assertThat(pendingState.metadata().building()).isNull();
   }
 
   @Test

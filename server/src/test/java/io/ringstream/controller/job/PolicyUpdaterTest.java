@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.api.Job;
 import io.ringstream.api.Policy;
+import io.ringstream.api.Status;
 import io.ringstream.controller.protocol.ControllerMessages.PolicyDecision;
 import io.ringstream.controller.protocol.ControllerMessages.SetPolicy;
+import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.forest.ForestTotals;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobMatchCounts;
@@ -98,6 +100,22 @@ class PolicyUpdaterTest extends JobQueueFixture {
     passTime(0);
 
     assertThat(scheduler.usage(state()).diskFill()).isEqualTo(0.9);
+  }
+
+  @Test
+  void theRoomThatAJobTakesCountsOnlyIfLinksAreRefused() {
+    place(cut("flood", "true"));
+    reconcile();
+    passTime(0);
+    passTime(0);
+    assertThat(scheduler.usage(state()).diskFill()).isZero();
+
+    nowMillis += FreedSpace.MEASURED_WITHIN_MILLIS + 1;
+    var full = new NodeReport.Disk(0.95, true);
+    liveness.heard(
+        0, new NodeReport(1, 1, full, 4, 0, List.of(), List.of(), List.of(), Status.Delays.NONE));
+
+    assertThat(scheduler.usage(state()).diskFill()).isEqualTo(0.95);
   }
 
   /** Node 1 stays away. */

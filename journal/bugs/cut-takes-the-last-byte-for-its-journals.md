@@ -1,0 +1,11 @@
+# A cut takes a disk's last byte for its journals
+
+**Found by** an independent test of full disks.
+
+**How it showed.** Another file left 60 MB free on a node with default stages. The cut that the status advised filled the disk, and the node stopped. Once there was room, the cut finished with the right count.
+
+**Cause.** By reading, only the directory's files of a job's forest stop at the margin. The journals of its ring do not, and a job fails for lack of room only after it has sealed a stage.
+
+**Fix.** None yet: **this is open.** A job could fail at once if a disk lacks the room for its first stages. That must still let a small store be cut.
+
+**Test.** `JobSchedulerTest.aCutFailsIfADiskHasNoRoomForItsJournals` is expected to fail.
