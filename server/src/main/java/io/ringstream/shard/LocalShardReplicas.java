@@ -203,7 +203,8 @@ public final class LocalShardReplicas {
 
   /**
    * A copy of a running node can have segments from before a purge, and the record of that purge.
-   * So a copy purges all jobs again, unless it is alone and has lost some of those.
+   * So a copy purges all jobs again, unless it is alone and has lost some of those. It repeats none
+   * that an earlier release has purged, since those could have another outcome now.
    */
   private ShardStateMachine newMachine(int shard) {
     ClusterMetadata metadata = metadataCache.metadata();
@@ -211,8 +212,9 @@ public final class LocalShardReplicas {
     boolean canGetAllJobs =
         metadata.members().size() > 1
             || metadataCache.archive().jobs().last() >= metadata.retiredJobs();
-    if (canGetAllJobs && logs.isCopy(folder(shard).resolve("log"))) {
-      machine.notePurged(0);
+    boolean knowsInheritedJobs = metadata.inheritedZones() != null;
+    if (canGetAllJobs && knowsInheritedJobs && logs.isCopy(folder(shard).resolve("log"))) {
+      machine.forgetPurgesAfter(metadata.jobsEndedBeforeUpgrade());
     }
     return machine;
   }

@@ -30,6 +30,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,9 +78,29 @@ class LocalShardReplicasTest {
   @CsvSource({"true, 0", "false, 7"})
   void aCopiedReplicaPurgesAllJobsAgain(boolean isCopy, long expected, @TempDir Path data)
       throws IOException {
+    ClusterMetadata metadata = TestMetadata.founding(3).retiring(5).withInheritedZones(Map.of());
+
+    assertThat(purgedAtOpening(metadata, isCopy, data)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 4, 4", "true, 9, 7", "false, 0, 7"})
+  void aCopiedReplicaRepeatsNoJobOfAnEarlierRelease(
+      boolean isTakenOver, int inherited, long expected, @TempDir Path data) throws IOException {
+    ClusterMetadata metadata =
+        TestMetadata.founding(3)
+            .retiring(5)
+            .withInheritedZones(isTakenOver ? Map.of() : null)
+            .withInheritedJobs(inherited);
+
+    assertThat(purgedAtOpening(metadata, true, data)).isEqualTo(expected);
+  }
+
+  /** What a replica that had purged seven jobs has on record when its log is opened. */
+  private long purgedAtOpening(ClusterMetadata metadata, boolean isCopy, Path data)
+      throws IOException {
     Path replica = Files.createDirectories(data.resolve("shard-0"));
     new ShardStateMachine(replica, 3).notePurged(7);
-    ClusterMetadata metadata = TestMetadata.founding(3).retiring(5);
     MetadataCache metadataCache = TestMetadata.metadataCache(data, metadata);
     NodeConfig config =
         Configs.of("c", 0, metadata.members(), data, Duration.ZERO, Duration.ofDays(1));
@@ -115,7 +136,7 @@ class LocalShardReplicasTest {
     assertThatThrownBy(() -> loop.runFor(500)).hasMessageContaining("opening");
 
     byte[] purged = ChecksummedFile.read(replica.resolve("purged"), ShardStateMachine.PURGED_MAGIC);
-    assertThat(ByteBuffer.wrap(purged).getLong()).isEqualTo(expected);
+    return ByteBuffer.wrap(purged).getLong();
   }
 
   private static <R> ReplicatedLog<R> noLog(

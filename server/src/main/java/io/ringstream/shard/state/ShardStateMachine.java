@@ -141,6 +141,11 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     purgedThrough = through;
   }
 
+  /** Has the jobs after the first {@code jobs} purged again. Call it before the log is opened. */
+  public void forgetPurgesAfter(int jobs) {
+    notePurged(Math.min(readPurged(), jobs));
+  }
+
   /**
    * Returns the result of an earlier attempt, or null if the batch is new and the table has room
    * for it.
