@@ -9,3 +9,5 @@
 - **Test:** `UpgradedJobsTest.aForestThatMayHaveMissedATagIsBuiltAgain`, which was expected to fail, and `CrashUpgradeIT`. On real processes, a mute of links without `keep` left 2 of 15 entities
   under 0.2.0 and after the upgrade. Now all 15 are back.
 - **Cost:** One rebuild at the upgrade, also for the many clusters that lost no tag, and one more entry in the list of cuts, which `CrashUpgradeIT` now expects. Until it is done, the old groups answer.
+- **Later:** An independent test of this fix read that a new hold cancelled that cut like any other. It no longer does (`thatRebuildOutlastsAHold`).
+- **Still open:** If that cut fails for lack of room, it is not ordered again, since it would fail again until the operator has made room. `thatRebuildIsTriedAgainIfItFails` is expected to fail.

@@ -32,6 +32,7 @@ public final class HoldUpdater {
     List<JobRecord> cuts =
         metadata.jobs().stream()
             .filter(job -> job.kind() == Job.Kind.CUT && !job.hasEnded())
+            .filter(cut -> !InheritedJobs.isRebuild(cut))
             .toList();
     List<String> ids = cuts.stream().map(cut -> cut.spec().id()).toList();
     var holds = new TreeMap<>(metadata.holds());

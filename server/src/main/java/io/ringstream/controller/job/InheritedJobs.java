@@ -88,6 +88,12 @@ public final class InheritedJobs {
             || (job.kind() == Job.Kind.CUT && job.number() > tagging.number()));
   }
 
+  /** Whether it is the upgrade's own cut, which drops nothing and so endangers no held link. */
+  static boolean isRebuild(JobRecord cut) {
+    return cut.spec().id().equals(REBUILD_ID)
+        && cut.spec().formula().equals(new Formula.Constant(false));
+  }
+
   /** A cut of no links builds the forest again, with a cut's care for the disks and the watches. */
   private static void orderRebuild(NextControllerState pendingState, long nowMillis) {
     ClusterMetadata metadata = pendingState.metadata();

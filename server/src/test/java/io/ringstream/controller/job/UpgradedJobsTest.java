@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ringstream.api.Job;
 import io.ringstream.api.Link;
 import io.ringstream.controller.protocol.ControllerMessages.CancelJob;
+import io.ringstream.controller.protocol.ControllerMessages.SetHold;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.JobRecord;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The controller starts with jobs as version 0.2.0 left them. */
 class UpgradedJobsTest extends JobQueueFixture {
@@ -151,6 +153,34 @@ class UpgradedJobsTest extends JobQueueFixture {
     assertThat(state().metadata().building()).isNotNull();
     assertThat(job("rebuild-after-upgrade").spec().formula())
         .isEqualTo(new Formula.Constant(false));
+  }
+
+  @Test
+  @ExpectedToFail("If the rebuild after an upgrade fails, nothing orders it again")
+  void thatRebuildIsTriedAgainIfItFails() {
+    layOutTheForest();
+    inherit(EVIDENCE, new JobRecord.Done(1, 0, 0, false));
+    inherit(cut("rest", SPARING), new JobRecord.Done(2, 0, 0, false));
+    upgrade();
+
+    JobRecord rebuild = job("rebuild-after-upgrade");
+    commit(next -> JobScheduler.end(next, rebuild, new JobRecord.Failed("No room.")));
+    reconcile();
+
+    assertThat(state().metadata().building()).isNotNull();
+  }
+
+  @Test
+  void thatRebuildOutlastsAHold() {
+    layOutTheForest();
+    inherit(EVIDENCE, new JobRecord.Done(1, 0, 0, false));
+    inherit(cut("rest", SPARING), new JobRecord.Done(2, 0, 0, false));
+    upgrade();
+
+    commit(next -> HoldUpdater.set(next, new SetHold("case", "true", 4, ADMIN, 0)));
+    reconcile();
+
+    assertThat(state().metadata().building()).isNotNull();
   }
 
   @Test

@@ -67,6 +67,17 @@ class TextFormatsTest {
   }
 
   @Test
+  @ExpectedToFail("After a header of TSV, JSON passes for stray lines unless its first has orig_h")
+  void indentedJsonAfterAZeekHeaderIsRead() {
+    String header = "#path\tconn\n#fields\tts\tid.orig_h\tid.resp_h\n";
+    String json =
+        "{\n\"ts\":1,\"id.orig_h\":\"10.0.0.1\",\"id.resp_h\":\"10.0.0.2\",\"_path\":\"conn\"}";
+
+    assertThat(pairs(read(as(BodyFormat.ZEEK), header + json)))
+        .containsExactly("host:10.0.0.1 host:10.0.0.2");
+  }
+
+  @Test
   void aStrayLineAtTheStartOfAZeekBatchCostsNoRow() {
     String header = "#path\tconn\n#fields\tts\tid.orig_h\tid.resp_h\n";
     String row = "1\t10.0.0.1\t10.0.0.2\n";
