@@ -21,6 +21,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [After a kill, an entry that was never synced was acknowledged](restart-acknowledges-unsynced-log-entry.md)
 - [A copy of a running node brought dropped links back, and let a cut drop held ones](copy-of-a-running-node-skips-a-purge.md)
 - [Moving a node's folder deleted links that a cut of 0.2.0 had kept](moved-folder-loses-what-an-old-cut-kept.md)
+- [A cluster of one that was copied with a damaged segment served none of its older links](copy-with-a-damaged-segment-never-serves.md)
 - [Two old disks and an absent member turned the controller back](two-old-disks-turn-the-controller-back.md)
 - [Old copies or empty folders of most members followed a leader that had been suspended](old-copies-follow-a-suspended-leader.md)
 - [A cluster of one forgot a hold that its own copy of the metadata still had](sole-member-forgets-a-change-that-its-node-has-seen.md)

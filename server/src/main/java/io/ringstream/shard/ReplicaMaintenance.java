@@ -272,14 +272,28 @@ final class ReplicaMaintenance {
     } else if (end > 0 && !store.discardDamaged()) {
       // A damaged file may hold dropped links, and also the last copy of others. So it stays, and
       // the cut is not purged, until another replica has replaced it or an operator has removed it.
+      noteRetiredJobs(now, metadata);
       rest();
     } else if (now.rules.cutsEnd() > 0 && !deleteAsideIf(() -> !mayNeedAside(metadata))) {
       // What was set aside may hold dropped links, and also the last copy of those in a gap.
+      noteRetiredJobs(now, metadata);
       rest();
     } else {
       machine.notePurged(now.through);
       purge = null;
       rest();
+    }
+  }
+
+  /**
+   * Files that are only kept hold back no retired job, or the sound segments would never be served.
+   * Such a job already counts as purged, and {@link #restore} applies it to all that it recovers.
+   */
+  private void noteRetiredJobs(Purge now, ClusterMetadata metadata) {
+    int retired = Math.min(now.through, metadata.retiredJobs());
+    if (machine.purgedThrough() < retired) {
+      machine.notePurged(retired);
+      purge = null;
     }
   }
 

@@ -7,6 +7,7 @@ import io.ringstream.api.Job;
 import io.ringstream.api.Link;
 import io.ringstream.forest.ForestTotals;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
@@ -119,12 +120,8 @@ class ReplicaMaintenanceTest {
 
   @Test
   void aCutIsNotPurgedWhileTheOnlyCopyOfADamagedSegmentIsKept() throws IOException {
-    Stores.save(machine.store(), 3, 1);
-    machine.store().closeSegment();
-    Path segment = Stores.segmentFiles(folder.resolve("links")).getFirst();
+    Path segment = saveDamagedSegment();
     byte[] bytes = Files.readAllBytes(segment);
-    bytes[40] ^= 1;
-    Files.write(segment, bytes);
 
     careAfter(Job.Kind.CUT, machine.store().end());
 
@@ -135,6 +132,39 @@ class ReplicaMaintenanceTest {
     Files.delete(kept);
     loop.runFor(1_000);
     assertThat(machine.purgedThrough()).isEqualTo(1);
+  }
+
+  /** A copied replica repeats such a cut, and serves none of its links until it is through. */
+  @Test
+  void aDamagedSegmentHoldsBackNoRetiredCut() throws IOException {
+    Path segment = saveDamagedSegment();
+    long[] scope = {machine.store().end()};
+    var spec = new JobSpec(Job.Kind.CUT, "id", "true", drop, null, "desk", 0);
+    var retired = new JobRecord(1, spec, 1, scope, new JobRecord.Done(2, 0, 0, true));
+    var later = new JobRecord(2, spec, 3, scope, new JobRecord.Done(4, 0, 0, false));
+    MetadataCache metadataCache =
+        TestMetadata.metadataCache(
+            folder, TestMetadata.founding(1).with(retired).with(later).retiring(1));
+    metadataCache
+        .archive()
+        .jobs()
+        .append(0, List.of(JobAndAuditArchive.entry(retired), JobAndAuditArchive.entry(later)));
+
+    maintain(metadataCache);
+    loop.runFor(2_000);
+
+    assertThat(machine.purgedThrough()).isEqualTo(1);
+    assertThat(Path.of(segment + ".damaged")).exists();
+  }
+
+  private Path saveDamagedSegment() throws IOException {
+    Stores.save(machine.store(), 3, 1);
+    machine.store().closeSegment();
+    Path segment = Stores.segmentFiles(folder.resolve("links")).getFirst();
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[40] ^= 1;
+    Files.write(segment, bytes);
+    return segment;
   }
 
   /** A reader gives way over 16 times in such a chunk. */
@@ -186,7 +216,10 @@ class ReplicaMaintenanceTest {
             .withPlacement(0, ReplicaPlacement.at(holders))
             .with(founding.serving().restartedFrom(fed))
             .with(new JobRecord(1, spec, 1, new long[] {scopeEnd}, done));
-    MetadataCache metadataCache = TestMetadata.metadataCache(folder, metadata);
+    maintain(TestMetadata.metadataCache(folder, metadata));
+  }
+
+  private void maintain(MetadataCache metadataCache) {
     var maintenance = new LoopRpc(new ManualRpc(), loop);
 
     new ReplicaMaintenance(
