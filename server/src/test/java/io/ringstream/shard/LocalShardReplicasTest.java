@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LocalShardReplicasTest {
   private final ManualEventLoop loop = new ManualEventLoop();
@@ -94,6 +95,20 @@ class LocalShardReplicasTest {
             .withInheritedJobs(inherited);
 
     assertThat(purgedAtOpening(metadata, true, data)).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedToFail("A replica whose record of purges is damaged repeats the jobs of 0.2.0")
+  void norDoesOneWhoseRecordOfPurgesIsDamaged(@TempDir Path replica) throws IOException {
+    new ShardStateMachine(replica, 3).notePurged(7);
+    byte[] record = Files.readAllBytes(replica.resolve("purged"));
+    record[record.length - 1] ^= 1;
+    Files.write(replica.resolve("purged"), record);
+
+    new ShardStateMachine(replica, 3).forgetPurgesAfter(4);
+
+    byte[] purged = ChecksummedFile.read(replica.resolve("purged"), ShardStateMachine.PURGED_MAGIC);
+    assertThat(ByteBuffer.wrap(purged).getLong()).isEqualTo(4);
   }
 
   /** What a replica that had purged seven jobs has on record when its log is opened. */
