@@ -9,7 +9,7 @@ import io.ringstream.platform.codec.CborCodec;
  */
 @JsonIgnoreProperties(ignoreUnknown = true) // Any release must be able to read its protocol.
 public record Handshake(int protocol, String cluster, int to, long clusterId) {
-  static final int PROTOCOL = 7;
+  static final int PROTOCOL = 8;
 
   Handshake withClusterId(long id) {
     return new Handshake(protocol, cluster, to, id);
