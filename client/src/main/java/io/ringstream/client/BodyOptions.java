@@ -3,7 +3,9 @@ package io.ringstream.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ringstream.api.Link;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param extras the further links to take from logs, such as {@code name-to-address}
  * @param skipErrors whether the links format skips unreadable records, as the others always do
  * @param defaultSensor for links that name none; otherwise they get the producer's name
+ * @param declared further query parameters, which state what the body cannot show
  */
 public record BodyOptions(
     String format,
@@ -22,7 +25,8 @@ public record BodyOptions(
     List<String> tags,
     List<String> extras,
     boolean skipErrors,
-    @Nullable String defaultSensor) {
+    @Nullable String defaultSensor,
+    Map<String, String> declared) {
   public static final BodyOptions LINKS = of("links");
 
   public BodyOptions(
@@ -34,13 +38,34 @@ public record BodyOptions(
     this(format, sensor, tags, extras, skipErrors, null);
   }
 
+  public BodyOptions(
+      String format,
+      @Nullable String sensor,
+      List<String> tags,
+      List<String> extras,
+      boolean skipErrors,
+      @Nullable String defaultSensor) {
+    this(format, sensor, tags, extras, skipErrors, defaultSensor, Map.of());
+  }
+
+  /** Adds a query parameter that states something about the body. A null value adds nothing. */
+  public BodyOptions declaring(String name, @Nullable String value) {
+    if (value == null) {
+      return this;
+    }
+    var more = new HashMap<>(declared);
+    more.put(name, value);
+    return new BodyOptions(
+        format, sensor, tags, extras, skipErrors, defaultSensor, Map.copyOf(more));
+  }
+
   /** Uses the end of {@code name} if the whole is too long for a sensor. */
   public BodyOptions withDefaultSensor(String name) {
     String end = name;
     while (end.getBytes(UTF_8).length > Link.MAX_SENSOR_BYTES) {
       end = end.substring(end.offsetByCodePoints(0, 1));
     }
-    return new BodyOptions(format, sensor, tags, extras, skipErrors, end);
+    return new BodyOptions(format, sensor, tags, extras, skipErrors, end, declared);
   }
 
   public static BodyOptions of(String format) {
@@ -51,6 +76,7 @@ public record BodyOptions(
     request.query("format", format);
     tags.forEach(tag -> request.query("tag", tag));
     extras.forEach(extra -> request.query("extra", extra));
+    declared.forEach(request::query);
     if (sensor != null) {
       request.query("sensor", sensor);
     }

@@ -11,6 +11,7 @@ import io.ringstream.cli.terminal.Home;
 import io.ringstream.client.BodyOptions;
 import io.ringstream.client.Ringstream;
 import io.ringstream.ingest.format.BodyFormat;
+import io.ringstream.ingest.format.Declarations;
 import io.ringstream.ingest.format.ParseOptions;
 import java.io.IOException;
 import java.time.Duration;
@@ -160,7 +161,8 @@ public final class KafkaCommand implements Callable<Integer> {
 
   private ParseOptions reading(BodyOptions options) {
     return new ParseOptions(
-        format, false, "", options.sensor(), options.tags(), Set.copyOf(options.extras()), 0);
+            format, false, "", options.sensor(), options.tags(), Set.copyOf(options.extras()), 0)
+        .with(new Declarations(options.declared()));
   }
 
   private static void requireExists(String topic, Consumer<?, ?> consumer) {

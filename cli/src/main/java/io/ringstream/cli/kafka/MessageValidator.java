@@ -79,7 +79,8 @@ final class MessageValidator {
             reading.extras(),
             0,
             "in use",
-            limits));
+            limits,
+            reading.declared()));
   }
 
   private void bisect(List<Message> messages, List<Message> readable, List<DeadLetter> dead) {

@@ -16,6 +16,7 @@ import io.ringstream.gateway.request.RequestDeadline;
 import io.ringstream.gateway.request.StrictDecoding;
 import io.ringstream.ingest.format.BodyFormat;
 import io.ringstream.ingest.format.BodyParser;
+import io.ringstream.ingest.format.Declarations;
 import io.ringstream.ingest.format.ParseOptions;
 import io.ringstream.ingest.format.ParsedBody;
 import io.ringstream.model.Batch;
@@ -34,6 +35,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +46,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IngestEndpoint implements AutoCloseable {
   public static final List<String> PARAMETERS =
-      List.of("format", "on_error", "tag", "sensor", "default_sensor", "extra");
+      Stream.concat(
+              Stream.of("format", "on_error", "tag", "sensor", "default_sensor", "extra"),
+              Declarations.NAMES.stream())
+          .toList();
 
   /** The cluster's result must reach the event loop before the request times out there. */
   private static final long REPLY_MARGIN_MILLIS = 500;
@@ -170,7 +175,8 @@ public final class IngestEndpoint implements AutoCloseable {
         Set.copyOf(query.all("extra")),
         cluster.nowMillis(),
         call.caller(),
-        call.limits());
+        call.limits(),
+        Declarations.from(query::optional));
   }
 
   /**

@@ -130,6 +130,8 @@ public final class BodyParser {
         .putString(Objects.requireNonNullElse(reading.sensor(), reading.defaultSensor()));
     hashAll(reading.tags());
     hashAll(new TreeSet<>(reading.extras()));
+    // No count goes first, so that a body without declarations keeps the hash that is stored.
+    reading.declared().parameters().forEach((name, value) -> hash.putString(name).putString(value));
   }
 
   private void hashAll(Collection<String> options) {

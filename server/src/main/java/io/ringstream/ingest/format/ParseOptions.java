@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param nowMillis when every link is received, and the time of those that have none
  * @param sender the name of the token that sent the body
  * @param limits those of that token
+ * @param declared what the sender states about the body
  */
 public record ParseOptions(
     BodyFormat format,
@@ -32,7 +33,8 @@ public record ParseOptions(
     Set<String> extras,
     long nowMillis,
     String sender,
-    Token.Limits limits) {
+    Token.Limits limits,
+    Declarations declared) {
 
   public ParseOptions {
     tags = List.copyOf(new LinkedHashSet<>(tags));
@@ -55,6 +57,35 @@ public record ParseOptions(
       Set<String> extras,
       long nowMillis) {
     this(format, skipErrors, defaultSensor, sensor, tags, extras, nowMillis, "", Token.Limits.NONE);
+  }
+
+  /** For a body about which nothing is declared. */
+  public ParseOptions(
+      BodyFormat format,
+      boolean skipErrors,
+      String defaultSensor,
+      @Nullable String sensor,
+      List<String> tags,
+      Set<String> extras,
+      long nowMillis,
+      String sender,
+      Token.Limits limits) {
+    this(
+        format,
+        skipErrors,
+        defaultSensor,
+        sensor,
+        tags,
+        extras,
+        nowMillis,
+        sender,
+        limits,
+        Declarations.NONE);
+  }
+
+  public ParseOptions with(Declarations stated) {
+    return new ParseOptions(
+        format, skipErrors, defaultSensor, sensor, tags, extras, nowMillis, sender, limits, stated);
   }
 
   private static void requireFits(String what, String text, int maxBytes) {
