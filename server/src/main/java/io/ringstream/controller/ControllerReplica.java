@@ -46,7 +46,6 @@ import io.ringstream.controller.protocol.ControllerMessages.SetToken;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.AuditEntryBuilder;
-import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.ControllerStateMachine;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
@@ -361,15 +360,7 @@ public final class ControllerReplica {
   private void found(ReplicatedLog<Boolean> log) {
     ClusterMetadata metadata = ClusterMetadata.founding(config.members(), newKey.get());
 
-    log.append(
-            CborCodec.encode(
-                new ControllerStateMachine.Round(
-                    1,
-                    MetadataUpdate.of(metadata, 0),
-                    ControllerState.Ledger.empty(metadata.shards().size()),
-                    List.of(),
-                    List.of(),
-                    0)))
+    log.append(CborCodec.encode(ControllerStateMachine.Round.founding(metadata)))
         .thenAccept(
             counted -> {
               if (counted) {

@@ -1,8 +1,12 @@
 package io.ringstream.metadata;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.ringstream.api.Job;
 import io.ringstream.model.Label;
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.MovedFields;
 import io.ringstream.platform.codec.StoredFormat;
 import io.ringstream.platform.config.MemoryBudget;
 import io.ringstream.platform.config.NodeAddress;
@@ -20,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -30,11 +35,12 @@ import org.jspecify.annotations.Nullable;
  * One immutable version of the cluster's metadata: members, placement, tokens, holds, policies and
  * jobs.
  *
+ * @param featureLevel which messages and stored formats the nodes may use; see {@link
+ *     FeatureLevels}
  * @param key the secret under which names are fingerprinted
  * @param draining members that are to hold nothing, so that they can be removed
  * @param removed former members, whose ids are never given again, for they might come back
- * @param serving the generation that answers
- * @param building the generation that the running job needs, or that replaces a lost forest
+ * @param forests by view
  * @param lastGenerationId the highest id that a generation has had
  * @param jobs by number: all after the retired ones, and the few of those that still matter
  * @param retiredJobs how many of the first jobs every member has purged and has in its archive
@@ -49,16 +55,19 @@ import org.jspecify.annotations.Nullable;
  * @param inheritedJobs how many of the first jobs had ended by then
  */
 @StoredFormat
+@MovedFields(
+    names = {"serving", "building"},
+    into = "/forests/" + Forest.MAIN_VIEW)
 public record ClusterMetadata(
     long version,
+    int featureLevel,
     Label key,
     List<NodeAddress> members,
     List<Integer> draining,
     List<Integer> removed,
     ReplicaPlacement control,
     List<ReplicaPlacement> shards,
-    ForestGeneration serving,
-    @Nullable ForestGeneration building,
+    Map<String, Forest> forests,
     long lastGenerationId,
     @JsonProperty("orders") List<JobRecord> jobs,
     @JsonProperty("retiredOrders") int retiredJobs,
@@ -88,6 +97,7 @@ public record ClusterMetadata(
   public ClusterMetadata {
     // Metadata versions saved by version 0.1 lack this field.
     slow = slow == null ? List.of() : slow;
+    featureLevel = Math.max(featureLevel, FeatureLevels.FIRST);
   }
 
   /** A new cluster: one shard for each founder, led by it and replicated to the next two. */
@@ -98,14 +108,14 @@ public record ClusterMetadata(
             .toList();
     return new ClusterMetadata(
         1,
+        FeatureLevels.SUPPORTED.newest(),
         key,
         founders,
         List.of(),
         List.of(),
         foundingPlacement(founders, 0),
         shards,
-        ForestGeneration.empty(1, 0, shards.size()),
-        null,
+        Map.of(Forest.MAIN_VIEW, new Forest(ForestGeneration.empty(1, 0, shards.size()), null)),
         1,
         List.of(),
         0,
@@ -195,19 +205,35 @@ public record ClusterMetadata(
     return member(node.id()).filter(known -> !known.equals(node)).isPresent();
   }
 
+  public Forest forest(String view) {
+    return Objects.requireNonNull(forests.get(view), view);
+  }
+
+  /** The main forest's generation that answers. */
+  public ForestGeneration serving() {
+    return forest(Forest.MAIN_VIEW).serving();
+  }
+
   /** Whether the generation being built is to replace a lost forest, and belongs to no job. */
   public boolean isReplacingForest() {
-    return building != null && building.jobsThrough() == serving.jobsThrough();
+    ForestGeneration building = building();
+    return building != null && building.jobsThrough() == serving().jobsThrough();
+  }
+
+  /** The main forest's next generation. */
+  public @Nullable ForestGeneration building() {
+    return forest(Forest.MAIN_VIEW).building();
   }
 
   /** Starts a new generation in place of any that is being built. No id is ever used twice. */
   public ClusterMetadata building(int jobsThrough) {
-    long id = withGenerations(serving, building).lastGenerationId + 1;
-    return withGenerations(serving, ForestGeneration.empty(id, jobsThrough, shards.size()));
+    long id = withGenerations(serving(), building()).lastGenerationId + 1;
+    return withGenerations(serving(), ForestGeneration.empty(id, jobsThrough, shards.size()));
   }
 
+  /** The generations of all forests. */
   public List<ForestGeneration> generations() {
-    return building == null ? List.of(serving) : List.of(serving, building);
+    return forests.values().stream().flatMap(forest -> forest.generations().stream()).toList();
   }
 
   public Optional<ForestGeneration> generation(long id) {
@@ -380,30 +406,28 @@ public record ClusterMetadata(
   }
 
   public ClusterMetadata withPlacement(int group, ReplicaPlacement placement) {
-    if (group == CONTROLLER_GROUP) {
-      return edit(copy -> copy.control = placement);
-    }
-    var changed = new ArrayList<>(shards);
-    changed.set(group, placement);
-    return edit(copy -> copy.shards = List.copyOf(changed));
+    return edit(copy -> copy.place(group, placement));
   }
 
+  /** Replaces both generations of the main forest. */
   public ClusterMetadata withGenerations(
       ForestGeneration answering, @Nullable ForestGeneration next) {
     long lastId = Math.max(lastGenerationId, next == null ? answering.id() : next.id());
     return edit(
         copy -> {
-          copy.serving = answering;
-          copy.building = next;
+          copy.forests = new TreeMap<>(forests);
+          copy.forests.put(Forest.MAIN_VIEW, new Forest(answering, next));
           copy.lastGenerationId = lastId;
         });
   }
 
   /** Replaces the generation that has the same id. */
   public ClusterMetadata with(ForestGeneration changed) {
-    return changed.id() == serving.id()
-        ? withGenerations(changed, building)
-        : withGenerations(serving, changed);
+    checkArgument(
+        generation(changed.id()).isPresent(), "no forest has generation %s", changed.id());
+    var all = new TreeMap<>(forests);
+    all.replaceAll((_, forest) -> forest.with(changed));
+    return edit(copy -> copy.forests = all);
   }
 
   public ClusterMetadata withJobs(List<JobRecord> all) {

@@ -3,6 +3,7 @@ package io.ringstream.metadata;
 import io.ringstream.model.Label;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.predicate.ZoneOffsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -10,14 +11,14 @@ import org.jspecify.annotations.Nullable;
 /** A mutable copy of a {@link ClusterMetadata}, so that a change names only the fields it sets. */
 final class MetadataBuilder {
   long version;
+  int featureLevel;
   private final Label key;
   List<NodeAddress> members;
   List<Integer> draining;
   List<Integer> removed;
   ReplicaPlacement control;
   List<ReplicaPlacement> shards;
-  ForestGeneration serving;
-  @Nullable ForestGeneration building;
+  Map<String, Forest> forests;
   long lastGenerationId;
   List<JobRecord> jobs;
   int retiredJobs;
@@ -33,14 +34,14 @@ final class MetadataBuilder {
 
   MetadataBuilder(ClusterMetadata from) {
     version = from.version();
+    featureLevel = from.featureLevel();
     key = from.key();
     members = from.members();
     draining = from.draining();
     removed = from.removed();
     control = from.control();
     shards = from.shards();
-    serving = from.serving();
-    building = from.building();
+    forests = from.forests();
     lastGenerationId = from.lastGenerationId();
     jobs = from.jobs();
     retiredJobs = from.retiredJobs();
@@ -55,17 +56,27 @@ final class MetadataBuilder {
     inheritedJobs = from.inheritedJobs();
   }
 
+  void place(int group, ReplicaPlacement placement) {
+    if (group == ClusterMetadata.CONTROLLER_GROUP) {
+      control = placement;
+    } else {
+      var changed = new ArrayList<>(shards);
+      changed.set(group, placement);
+      shards = List.copyOf(changed);
+    }
+  }
+
   ClusterMetadata build() {
     return new ClusterMetadata(
         version,
+        featureLevel,
         key,
         members,
         draining,
         removed,
         control,
         shards,
-        serving,
-        building,
+        forests,
         lastGenerationId,
         jobs,
         retiredJobs,

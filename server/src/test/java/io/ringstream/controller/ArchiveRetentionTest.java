@@ -10,7 +10,6 @@ import io.ringstream.controller.job.JobScheduler;
 import io.ringstream.controller.protocol.ControllerMessages.HistoryPage;
 import io.ringstream.controller.protocol.ControllerMessages.PullHistory;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
-import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.ControllerStateMachine;
 import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
@@ -19,7 +18,6 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
-import io.ringstream.metadata.MetadataUpdate;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.rpc.RpcException;
@@ -46,14 +44,7 @@ class ArchiveRetentionTest {
   @BeforeEach
   void found(@TempDir Path folder) {
     machine.apply(
-        CborCodec.encode(
-            new ControllerStateMachine.Round(
-                1,
-                MetadataUpdate.of(TestMetadata.founding(3), 0),
-                ControllerState.Ledger.empty(3),
-                List.of(),
-                List.of(),
-                0)));
+        CborCodec.encode(ControllerStateMachine.Round.founding(TestMetadata.founding(3))));
     IntStream.range(0, 3)
         .forEach(node -> histories.add(new JobAndAuditArchive(folder.resolve("n" + node))));
   }

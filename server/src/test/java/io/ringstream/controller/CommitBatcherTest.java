@@ -6,7 +6,6 @@ import io.ringstream.api.Refusal;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.ControllerStateMachine;
 import io.ringstream.controller.state.NextControllerState;
-import io.ringstream.metadata.MetadataUpdate;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.loop.ManualEventLoop;
@@ -41,14 +40,7 @@ class CommitBatcherTest {
   static ControllerStateMachine founded(int nodes) {
     var machine = new ControllerStateMachine();
     machine.apply(
-        CborCodec.encode(
-            new ControllerStateMachine.Round(
-                1,
-                MetadataUpdate.of(TestMetadata.founding(nodes), 0),
-                ControllerState.Ledger.empty(nodes),
-                List.of(),
-                List.of(),
-                0)));
+        CborCodec.encode(ControllerStateMachine.Round.founding(TestMetadata.founding(nodes))));
     return machine;
   }
 

@@ -104,6 +104,12 @@ public final class AuditEntryBuilder {
     notePolicies(before.policies(), after.policies());
     noteTokens(before.accessTokens(), after.accessTokens());
     noteMembers(before, after);
+    if (after.featureLevel() != before.featureLevel()) {
+      add(
+          "upgrade.finalized",
+          Integer.toString(after.featureLevel()),
+          "from feature level " + before.featureLevel());
+    }
   }
 
   private void noteHolds(Map<String, StoredHold> before, Map<String, StoredHold> after) {

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.ringstream.api.AuditEntry;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.MetadataChange;
+import io.ringstream.metadata.MetadataChanges;
 import io.ringstream.metadata.MetadataUpdate;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.codec.StoredFormat;
@@ -24,11 +26,15 @@ public final class ControllerStateMachine implements ReplicatedStateMachine<Bool
   /**
    * A log entry with the outcome of one round. It is applied only if it directly follows the state
    * from which it was computed.
+   *
+   * @param revision the whole metadata. A cluster's first round has it, as do the rounds in which
+   *     versions before 0.3 changed the metadata.
    */
   @StoredFormat
   public record Round(
       long round,
       @Nullable MetadataUpdate revision,
+      List<MetadataChange> metadataChanges,
       ControllerState.Ledger ledger,
       List<AuditEntry> recorded,
       List<WatchLogRecord> watchChanges,
@@ -36,6 +42,18 @@ public final class ControllerStateMachine implements ReplicatedStateMachine<Bool
     /** An entry of version 0.1 has no changes to watches. */
     public Round {
       watchChanges = Objects.requireNonNullElse(watchChanges, List.of());
+    }
+
+    /** The first round of a cluster. */
+    public static Round founding(ClusterMetadata metadata) {
+      return new Round(
+          1,
+          MetadataUpdate.of(metadata, 0),
+          List.of(),
+          ControllerState.Ledger.empty(metadata.shards().size()),
+          List.of(),
+          List.of(),
+          0);
     }
   }
 
@@ -63,7 +81,7 @@ public final class ControllerStateMachine implements ReplicatedStateMachine<Bool
         new ControllerState(
             next.round(),
             revision == null
-                ? requireNonNull(metadata)
+                ? MetadataChanges.apply(next.metadataChanges(), requireNonNull(metadata))
                 : revision.applyTo(metadata == null ? List.of() : metadata.jobs()).orElseThrow(),
             next.ledger(),
             AuditEntryBuilder.extended(

@@ -5,6 +5,7 @@ import io.ringstream.api.Refusal;
 import io.ringstream.controller.protocol.WatermarkRange;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.MetadataChanges;
 import io.ringstream.metadata.MetadataUpdate;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.platform.codec.CborCodec;
@@ -92,9 +93,9 @@ public final class NextControllerState {
   }
 
   /**
-   * Changes the metadata, for things that users may add without limit. Every metadata update
-   * repeats the policies and the jobs that are not settled, and must fit a log entry with room to
-   * spare for the cluster's own repairs.
+   * Changes the metadata, for things that users may add without limit. Every update that a node is
+   * sent repeats the policies and the jobs that are not settled. It must fit a message, and a
+   * round's changes a log entry, with room to spare for the cluster's own repairs.
    */
   public void reviseIfItFits(ClusterMetadata next) {
     reviseWithin(ReplicatedLog.MAX_ENTRY_BYTES / 2, next);
@@ -224,7 +225,8 @@ public final class NextControllerState {
     checkpoints.keySet().removeIf(id -> metadata.generation(id).isEmpty());
     return new ControllerStateMachine.Round(
         before.round() + 1,
-        metadata == before.metadata() ? null : revision(metadata),
+        null,
+        MetadataChanges.between(before.metadata(), metadata),
         ledger(),
         audit.entries(),
         watchChanges,

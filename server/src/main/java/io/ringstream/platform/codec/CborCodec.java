@@ -39,7 +39,9 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li><b>Add a field.</b> Older data lacks it, and reads as 0, false, null if it is {@code
  *       Nullable}, or an empty string, list, set or map. Any other default belongs in the record's
- *       compact constructor.
+ *       compact constructor. If a release with feature levels has the record, mark the field {@link
+ *       Since}.
+ *   <li><b>Move fields into a nested record.</b> Name them in {@link MovedFields}.
  *   <li><b>Retire a field.</b> Name it in {@code @JsonIgnoreProperties} on the record. It is then
  *       skipped in older data, and its name can never be used again.
  *   <li><b>Rename in Java.</b> Keep the stored name with {@code @JsonProperty} on the field, or
@@ -93,6 +95,7 @@ public final class CborCodec {
   public static ObjectMapper newMapper() {
     return CBORMapper.builder()
         .addModule(new JavaTimeModule())
+        .addModule(MovedFieldsReader.module())
         .annotationIntrospector(new Conventions())
         .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
         .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)

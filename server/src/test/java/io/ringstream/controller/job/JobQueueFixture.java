@@ -16,7 +16,6 @@ import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.JobAndAuditArchive.Lookup;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
-import io.ringstream.metadata.MetadataUpdate;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.predicate.Formula;
@@ -39,14 +38,7 @@ abstract class JobQueueFixture {
 
   JobQueueFixture() {
     machine.apply(
-        CborCodec.encode(
-            new ControllerStateMachine.Round(
-                1,
-                MetadataUpdate.of(TestMetadata.founding(2), 0),
-                ControllerState.Ledger.empty(2),
-                List.of(),
-                List.of(),
-                0)));
+        CborCodec.encode(ControllerStateMachine.Round.founding(TestMetadata.founding(2))));
   }
 
   ControllerState state() {

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +31,10 @@ class PinnedNamesTest {
   private static final Path WIRE = Path.of("src/test/resources/wire-names.txt");
   private static final boolean NEW_PROTOCOL = Boolean.getBoolean("ringstream.newProtocol");
   private static final boolean PIN = Boolean.getBoolean("ringstream.pin");
+
+  /** By the newest release in the changelog, the feature level whose formats are then fixed. */
+  private static final Map<String, Integer> RELEASED_LEVELS = Map.of("0.2.1", 0, "0.3.0", 1);
+
   private static final JavaClasses PRODUCT =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -51,6 +56,7 @@ class PinnedNamesTest {
   @Test
   void everyStoredNameIsPinned() throws IOException {
     var pinned = new TreeSet<>(Files.readAllLines(STORED));
+    requireThatTheLastReleaseReads(storedSchema(), pinned);
     if (PIN) {
       pinned.addAll(storedSchema().lines());
       Files.write(STORED, pinned);
@@ -69,6 +75,7 @@ class PinnedNamesTest {
         .map(JavaClass::reflect)
         .forEach(schema::addRequest);
     var pinned = new TreeSet<String>(NEW_PROTOCOL ? List.of() : Files.readAllLines(WIRE));
+    requireThatTheLastReleaseReads(schema, pinned);
     if (PIN) {
       pinned.addAll(schema.lines());
       Files.write(WIRE, pinned);
@@ -81,6 +88,44 @@ class PinnedNamesTest {
                 + " make sure that Handshake.PROTOCOL is higher than in the last release, and run"
                 + " bin/pin-names -Dringstream.newProtocol")
         .isEmpty();
+  }
+
+  private static void requireThatTheLastReleaseReads(Schema schema, TreeSet<String> pinned)
+      throws IOException {
+    String release =
+        Files.readAllLines(Path.of("../CHANGELOG.md")).stream()
+            .filter(line -> line.startsWith("## ") && !line.contains("unreleased"))
+            .findFirst()
+            .orElseThrow()
+            .split(" ")[1];
+
+    assertThat(RELEASED_LEVELS).containsKey(release);
+    assertThat(schema.fieldsUnknownAt(RELEASED_LEVELS.get(release), pinned))
+        .as("new fields that version %s would refuse. Mark them @Since a later level", release)
+        .isEmpty();
+  }
+
+  record Grown(long before, @Since(2) long count, @Since(2) List<String> names) {}
+
+  record Original(long before) {}
+
+  @Test
+  void aFieldThatIsAddedToAReleasedRecordMustWaitForALaterLevel() {
+    var schema = new Schema(List.of(Grown.class));
+    var pinned = List.of("PinnedNamesTest.Grown field before long");
+
+    assertThat(schema.fieldsUnknownAt(1, pinned)).isEmpty();
+    assertThat(schema.fieldsUnknownAt(2, pinned)).hasSize(2);
+  }
+
+  @Test
+  void suchAFieldIsNotWrittenUntilItHasAValue() {
+    var unused = new Grown(7, 0, List.of());
+    var used = new Grown(7, 1, List.of("a"));
+
+    assertThat(CborCodec.encode(unused)).isEqualTo(CborCodec.encode(new Original(7)));
+    assertThat(CborCodec.decode(CborCodec.encode(unused), Grown.class)).isEqualTo(unused);
+    assertThat(CborCodec.decode(CborCodec.encode(used), Grown.class)).isEqualTo(used);
   }
 
   record Renamed(long after) {}

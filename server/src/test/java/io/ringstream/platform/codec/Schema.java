@@ -7,10 +7,14 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import io.ringstream.platform.rpc.RpcRequest;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -22,6 +26,7 @@ final class Schema {
 
   private final SortedSet<String> lines = new TreeSet<>();
   private final Set<String> retired = new HashSet<>();
+  private final Map<String, Integer> levelsOfFields = new HashMap<>();
   private final Set<String> labels = new HashSet<>();
   private final Set<Class<?>> visited = new HashSet<>();
 
@@ -50,6 +55,16 @@ final class Schema {
         || !labels.contains(words[0]);
   }
 
+  /** The new fields of pinned records that a release of that level would be given, and refuse. */
+  List<String> fieldsUnknownAt(int releasedLevel, Collection<String> pinned) {
+    Set<String> records =
+        pinned.stream().map(line -> line.split(" ")[0]).collect(Collectors.toSet());
+    return levelsOfFields.keySet().stream()
+        .filter(line -> !pinned.contains(line) && records.contains(line.split(" ")[0]))
+        .filter(line -> levelsOfFields.get(line) <= releasedLevel)
+        .toList();
+  }
+
   private String visit(Class<?> type) {
     if (!type.getName().startsWith("io.ringstream.")) {
       return type.getSimpleName();
@@ -75,11 +90,18 @@ final class Schema {
   private void visitFields(Class<?> type, String label) {
     for (BeanPropertyDefinition field :
         MAPPER.getSerializationConfig().introspect(MAPPER.constructType(type)).findProperties()) {
-      lines.add(label + " field " + field.getName() + " " + visit(field.getPrimaryType()));
+      String line = label + " field " + field.getName() + " " + visit(field.getPrimaryType());
+      lines.add(line);
+      Since since = field.getPrimaryMember().getAnnotation(Since.class);
+      levelsOfFields.put(line, since == null ? FeatureLevels.FIRST : since.value());
       JsonAlias former = field.getPrimaryMember().getAnnotation(JsonAlias.class);
       if (former != null) {
         Stream.of(former.value()).forEach(name -> retired.add(label + " " + name));
       }
+    }
+    MovedFields moved = type.getAnnotation(MovedFields.class);
+    if (moved != null) {
+      Stream.of(moved.names()).forEach(name -> retired.add(label + " " + name));
     }
     JsonIgnoreProperties ignored = type.getAnnotation(JsonIgnoreProperties.class);
     if (ignored != null) {

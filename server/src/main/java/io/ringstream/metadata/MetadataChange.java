@@ -1,0 +1,46 @@
+package io.ringstream.metadata;
+
+import io.ringstream.platform.config.NodeAddress;
+import io.ringstream.predicate.ZoneOffsets;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change to the metadata, as the controller logs it. {@link MetadataChanges} derives and
+ * applies them. A record with an id and a null value removes what had that id.
+ */
+public sealed interface MetadataChange {
+  record FeatureLevel(int level) implements MetadataChange {}
+
+  record Members(List<NodeAddress> members, List<Integer> draining, List<Integer> removed)
+      implements MetadataChange {}
+
+  record SlowNodes(List<SlowNode> nodes) implements MetadataChange {}
+
+  record Placement(int group, ReplicaPlacement placement) implements MetadataChange {}
+
+  record ForestOfView(String view, @Nullable Forest forest) implements MetadataChange {}
+
+  record LastGeneration(long id) implements MetadataChange {}
+
+  /** Adds a job, or replaces the one with its number. */
+  record Job(JobRecord job) implements MetadataChange {}
+
+  record JobState(int number, JobRecord.State state) implements MetadataChange {}
+
+  record RetiredJobs(int count, List<Integer> forgotten) implements MetadataChange {}
+
+  record FailedTaggings(List<Integer> numbers, List<JobRecord> retired) implements MetadataChange {}
+
+  record Hold(String id, @Nullable StoredHold hold) implements MetadataChange {}
+
+  record Policy(String id, @Nullable StoredPolicy policy) implements MetadataChange {}
+
+  record Tokens(AccessTokens tokens) implements MetadataChange {}
+
+  record UpgradeTime(long millis) implements MetadataChange {}
+
+  record InheritedJobs(@Nullable Map<String, ZoneOffsets> zones, int count)
+      implements MetadataChange {}
+}

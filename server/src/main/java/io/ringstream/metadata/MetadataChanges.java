@@ -1,0 +1,164 @@
+package io.ringstream.metadata;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the step from one version of the metadata to the next into {@link MetadataChange} records,
+ * and back. A new field of the metadata needs a record, and a line in each direction here.
+ */
+public final class MetadataChanges {
+  private final ClusterMetadata before;
+  private final ClusterMetadata after;
+  private final List<MetadataChange> found = new ArrayList<>();
+
+  private MetadataChanges(ClusterMetadata before, ClusterMetadata after) {
+    this.before = before;
+    this.after = after;
+  }
+
+  /** The records that lead from one to the other. Their versions are not compared. */
+  public static List<MetadataChange> between(ClusterMetadata before, ClusterMetadata after) {
+    if (before == after) {
+      return List.of();
+    }
+    List<MetadataChange> changes = new MetadataChanges(before, after).compare();
+    checkState(
+        apply(changes, before).withVersion(after.version()).equals(after),
+        "a change to the metadata has no record, and would be lost");
+    return changes;
+  }
+
+  /** The next version of the metadata, or the same one if there is no change. */
+  public static ClusterMetadata apply(List<MetadataChange> changes, ClusterMetadata metadata) {
+    if (changes.isEmpty()) {
+      return metadata;
+    }
+    var next = new MetadataBuilder(metadata);
+    next.version++;
+    changes.forEach(change -> apply(change, next));
+    return next.build();
+  }
+
+  private static void apply(MetadataChange change, MetadataBuilder next) {
+    switch (change) {
+      case MetadataChange.FeatureLevel it -> next.featureLevel = it.level();
+      case MetadataChange.Members it -> {
+        next.members = it.members();
+        next.draining = it.draining();
+        next.removed = it.removed();
+      }
+      case MetadataChange.SlowNodes it -> next.slow = it.nodes();
+      case MetadataChange.Placement it -> next.place(it.group(), it.placement());
+      case MetadataChange.ForestOfView it ->
+          next.forests = with(next.forests, it.view(), it.forest());
+      case MetadataChange.LastGeneration it -> next.lastGenerationId = it.id();
+      case MetadataChange.Job it -> editJobs(next, jobs -> jobs.put(it.job().number(), it.job()));
+      case MetadataChange.JobState it ->
+          editJobs(
+              next, jobs -> jobs.computeIfPresent(it.number(), (_, job) -> job.in(it.state())));
+      case MetadataChange.RetiredJobs it -> {
+        next.retiredJobs = it.count();
+        editJobs(next, jobs -> it.forgotten().forEach(jobs::remove));
+      }
+      case MetadataChange.FailedTaggings it -> {
+        next.failedTaggings = it.numbers();
+        next.retiredFailures = it.retired();
+      }
+      case MetadataChange.Hold it -> next.holds = with(next.holds, it.id(), it.hold());
+      case MetadataChange.Policy it -> next.policies = with(next.policies, it.id(), it.policy());
+      case MetadataChange.Tokens it -> next.accessTokens = it.tokens();
+      case MetadataChange.UpgradeTime it -> next.upgradedMillis = it.millis();
+      case MetadataChange.InheritedJobs it -> {
+        next.inheritedZones = it.zones();
+        next.inheritedJobs = it.count();
+      }
+    }
+  }
+
+  private List<MetadataChange> compare() {
+    compareWhole(it -> new MetadataChange.FeatureLevel(it.featureLevel()));
+    compareWhole(it -> new MetadataChange.Members(it.members(), it.draining(), it.removed()));
+    compareWhole(it -> new MetadataChange.SlowNodes(it.slow()));
+    for (int group : after.groups()) {
+      compareWhole(it -> new MetadataChange.Placement(group, it.placement(group)));
+    }
+    compareById(ClusterMetadata::forests, MetadataChange.ForestOfView::new);
+    compareWhole(it -> new MetadataChange.LastGeneration(it.lastGenerationId()));
+    compareJobs();
+    compareWhole(
+        it -> new MetadataChange.FailedTaggings(it.failedTaggings(), it.retiredFailures()));
+    compareById(ClusterMetadata::holds, MetadataChange.Hold::new);
+    compareById(ClusterMetadata::policies, MetadataChange.Policy::new);
+    compareWhole(it -> new MetadataChange.Tokens(it.accessTokens()));
+    compareWhole(it -> new MetadataChange.UpgradeTime(it.upgradedMillis()));
+    compareWhole(it -> new MetadataChange.InheritedJobs(it.inheritedZones(), it.inheritedJobs()));
+    return found;
+  }
+
+  private void compareWhole(Function<ClusterMetadata, MetadataChange> part) {
+    MetadataChange wanted = part.apply(after);
+    if (!wanted.equals(part.apply(before))) {
+      found.add(wanted);
+    }
+  }
+
+  private <V> void compareById(
+      Function<ClusterMetadata, Map<String, V>> part,
+      BiFunction<String, @Nullable V, MetadataChange> change) {
+    Map<String, V> known = part.apply(before);
+    Map<String, V> wanted = part.apply(after);
+    for (String id : new TreeSet<>(Sets.union(known.keySet(), wanted.keySet()))) {
+      if (!Objects.equals(known.get(id), wanted.get(id))) {
+        found.add(change.apply(id, wanted.get(id)));
+      }
+    }
+  }
+
+  /** A job's predicate and holds can take hundreds of kilobytes, so they are logged only once. */
+  private void compareJobs() {
+    SortedMap<Integer, JobRecord> unmatched = byNumber(before.jobs());
+    for (JobRecord job : after.jobs()) {
+      JobRecord known = unmatched.remove(job.number());
+      if (known == null || !known.in(job.state()).equals(job)) {
+        found.add(new MetadataChange.Job(job));
+      } else if (!known.state().equals(job.state())) {
+        found.add(new MetadataChange.JobState(job.number(), job.state()));
+      }
+    }
+    if (!unmatched.isEmpty() || before.retiredJobs() != after.retiredJobs()) {
+      found.add(
+          new MetadataChange.RetiredJobs(after.retiredJobs(), List.copyOf(unmatched.keySet())));
+    }
+  }
+
+  private static void editJobs(MetadataBuilder next, Consumer<Map<Integer, JobRecord>> edit) {
+    SortedMap<Integer, JobRecord> jobs = byNumber(next.jobs);
+    edit.accept(jobs);
+    next.jobs = List.copyOf(jobs.values());
+  }
+
+  private static SortedMap<Integer, JobRecord> byNumber(List<JobRecord> jobs) {
+    var byNumber = new TreeMap<Integer, JobRecord>();
+    jobs.forEach(job -> byNumber.put(job.number(), job));
+    return byNumber;
+  }
+
+  private static <V> Map<String, V> with(Map<String, V> known, String id, @Nullable V value) {
+    var all = new TreeMap<>(known);
+    all.compute(id, (_, _) -> value);
+    return all;
+  }
+}

@@ -1,0 +1,33 @@
+package io.ringstream.platform.codec;
+
+/**
+ * A range of feature levels. A level stands for one set of messages and stored formats, like
+ * Kafka's metadata version. The controller commits the cluster's level, and every node writes and
+ * sends only what that level has. So releases whose ranges include it can run side by side, and
+ * open each other's folders.
+ */
+public record FeatureLevels(int oldest, int newest) {
+  /** The level of version 0.3. Earlier versions had none, and reach it as they are upgraded. */
+  public static final int FIRST = 1;
+
+  /** The levels at which this release can run. */
+  public static final FeatureLevels SUPPORTED = new FeatureLevels(FIRST, 1);
+
+  public boolean includes(int level) {
+    return oldest <= level && level <= newest;
+  }
+
+  public boolean overlaps(FeatureLevels other) {
+    return oldest <= other.newest && other.oldest <= newest;
+  }
+
+  /** The levels that remain once a cluster has reached that one, since it never goes back. */
+  public FeatureLevels from(int reached) {
+    return new FeatureLevels(Math.max(oldest, reached), newest);
+  }
+
+  @Override
+  public String toString() {
+    return oldest == newest ? "level " + oldest : "levels " + oldest + " to " + newest;
+  }
+}
