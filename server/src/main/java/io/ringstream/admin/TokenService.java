@@ -131,19 +131,24 @@ public final class TokenService implements ClusterApi.Tokens {
   }
 
   private Optional<Token> yetToOffer(AccessTokens accessTokens) {
-    // A removed node is not told which hashes have been offered.
+    // A node that is no member is not told which hashes have been offered.
+    ClusterMetadata metadata = metadataCache.latest();
+    boolean isOutside = metadata != null && metadata.member(self).isEmpty();
     return configured.filter(
-        first -> !controller.isRemoved() && !accessTokens.configured().contains(first.sha256()));
+        first -> !isOutside && !accessTokens.configured().contains(first.sha256()));
   }
 
   /** The metadata shows when the controller has accepted the offer, so the reply is not needed. */
   private void offer() {
-    yetToOffer(accessTokens())
+    ClusterMetadata metadata = metadataCache.latest();
+    if (metadata == null || metadata.member(self).isEmpty()) {
+      loop.after(OFFER_EVERY_MILLIS, this::offer);
+      return;
+    }
+    yetToOffer(metadata.accessTokens())
         .ifPresent(
             first -> {
-              if (metadataCache.latest() != null) {
-                controller.call(new OfferToken(self, first), OFFER_EVERY_MILLIS);
-              }
+              controller.call(new OfferToken(self, first), OFFER_EVERY_MILLIS);
               loop.after(OFFER_EVERY_MILLIS, this::offer);
             });
   }

@@ -42,12 +42,10 @@ final class ArchiveRetention {
    */
   HistoryPage pull(ControllerState state, PullHistory request) {
     ClusterMetadata metadata = state.metadata();
-    if (metadata.removed().contains(request.node())) {
+    if (metadata.member(request.node()).isEmpty()) {
       return new HistoryPage(List.of(), List.of(), false);
     }
-    if (metadata.member(request.node()).isPresent()) {
-      saved.put(request.node(), request);
-    }
+    saved.put(request.node(), request);
     boolean hasJobs = request.jobs() >= metadata.retiredJobs();
     boolean hasAudit = request.audit() >= state.auditArchived();
     return new HistoryPage(

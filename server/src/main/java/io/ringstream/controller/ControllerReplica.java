@@ -49,7 +49,6 @@ import io.ringstream.controller.state.AuditEntryBuilder;
 import io.ringstream.controller.state.ControllerStateMachine;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
-import io.ringstream.metadata.MetadataUpdate;
 import io.ringstream.metadata.ReplicaPlacement;
 import io.ringstream.model.Label;
 import io.ringstream.platform.codec.CborCodec;
@@ -296,16 +295,11 @@ public final class ControllerReplica {
 
   private MetadataResponse metadataResponse(GetMetadata ask) {
     ClusterMetadata metadata = metadataCache.latest();
-    if (metadata != null && metadata.removed().contains(config.id())) {
-      throw RpcException.declined("this node has been removed, and its metadata is incomplete");
-    }
     if (metadata != null && soleMemberGuard.mustKeepSilent(metadata)) {
       throw RpcException.declined("this node is opening its log of the controller");
     }
     return new MetadataResponse(
-        metadata != null && metadata.version() > ask.knownVersion()
-            ? MetadataUpdate.pageFor(ask.node(), metadata, ask.endedJobs())
-            : null,
+        metadata == null ? null : PeerMetadata.passOn(config.id(), metadata, ask).orElse(null),
         configured(),
         client.isControllerReachable());
   }

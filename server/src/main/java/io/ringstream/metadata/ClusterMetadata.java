@@ -374,8 +374,8 @@ public record ClusterMetadata(
   }
 
   /**
-   * What a removed node is told: no token, and no predicate of a job, hold or policy. It must
-   * neither pass that on, nor read links by it.
+   * What a node that is no member is told: no token, and no predicate of a job, hold or policy. It
+   * must neither pass that on, nor read links by it.
    */
   ClusterMetadata withoutSecrets() {
     return edit(

@@ -28,9 +28,9 @@ public record MetadataUpdate(
     return with(metadata, leftOut, metadata.jobs(leftOut, metadata.placedJobs()), false);
   }
 
-  /** The next page for that node. One that has been removed gets no secrets. */
+  /** The next page for that node. Only a member gets the secrets. */
   public static MetadataUpdate pageFor(int node, ClusterMetadata metadata, int endedJobsKnown) {
-    return metadata.removed().contains(node)
+    return metadata.member(node).isEmpty()
         ? of(metadata.withoutSecrets(), 0)
         : page(metadata, endedJobsKnown);
   }

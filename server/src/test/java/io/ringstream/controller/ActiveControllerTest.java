@@ -46,7 +46,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How the active controller turns the reports of three shards into watermarks. */
 class ActiveControllerTest {
@@ -222,7 +221,6 @@ class ActiveControllerTest {
   }
 
   @Test
-  @ExpectedToFail("A node that waits to be added gets the hashes of tokens")
   void aNodeThatWaitsToBeAddedIsNotSentTokens() {
     controller.tokens(
         Author.cluster("test"), state -> AccessTokenUpdater.set(state, admin("root")));

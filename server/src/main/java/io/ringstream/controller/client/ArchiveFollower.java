@@ -10,6 +10,7 @@ import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.rpc.RpcException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -63,7 +64,8 @@ public final class ArchiveFollower {
     }
     List<Integer> members = metadata.memberIds();
     int peer = members.get(Math.floorMod(maintenance.self() + turn, members.size()));
-    return maintenance.call(peer, new CopyHistory(pull.jobs(), pull.audit()), TIMEOUT_MILLIS);
+    return maintenance.call(
+        peer, new CopyHistory(pull.node(), pull.jobs(), pull.audit()), TIMEOUT_MILLIS);
   }
 
   /** The audit log comes first, because a new replica of a shard waits only for the jobs. */
@@ -83,6 +85,9 @@ public final class ArchiveFollower {
   }
 
   private HistoryPage readPage(CopyHistory request) {
+    if (metadataCache.metadata().member(request.node()).isEmpty()) {
+      throw RpcException.declined("only members get the jobs and the audit log");
+    }
     return new HistoryPage(
         archive.jobs().after(request.jobs(), PAGE_BYTES),
         archive.audit().after(request.audit(), PAGE_BYTES),

@@ -383,8 +383,11 @@ public final class ControllerMessages {
    */
   public record PullHistory(int node, long jobs, long audit) implements RpcRequest<HistoryPage> {}
 
-  /** Asks any node for the records of its archive that follow the given numbers. */
-  public record CopyHistory(long jobs, long audit) implements RpcRequest<HistoryPage> {}
+  /**
+   * Asks any node for the records of its archive that follow the given numbers. {@code node} is the
+   * asker, and must be a member.
+   */
+  public record CopyHistory(int node, long jobs, long audit) implements RpcRequest<HistoryPage> {}
 
   /** If {@code needsPeer}, the controller no longer has some of the records that come next. */
   public record HistoryPage(
