@@ -1,5 +1,6 @@
 package io.ringstream.ingest.format;
 
+import io.ringstream.ingest.format.field.AccountNames;
 import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.field.EntityNameNormalizer;
 import io.ringstream.ingest.format.field.LinkFieldBuffer;
@@ -15,7 +16,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts a log event into links, as the table in docs/formats.md specifies. */
 final class EventToLinks {
+  /**
+   * In 1973. An earlier time comes from a clock that was never set: such a clock stands at the year
+   * 1, 1601 or 1970, or counts from 1970 since its device started.
+   */
+  private static final long FIRST_LIKELY_MILLIS = 100_000_000_000L;
+
+  private static final String EARLY_WARNING =
+      "Some records have no time later than 1973. Their links were saved with those dates, so a cut by age will drop them. Check the sensor's clock.";
+
   private record Pair(String src, String dst) {}
+
+  private interface Normalizer {
+    @Nullable String entityOf(String value) throws BadRecordException;
+  }
 
   private final ParsedBodyBuilder packer;
   private final Set<OptionalLinkKind> extras = EnumSet.noneOf(OptionalLinkKind.class);
@@ -34,8 +48,8 @@ final class EventToLinks {
     pairs.clear();
     switch (event) {
       case LogEvent.Connection(Ends ends, String protocol, String port) ->
-          hosts(ends, LinkKinds.connection(protocol, port));
-      case LogEvent.Alert(Ends ends) -> hosts(ends, LinkKinds.ALERT);
+          connect(ends, LinkKinds.connection(protocol, port));
+      case LogEvent.Alert(Ends ends) -> connect(ends, LinkKinds.ALERT);
       case LogEvent.Question question -> question(question);
       case LogEvent.Answer answer -> answer(answer);
       case LogEvent.Visit visit -> visit(visit);
@@ -44,21 +58,20 @@ final class EventToLinks {
     }
   }
 
-  private void hosts(Ends ends, String ofKind) throws BadRecordException {
-    join(host(ends.client()), host(ends.server()));
+  private void connect(Ends ends, String ofKind) throws BadRecordException {
+    join(hosts(ends.clients()), hosts(ends.servers()));
     finish(ends, ofKind, SkipReason.NO_ADDRESS);
   }
 
   private void question(LogEvent.Question question) throws BadRecordException {
-    String client = host(question.ends().client());
-    for (String name : question.names()) {
-      join(client, EntityNameNormalizer.domain(name));
-    }
+    List<String> clients = hosts(question.ends().clients());
+    List<String> names = entities(question.names(), EntityNameNormalizer::domain);
+    joinToNames(question.ends(), clients, names);
     joinAnswers(question.names(), question.answers());
     finish(
         question.ends(),
         LinkKinds.DNS,
-        client == null ? SkipReason.NO_ADDRESS : SkipReason.NO_NAME);
+        clients.isEmpty() ? SkipReason.NO_ADDRESS : SkipReason.NO_NAME);
   }
 
   private void answer(LogEvent.Answer answer) throws BadRecordException {
@@ -66,20 +79,22 @@ final class EventToLinks {
     finish(answer.ends(), LinkKinds.DNS, SkipReason.DNS_ANSWER);
   }
 
-  private void joinAnswers(List<String> names, List<String> answers) {
+  private void joinAnswers(List<String> names, List<String> answers) throws BadRecordException {
     if (extras.contains(OptionalLinkKind.NAME_TO_ADDRESS) && !names.isEmpty()) {
-      String name = EntityNameNormalizer.domain(names.getFirst());
-      answers.forEach(answer -> join(name, EntityNameNormalizer.host(answer)));
+      join(
+          entities(names.subList(0, 1), EntityNameNormalizer::domain),
+          entities(answers, EntityNameNormalizer::host));
     }
   }
 
   private void visit(LogEvent.Visit visit) throws BadRecordException {
-    String client = host(visit.ends().client());
-    String name = EntityNameNormalizer.server(visit.serverName());
-    join(client, name);
-    joinToServer(OptionalLinkKind.NAME_TO_ADDRESS, name, visit.ends());
-    joinToServer(OptionalLinkKind.CLIENT_TO_SERVER, client, visit.ends());
-    finish(visit.ends(), visit.kind(), client == null ? SkipReason.NO_ADDRESS : SkipReason.NO_NAME);
+    List<String> clients = hosts(visit.ends().clients());
+    List<String> name = entities(List.of(visit.serverName()), EntityNameNormalizer::server);
+    joinToNames(visit.ends(), clients, name);
+    joinToServers(OptionalLinkKind.NAME_TO_ADDRESS, name, visit.ends());
+    joinToServers(OptionalLinkKind.CLIENT_TO_SERVER, clients, visit.ends());
+    finish(
+        visit.ends(), visit.kind(), clients.isEmpty() ? SkipReason.NO_ADDRESS : SkipReason.NO_NAME);
   }
 
   private void logon(LogEvent.Logon logon) throws BadRecordException {
@@ -87,30 +102,47 @@ final class EventToLinks {
       packer.skip(SkipReason.FAILED_LOGON);
       return;
     }
-    String address = host(logon.ends().client());
-    // Windows gives a logon at the console this address, which would join those of every machine.
-    String client =
-        address != null && EntityNameNormalizer.isOfEveryMachine(address) ? null : address;
-    String account = EntityNameNormalizer.account(logon.user(), logon.realm());
-    join(account, client);
-    joinToServer(OptionalLinkKind.ACCOUNT_TO_SERVER, account, logon.ends());
-    joinToServer(OptionalLinkKind.CLIENT_TO_SERVER, client, logon.ends());
+    List<String> clients = hosts(logon.ends().clients());
+    String name = AccountNames.of(logon.user(), logon.realm());
+    List<String> account = name == null ? List.of() : List.of(name);
+    join(account, clients);
+    joinToServers(OptionalLinkKind.ACCOUNT_TO_SERVER, account, logon.ends());
+    joinToServers(OptionalLinkKind.CLIENT_TO_SERVER, clients, logon.ends());
     finish(
         logon.ends(),
         LinkKinds.LOGON,
-        account == null ? SkipReason.NO_ACCOUNT : SkipReason.NO_ADDRESS);
+        account.isEmpty() ? SkipReason.NO_ACCOUNT : SkipReason.NO_ADDRESS);
   }
 
-  private void joinToServer(OptionalLinkKind extra, @Nullable String entity, Ends ends)
+  /**
+   * A name that was asked for over loopback, as through a local resolver or proxy, is linked to
+   * itself. That joins nobody, and a watch on the name still sees it.
+   */
+  private void joinToNames(Ends ends, List<String> clients, List<String> names)
       throws BadRecordException {
-    if (extras.contains(extra)) {
-      join(entity, host(ends.server()));
+    if (clients.isEmpty() && !ends.clients().isEmpty()) {
+      names.forEach(name -> pairs.add(new Pair(name, name)));
+    } else {
+      join(clients, names);
     }
   }
 
-  private void join(@Nullable String one, @Nullable String other) {
-    if (one != null && other != null) {
-      pairs.add(new Pair(one, other));
+  private void joinToServers(OptionalLinkKind extra, List<String> entities, Ends ends)
+      throws BadRecordException {
+    if (extras.contains(extra)) {
+      join(entities, hosts(ends.servers()));
+    }
+  }
+
+  private void join(List<String> sources, List<String> destinations) throws BadRecordException {
+    if (sources.size() > 1 && destinations.size() > 1) {
+      throw new BadRecordException(
+          "both ends have several values, and the record does not say which belong together");
+    }
+    for (String source : sources) {
+      for (String destination : destinations) {
+        pairs.add(new Pair(source, destination));
+      }
     }
   }
 
@@ -120,7 +152,7 @@ final class EventToLinks {
       packer.skip(ifNone);
       return;
     }
-    long timeMillis = TimestampParser.ofLog(ends.time());
+    long timeMillis = timeOf(ends);
     // The first pair is checked below, while nothing has been given yet.
     for (Pair pair : pairs.subList(1, pairs.size())) {
       src.set(pair.src());
@@ -131,6 +163,21 @@ final class EventToLinks {
     for (Pair pair : pairs) {
       packer.link(src.set(pair.src()), dst.set(pair.dst()), timeMillis, ownSensor, List.of(), kind);
     }
+    if (timeMillis < FIRST_LIKELY_MILLIS) {
+      packer.warn(EARLY_WARNING);
+    }
+  }
+
+  /** Returns the first of a record's times that is likely to be right, or else the latest. */
+  private static long timeOf(Ends ends) throws BadRecordException {
+    if (ends.times().isEmpty()) {
+      throw new BadRecordException("time is missing");
+    }
+    long latestMillis = Long.MIN_VALUE;
+    for (int at = 0; at < ends.times().size() && latestMillis < FIRST_LIKELY_MILLIS; at++) {
+      latestMillis = Math.max(latestMillis, TimestampParser.ofLog(ends.times().get(at)));
+    }
+    return latestMillis;
   }
 
   /** A name that no link could have is passed over, for it should not cost the record its links. */
@@ -142,9 +189,28 @@ final class EventToLinks {
     }
   }
 
-  private static @Nullable String host(String address) throws BadRecordException {
+  /** Returns each host of these addresses once, and leaves out loopback. */
+  private List<String> hosts(List<String> addresses) throws BadRecordException {
+    List<String> hosts = entities(addresses, EventToLinks::requireHost);
+    return hosts.size() < 2 ? hosts : hosts.stream().distinct().toList();
+  }
+
+  /** Returns the hosts or domains that these values name, and leaves out loopback. */
+  private List<String> entities(List<String> values, Normalizer normalizer)
+      throws BadRecordException {
+    var entities = new ArrayList<String>(values.size());
+    for (String value : values) {
+      String entity = normalizer.entityOf(value);
+      if (entity != null && !EntityNameNormalizer.isOfEveryMachine(entity)) {
+        entities.add(entity);
+      }
+    }
+    return entities;
+  }
+
+  private static String requireHost(String address) throws BadRecordException {
     String host = EntityNameNormalizer.host(address);
-    if (host == null && !EntityNameNormalizer.isBlank(address)) {
+    if (host == null) {
       throw new BadRecordException("an address is neither IPv4 nor IPv6");
     }
     return host;

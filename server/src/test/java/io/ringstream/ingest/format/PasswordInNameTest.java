@@ -3,7 +3,6 @@ package io.ringstream.ingest.format;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PasswordInNameTest {
   @Test
@@ -35,13 +34,14 @@ class PasswordInNameTest {
         .containsExactly(expected);
   }
 
+  /** A stated limit: the record of a user called Autumn2031 would be the same. */
   @Test
-  @ExpectedToFail("A password that was typed into the user name of a logon becomes an entity")
-  void aPasswordIsNotSaved() {
+  void aPasswordTypedAsTheNameIsAnAccountOnlyIfTheLogonSucceeded() {
     String record =
-        "{'_path':'ntlm','ts':1,'id.orig_h':'10.0.0.1','success':true,'username':'ann hunter2'}";
+        "{'_path':'ntlm','ts':1,'id.orig_h':'10.0.0.%d','success':%b,'username':'Autumn2031'}";
+    String log = Bodies.json(record.formatted(1, true) + record.formatted(2, false));
 
-    assertThat(Bodies.pairs(Bodies.read(Bodies.as(BodyFormat.ZEEK), Bodies.json(record))))
-        .noneMatch(pair -> pair.contains("hunter2"));
+    assertThat(Bodies.pairs(Bodies.read(Bodies.as(BodyFormat.ZEEK), log)))
+        .containsExactly("account:autumn2031 host:10.0.0.1");
   }
 }

@@ -3,7 +3,7 @@ package io.ringstream.ingest.format;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Code;
-import io.ringstream.ingest.format.field.EntityNameNormalizer;
+import io.ringstream.ingest.format.field.AccountNames;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -28,8 +28,7 @@ class SlowInputTest {
   void aLongNameIsStillFoldedAsAShortOneIs() {
     String user = "ΟΔΥΣΣΕΑΣ İ ΝΙΚΟΣ.Π ".repeat(10);
 
-    assertThat(EntityNameNormalizer.account(user, ""))
-        .isEqualTo("account:" + user.toLowerCase(Locale.ROOT));
+    assertThat(AccountNames.of(user, "")).isEqualTo("account:" + user.toLowerCase(Locale.ROOT));
   }
 
   @Test

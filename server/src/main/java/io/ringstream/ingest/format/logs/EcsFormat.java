@@ -5,6 +5,9 @@ import io.ringstream.ingest.format.field.EntityNameNormalizer;
 import io.ringstream.ingest.format.field.LinkKinds;
 import io.ringstream.ingest.format.logs.LogEvent.Ends;
 import io.ringstream.ingest.format.logs.LogSchema.Field;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Parses events of the Elastic Common Schema, in which no single field gives the type of an event.
@@ -12,7 +15,9 @@ import io.ringstream.ingest.format.logs.LogSchema.Field;
 public final class EcsFormat implements LogFormat {
   private static final LogSchema SCHEMA = new LogSchema();
   private static final Field TIME = SCHEMA.field("@timestamp");
-  private static final Field START = SCHEMA.field("event.start");
+  private static final Field TIMES = SCHEMA.field("@timestamp", "event.created", "event.ingested");
+  private static final Field TRAFFIC_TIMES =
+      SCHEMA.field("event.start", "@timestamp", "event.created", "event.ingested");
   private static final Field SENSOR =
       SCHEMA.field("observer.name", "observer.hostname", "host.name", "agent.name");
   private static final Field TRANSPORT = SCHEMA.field("network.transport", "network.iana_number");
@@ -25,18 +30,43 @@ public final class EcsFormat implements LogFormat {
   private static final Side SERVER = Side.of("server");
   private static final Side SOURCE = Side.of("source");
   private static final Side DESTINATION = Side.of("destination");
-  private static final Field OF_DNS = SCHEMA.field("dns.question.name", "dns.type", "dns.id");
-  private static final Field QUERY = SCHEMA.field("dns.question.name");
+  private static final Field OF_DNS =
+      SCHEMA.field(
+          "dns.question.name", "zeek.dns.query", "suricata.eve.dns.rrname", "dns.type", "dns.id");
+  private static final Field QUERY =
+      SCHEMA.field("dns.question.name", "zeek.dns.query", "suricata.eve.dns.rrname");
   private static final Field ANSWERS = SCHEMA.field("dns.resolved_ip", "dns.answers.data");
-  private static final Field TLS_NAME = SCHEMA.field("tls.client.server_name");
-  private static final Field URL_DOMAIN = SCHEMA.field("url.domain");
+  private static final Field TLS_NAME =
+      SCHEMA.field(
+          "tls.client.server_name",
+          "zeek.ssl.server.name",
+          "zeek.ssl.server_name",
+          "suricata.eve.tls.sni",
+          "suricata.eve.quic.sni");
+  private static final Field HTTP_HOST =
+      SCHEMA.field(
+          "url.domain",
+          "zeek.http.host",
+          "suricata.eve.http.hostname",
+          "http.request.headers.host");
+  private static final Field URL = SCHEMA.field("url.full", "url.original");
   private static final Field SERVER_DOMAIN = SCHEMA.field("server.domain", "destination.domain");
-  private static final Field TARGET_USER = SCHEMA.field("user.target.name");
-  private static final Field TARGET_REALM = SCHEMA.field("user.target.domain");
-  private static final Field USER = SCHEMA.field("user.name");
-  private static final Field WINDOWS_PACKAGE =
-      SCHEMA.field("winlog.event_data.AuthenticationPackageName");
-  private static final Field REALM = SCHEMA.field("user.domain");
+  private static final Field APPLICATION =
+      SCHEMA.field("network.protocol", "network.application", "url.scheme");
+  private static final Field PROVIDER = SCHEMA.field("event.provider", "winlog.provider_name");
+  private static final WindowsEvents WINDOWS = new WindowsEvents(SCHEMA);
+
+  /** The places of the account that logs on, the surest first. */
+  private static final List<UserFields> USERS =
+      Stream.of(
+              "user.target.",
+              "user.",
+              "source.user.",
+              "client.user.",
+              "destination.user.",
+              "server.user.")
+          .map(EcsFormat::user)
+          .toList();
 
   private record Side(Field ip, Field port) {
     static Side of(String name) {
@@ -44,7 +74,16 @@ public final class EcsFormat implements LogFormat {
     }
   }
 
-  private record Endpoint(String ip, String port) {}
+  private record Endpoint(List<String> ips, String port) {}
+
+  private static UserFields user(String prefix) {
+    return new UserFields(
+        SCHEMA.field(prefix + "name"),
+        SCHEMA.field(prefix + "domain"),
+        SCHEMA.field(prefix + "email"),
+        SCHEMA.field(prefix + "id"),
+        SCHEMA.field(prefix + "full_name"));
+  }
 
   @Override
   public LogSchema schema() {
@@ -59,13 +98,20 @@ public final class EcsFormat implements LogFormat {
     boolean isReply = isReply(record);
     Endpoint client = endpoint(record, CLIENT, isReply ? DESTINATION : SOURCE);
     Endpoint server = endpoint(record, SERVER, isReply ? SOURCE : DESTINATION);
-    var ends = new Ends(record.one(TIME), client.ip(), server.ip(), record.one(SENSOR));
-    if (record.has(KIND, "alert")) {
+    var ends = new Ends(record.oneOfEach(TIMES), client.ips(), server.ips(), record.one(SENSOR));
+    Optional<LogEvent> unmapped =
+        client.ips().isEmpty() && server.ips().isEmpty()
+            ? WINDOWS.event(record, ends.times(), ends.sensor())
+            : Optional.empty();
+    if (unmapped.isPresent()) {
+      return unmapped.get();
+    } else if (record.has(KIND, "alert")) {
       return new LogEvent.Alert(ends);
-    } else if (record.has(CATEGORY, "authentication")) {
+    } else if (isAuthentication(record)) {
       return record.has(TYPE, "end") ? new LogEvent.Other() : logon(record, ends);
     }
-    return traffic(record, ends.startedAt(record.one(START)), client.port(), server.port());
+    return traffic(
+        record, ends.withTimes(record.oneOfEach(TRAFFIC_TIMES)), client.port(), server.port());
   }
 
   /** Whether the record's source is its server, or its destination is its client. */
@@ -85,7 +131,7 @@ public final class EcsFormat implements LogFormat {
 
   private static Endpoint endpoint(LogFieldValues record, Side role, Side fallback) {
     return new Endpoint(
-        record.one(record.has(role.ip()) ? role.ip() : fallback.ip()),
+        record.all(record.has(role.ip()) ? role.ip() : fallback.ip()),
         record.one(record.has(role.port()) ? role.port() : fallback.port()));
   }
 
@@ -96,30 +142,45 @@ public final class EcsFormat implements LogFormat {
           ends.towardResolver(clientPort, serverPort), record.all(QUERY), record.all(ANSWERS));
     } else if (record.has(TLS_NAME)) {
       return new LogEvent.Visit(ends, LinkKinds.TLS, record.one(TLS_NAME));
-    } else if (record.has(URL_DOMAIN)) {
-      return new LogEvent.Visit(ends, LinkKinds.HTTP, record.one(URL_DOMAIN));
-    } else if (record.has(SERVER_DOMAIN) && isWeb(record)) {
-      String kind = record.has(PROTOCOL, "tls") ? LinkKinds.TLS : LinkKinds.HTTP;
-      return new LogEvent.Visit(ends, kind, record.one(SERVER_DOMAIN));
+    } else if (record.has(HTTP_HOST)) {
+      return new LogEvent.Visit(ends, LinkKinds.HTTP, record.one(HTTP_HOST));
+    }
+    Optional<String> webKind = WebRequests.kindOf(record.oneOfEach(APPLICATION));
+    // Sysmon gets the protocol from the port, and the domain from a reverse lookup of the address.
+    if (webKind.isPresent()
+        && record.has(SERVER_DOMAIN)
+        && !record.has(PROVIDER, "Microsoft-Windows-Sysmon")) {
+      return new LogEvent.Visit(ends, webKind.get(), record.one(SERVER_DOMAIN));
+    }
+    String requested = WebRequests.serverIn(record.one(URL));
+    if (!requested.isEmpty()) {
+      return new LogEvent.Visit(ends, LinkKinds.HTTP, requested);
     } else if (record.has(CATEGORY, "network")
-        || (!ends.client().isEmpty() && !ends.server().isEmpty())) {
+        || (!ends.clients().isEmpty() && !ends.servers().isEmpty())) {
       return new LogEvent.Connection(ends, record.one(TRANSPORT), serverPort);
     }
     return new LogEvent.Other();
   }
 
-  private static boolean isWeb(LogFieldValues record) {
-    return record.has(PROTOCOL, "http") || record.has(PROTOCOL, "tls");
+  /** As a connection, such a record would join all clients through their domain controller. */
+  private static boolean isAuthentication(LogFieldValues record) {
+    return record.has(CATEGORY, "authentication")
+        || record.has(TYPE, "authentication")
+        || ((record.has(PROTOCOL, "kerberos") || record.has(PROTOCOL, "ntlm"))
+            && record.has(OUTCOME)
+            && userOf(record).hasNameOrEmail(record));
+  }
+
+  private static UserFields userOf(LogFieldValues record) {
+    return USERS.stream()
+        .filter(user -> user.hasNameOrEmail(record))
+        .findFirst()
+        .or(() -> USERS.stream().filter(user -> user.hasDistinctId(record)).findFirst())
+        .orElse(USERS.getFirst());
   }
 
   private static LogEvent logon(LogFieldValues record, Ends ends) {
-    boolean succeeded = record.has(OUTCOME, "success");
-    var logon =
-        record.has(TARGET_USER)
-            ? new LogEvent.Logon(ends, record.one(TARGET_USER), record.one(TARGET_REALM), succeeded)
-            : new LogEvent.Logon(ends, record.one(USER), record.one(REALM), succeeded);
-    return record.has(PROTOCOL, "ntlm") || record.has(WINDOWS_PACKAGE, "NTLM")
-        ? logon.byNtlm()
-        : logon;
+    LogEvent.Logon logon = userOf(record).logon(record, ends, record.has(OUTCOME, "success"));
+    return record.has(PROTOCOL, "ntlm") || WINDOWS.isNtlm(record) ? logon.byNtlm() : logon;
   }
 }

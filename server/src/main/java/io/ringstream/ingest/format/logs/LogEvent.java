@@ -1,32 +1,25 @@
 package io.ringstream.ingest.format.logs;
 
-import io.ringstream.ingest.format.field.BadRecordException;
-import io.ringstream.ingest.format.field.TimestampParser;
 import java.util.List;
 
 /**
  * What a record of any log says happened, in the log's own spelling. Whatever the record lacks is
- * the empty string.
+ * empty.
  */
 public sealed interface LogEvent {
-  /** When it happened, and between which addresses, and which sensor saw it. */
-  record Ends(String time, String client, String server, String sensor) {
-    /** A flow is logged when it ends or times out, which can be a day after it began. */
-    Ends startedAt(String start) {
-      return start.isEmpty() || isZero(start) ? this : new Ends(start, client, server, sensor);
-    }
-
-    /** For a time that was never set, Unix writes the year 1970, Windows 1601, and Go 1. */
-    private static boolean isZero(String time) {
-      try {
-        return TimestampParser.ofLog(time) <= 0;
-      } catch (BadRecordException _) {
-        return false; // It is reported if the record gives a link.
-      }
+  /**
+   * When it happened, and between which addresses, and which sensor saw it.
+   *
+   * @param times the record's times, the most telling first. A flow's start comes before the time
+   *     at which it was logged, which can be a day later.
+   */
+  record Ends(List<String> times, List<String> clients, List<String> servers, String sensor) {
+    Ends withTimes(List<String> others) {
+      return new Ends(others, clients, servers, sensor);
     }
 
     Ends swapped() {
-      return new Ends(time, server, client, sensor);
+      return new Ends(times, servers, clients, sensor);
     }
 
     /** Some sensors write a DNS response with the resolver first, and only the ports show it. */

@@ -1,5 +1,6 @@
 package io.ringstream.ingest.format.logs;
 
+import com.google.common.base.Ascii;
 import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.field.EntityNameNormalizer;
 import io.ringstream.ingest.format.logs.LogSchema.Field;
@@ -16,6 +17,9 @@ public final class LogFieldValues {
 
   private final List<List<String>> slots = new ArrayList<>();
 
+  /** A record fills few of a schema's slots, so only those are checked and cleared. */
+  private final List<List<String>> filled = new ArrayList<>();
+
   LogFieldValues(int slotCount) {
     for (int slot = 0; slot < slotCount; slot++) {
       slots.add(new ArrayList<>());
@@ -23,19 +27,23 @@ public final class LogFieldValues {
   }
 
   public void clear() {
-    slots.forEach(List::clear);
+    filled.forEach(List::clear);
+    filled.clear();
   }
 
   public void add(int slot, String value) {
     List<String> values = slots.get(slot);
     if (!EntityNameNormalizer.isBlank(value) && values.size() <= MAX_PER_FIELD) {
+      if (values.isEmpty()) {
+        filled.add(values);
+      }
       values.add(value);
     }
   }
 
   /** Returns this, unless values have been left out. */
   public LogFieldValues whole() throws BadRecordException {
-    for (List<String> values : slots) {
+    for (List<String> values : filled) {
       if (values.size() > MAX_PER_FIELD) {
         throw new BadRecordException("a field may have " + MAX_PER_FIELD + " values");
       }
@@ -58,11 +66,28 @@ public final class LogFieldValues {
     return values.isEmpty() ? "" : values.getFirst();
   }
 
+  /** The first value of each of the field's paths that the record has. */
+  List<String> oneOfEach(Field field) {
+    var firsts = new ArrayList<String>(field.slots().length);
+    for (int slot : field.slots()) {
+      if (!slots.get(slot).isEmpty()) {
+        firsts.add(slots.get(slot).getFirst());
+      }
+    }
+    return firsts;
+  }
+
   boolean has(Field field) {
     return !all(field).isEmpty();
   }
 
+  /** Whether the field has that value, in any letter case. */
   boolean has(Field field, String value) {
-    return all(field).contains(value);
+    for (String found : all(field)) {
+      if (Ascii.equalsIgnoreCase(found, value)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

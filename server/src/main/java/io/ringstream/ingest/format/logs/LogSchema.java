@@ -2,10 +2,12 @@ package io.ringstream.ingest.format.logs;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.base.Ascii;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The few fields that matter in one kind of log, and how to pick them out of a record. A path such
@@ -21,6 +23,9 @@ public final class LogSchema {
   private static final class Step {
     final Map<String, Step> next = new HashMap<>();
     int slot = UNWANTED;
+
+    /** Not empty if the objects here are headers, of which these are wanted. */
+    Set<String> headerNames = Set.of();
   }
 
   private final Step root = new Step();
@@ -28,7 +33,18 @@ public final class LogSchema {
 
   /** Declares a field whose values are those of the first path that a record has. */
   Field field(String... paths) {
-    return new Field(Arrays.stream(paths).mapToInt(this::declare).toArray());
+    return new Field(Arrays.stream(paths).mapToInt(path -> declare(path).slot).toArray());
+  }
+
+  /**
+   * Declares a field for headers, which a log lists as objects with a name and a value. The field
+   * has the values of those whose name, in lower case, is one of {@code names}.
+   */
+  Field header(Set<String> names, String... paths) {
+    for (String path : paths) {
+      declare(path).headerNames = names;
+    }
+    return field(paths);
   }
 
   public LogFieldValues newValues() {
@@ -61,18 +77,40 @@ public final class LogSchema {
 
   private static void readValue(JsonParser json, Step step, LogFieldValues into)
       throws IOException {
-    if (json.hasToken(JsonToken.START_OBJECT)) {
+    if (json.hasToken(JsonToken.START_OBJECT) && !step.headerNames.isEmpty()) {
+      readHeader(json, step, into);
+    } else if (json.hasToken(JsonToken.START_OBJECT)) {
       readObject(json, step, into);
     } else if (json.hasToken(JsonToken.START_ARRAY)) {
       while (json.nextToken() != JsonToken.END_ARRAY) {
         readValue(json, step, into);
       }
-    } else if (step.slot != UNWANTED && !json.hasToken(JsonToken.VALUE_NULL)) {
+    } else if (step.slot != UNWANTED
+        && step.headerNames.isEmpty()
+        && !json.hasToken(JsonToken.VALUE_NULL)) {
       into.add(step.slot, json.getText());
     }
   }
 
-  private int declare(String path) {
+  private static void readHeader(JsonParser json, Step step, LogFieldValues into)
+      throws IOException {
+    String name = "";
+    String value = "";
+    for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
+      json.nextToken();
+      switch (key) {
+        case "name" -> name = json.getValueAsString("");
+        case "value" -> value = json.getValueAsString("");
+        default -> {}
+      }
+      json.skipChildren();
+    }
+    if (step.headerNames.contains(Ascii.toLowerCase(name))) {
+      into.add(step.slot, value);
+    }
+  }
+
+  private Step declare(String path) {
     String[] keys = path.split("\\.", -1);
     Step[] steps = new Step[keys.length + 1];
     steps[0] = root;
@@ -86,6 +124,6 @@ public final class LogSchema {
     if (last.slot == UNWANTED) {
       last.slot = slots++;
     }
-    return last.slot;
+    return last;
   }
 }

@@ -4,6 +4,7 @@ import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.field.LinkKinds;
 import io.ringstream.ingest.format.logs.LogEvent.Ends;
 import io.ringstream.ingest.format.logs.LogSchema.Field;
+import java.util.Optional;
 import java.util.Set;
 
 /** Parses events of the Open Cybersecurity Schema Framework. */
@@ -14,6 +15,9 @@ public final class OcsfFormat implements LogFormat {
   private static final String DNS_ACTIVITY = "4003";
   private static final String SUCCESS = "1";
 
+  /** With no id, or the id of "Unknown" or "Other", the name beside it decides. */
+  private static final Set<String> UNSTATED = Set.of("", "0", "99");
+
   private static final Set<String> NTLM = Set.of("1", "NTLM");
 
   /** Logon, and the two kinds of Kerberos ticket. */
@@ -22,9 +26,12 @@ public final class OcsfFormat implements LogFormat {
   private static final LogSchema SCHEMA = new LogSchema();
   private static final Field CLASS = SCHEMA.field("class_uid");
   private static final Field ACTIVITY = SCHEMA.field("activity_id");
+  private static final Field ACTIVITY_NAME = SCHEMA.field("activity_name");
   private static final Field STATUS = SCHEMA.field("status_id");
-  private static final Field TIME = SCHEMA.field("time", "time_dt");
-  private static final Field START = SCHEMA.field("start_time", "start_time_dt");
+  private static final Field STATUS_NAME = SCHEMA.field("status");
+  private static final Field TIMES =
+      SCHEMA.field(
+          "start_time", "start_time_dt", "time", "time_dt", "end_time", "metadata.logged_time");
   private static final Field SENSOR =
       SCHEMA.field("device.hostname", "device.name", "metadata.product.name");
   private static final Field PROTOCOL =
@@ -36,11 +43,26 @@ public final class OcsfFormat implements LogFormat {
   private static final Field QUERY = SCHEMA.field("query.hostname");
   private static final Field ANSWERS = SCHEMA.field("answers.rdata");
   private static final Field TLS_NAME = SCHEMA.field("tls.sni");
-  private static final Field HTTP_HOST =
-      SCHEMA.field("http_request.url.hostname", "dst_endpoint.hostname");
-  private static final Field USER = SCHEMA.field("user.name");
+  private static final Field APPLICATION =
+      SCHEMA.field("app_protocol_name", "app_name", "dst_endpoint.svc_name");
+  private static final Field URL_HOST = SCHEMA.field("http_request.url.hostname", "url.hostname");
+  private static final Field URL = SCHEMA.field("http_request.url.url_string", "url.url_string");
+  private static final Field HOST_HEADER =
+      SCHEMA.header(WebRequests.HOST_HEADERS, "http_request.http_headers");
+  private static final Field SERVER_NAME =
+      SCHEMA.field("dst_endpoint.hostname", "tls.sni", "dst_endpoint.domain");
   private static final Field AUTH_PROTOCOL = SCHEMA.field("auth_protocol_id", "auth_protocol");
-  private static final Field REALM = SCHEMA.field("user.domain");
+  private static final UserFields USER = user("user.");
+  private static final UserFields ACTOR = user("actor.user.");
+
+  private static UserFields user(String prefix) {
+    return new UserFields(
+        SCHEMA.field(prefix + "name"),
+        SCHEMA.field(prefix + "domain"),
+        SCHEMA.field(prefix + "email_addr"),
+        SCHEMA.field(prefix + "uid", prefix + "uid_alt"),
+        SCHEMA.field(prefix + "full_name", prefix + "display_name"));
+  }
 
   @Override
   public LogSchema schema() {
@@ -50,31 +72,66 @@ public final class OcsfFormat implements LogFormat {
   @Override
   public LogEvent event(LogFieldValues record) throws BadRecordException {
     var ends =
-        new Ends(record.one(TIME), record.one(SOURCE), record.one(DESTINATION), record.one(SENSOR))
-            .startedAt(record.one(START));
+        new Ends(
+            record.oneOfEach(TIMES),
+            record.all(SOURCE),
+            record.all(DESTINATION),
+            record.one(SENSOR));
     return switch (record.one(CLASS)) {
-      case NETWORK_ACTIVITY ->
-          record.has(TLS_NAME)
-              ? new LogEvent.Visit(ends, LinkKinds.TLS, record.one(TLS_NAME))
-              : new LogEvent.Connection(ends, record.one(PROTOCOL), record.one(DESTINATION_PORT));
-      case HTTP_ACTIVITY -> new LogEvent.Visit(ends, LinkKinds.HTTP, record.one(HTTP_HOST));
+      case NETWORK_ACTIVITY -> traffic(record, ends);
+      case HTTP_ACTIVITY -> {
+        String requested = requestedServer(record);
+        yield new LogEvent.Visit(
+            ends, LinkKinds.HTTP, requested.isEmpty() ? record.one(SERVER_NAME) : requested);
+      }
       case DNS_ACTIVITY ->
           new LogEvent.Question(
               ends.towardResolver(record.one(SOURCE_PORT), record.one(DESTINATION_PORT)),
               record.all(QUERY),
               record.all(ANSWERS));
-      case AUTHENTICATION ->
-          LOGON_ACTIVITIES.contains(record.one(ACTIVITY))
-              ? logon(record, ends)
-              : new LogEvent.Other();
+      case AUTHENTICATION -> isLogon(record) ? logon(record, ends) : new LogEvent.Other();
       case "" -> throw new BadRecordException("class_uid is missing, so this is not an OCSF event");
       default -> new LogEvent.Other();
     };
   }
 
+  private static LogEvent traffic(LogFieldValues record, Ends ends) {
+    if (record.has(TLS_NAME)) {
+      return new LogEvent.Visit(ends, LinkKinds.TLS, record.one(TLS_NAME));
+    }
+    String requested = requestedServer(record);
+    if (!requested.isEmpty()) {
+      return new LogEvent.Visit(ends, LinkKinds.HTTP, requested);
+    }
+    Optional<String> webKind = WebRequests.kindOf(record.oneOfEach(APPLICATION));
+    return webKind.isPresent() && record.has(SERVER_NAME)
+        ? new LogEvent.Visit(ends, webKind.get(), record.one(SERVER_NAME))
+        : new LogEvent.Connection(ends, record.one(PROTOCOL), record.one(DESTINATION_PORT));
+  }
+
+  /** The server that the client named in its request, or the empty string. */
+  private static String requestedServer(LogFieldValues record) {
+    if (record.has(URL_HOST)) {
+      return record.one(URL_HOST);
+    }
+    return record.has(HOST_HEADER)
+        ? record.one(HOST_HEADER)
+        : WebRequests.serverIn(record.one(URL));
+  }
+
+  private static boolean isLogon(LogFieldValues record) {
+    String activity = record.one(ACTIVITY);
+    return UNSTATED.contains(activity)
+        ? record.has(ACTIVITY_NAME, "Logon")
+        : LOGON_ACTIVITIES.contains(activity);
+  }
+
   private static LogEvent logon(LogFieldValues record, Ends ends) {
-    var logon =
-        new LogEvent.Logon(ends, record.one(USER), record.one(REALM), record.has(STATUS, SUCCESS));
+    String status = record.one(STATUS);
+    boolean succeeded =
+        UNSTATED.contains(status) ? record.has(STATUS_NAME, "Success") : status.equals(SUCCESS);
+    UserFields user = USER.hasNameOrEmail(record) || USER.hasDistinctId(record) ? USER : ACTOR;
+    LogEvent.Logon logon = user.logon(record, ends, succeeded);
     return NTLM.contains(record.one(AUTH_PROTOCOL)) ? logon.byNtlm() : logon;
   }
 }

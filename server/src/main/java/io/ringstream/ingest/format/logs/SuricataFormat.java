@@ -17,7 +17,7 @@ public final class SuricataFormat implements LogFormat {
   private static final Field DESTINATION = SCHEMA.field("dest_ip");
   private static final Field DESTINATION_PORT = SCHEMA.field("dest_port");
   private static final Field PROTOCOL = SCHEMA.field("proto");
-  private static final Field START = SCHEMA.field("flow.start", "netflow.start");
+  private static final Field FLOW_TIMES = SCHEMA.field("flow.start", "netflow.start", "timestamp");
   private static final Field SENSOR = SCHEMA.field("host");
   private static final Field DNS_TYPE = SCHEMA.field("dns.type");
   private static final Field QUERIES = SCHEMA.field("dns.queries.rrname", "dns.rrname");
@@ -26,6 +26,12 @@ public final class SuricataFormat implements LogFormat {
   private static final Field GROUPED_IPV6 = SCHEMA.field("dns.grouped.AAAA");
   private static final Field TLS_NAME = SCHEMA.field("tls.sni", "quic.sni");
   private static final Field HTTP_HOST = SCHEMA.field("http.hostname");
+  private static final Field HOST_HEADER =
+      SCHEMA.header(
+          WebRequests.HOST_HEADERS,
+          "http.request_headers",
+          "http.http2.request.headers",
+          "http2.request.headers");
   private static final Field KERBEROS_TYPE = SCHEMA.field("krb5.msg_type");
   private static final Field KERBEROS_ERROR = SCHEMA.field("krb5.error_code");
   private static final Field PRINCIPAL = SCHEMA.field("krb5.cname");
@@ -41,7 +47,7 @@ public final class SuricataFormat implements LogFormat {
   @Override
   public LogEvent event(LogFieldValues record) throws BadRecordException {
     var ends =
-        new Ends(record.one(TIME), record.one(SOURCE), record.one(DESTINATION), record.one(SENSOR));
+        new Ends(record.all(TIME), record.all(SOURCE), record.all(DESTINATION), record.one(SENSOR));
     return switch (record.one(KIND)) {
       case "flow" -> flow(record, ends, record.one(DESTINATION_PORT));
       case "netflow" ->
@@ -52,7 +58,9 @@ public final class SuricataFormat implements LogFormat {
       case "alert" -> new LogEvent.Alert(ends);
       case "dns" -> dns(record, ends);
       case "tls", "quic" -> new LogEvent.Visit(ends, LinkKinds.TLS, record.one(TLS_NAME));
-      case "http" -> new LogEvent.Visit(ends, LinkKinds.HTTP, record.one(HTTP_HOST));
+      case "http", "http2" ->
+          new LogEvent.Visit(
+              ends, LinkKinds.HTTP, record.one(record.has(HTTP_HOST) ? HTTP_HOST : HOST_HEADER));
       case "krb5" -> kerberos(record, ends);
       case "smb" -> smb(record, ends);
       case "" ->
@@ -63,7 +71,7 @@ public final class SuricataFormat implements LogFormat {
 
   private static LogEvent flow(LogFieldValues record, Ends ends, String serverPort) {
     return new LogEvent.Connection(
-        ends.startedAt(record.one(START)), record.one(PROTOCOL), serverPort);
+        ends.withTimes(record.oneOfEach(FLOW_TIMES)), record.one(PROTOCOL), serverPort);
   }
 
   private static LogEvent dns(LogFieldValues record, Ends ends) {
@@ -87,7 +95,7 @@ public final class SuricataFormat implements LogFormat {
       return new LogEvent.Other();
     }
     // A principal may have a slash of its own, so its realm is joined on as Zeek does it.
-    String principal = record.one(PRINCIPAL) + "/" + record.one(REALM);
+    String principal = record.one(PRINCIPAL) + (record.has(REALM) ? "/" + record.one(REALM) : "");
     Ends fromClient = record.has(SOURCE_PORT, "88") ? ends.swapped() : ends;
     return new LogEvent.Logon(fromClient, principal, "", !failed);
   }

@@ -1,15 +1,23 @@
 package io.ringstream.ingest.format.logs;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.field.LinkKinds;
 import io.ringstream.ingest.format.logs.LogEvent.Ends;
 import io.ringstream.ingest.format.logs.LogSchema.Field;
+import java.util.Set;
 
 /** Parses Zeek's logs. Its JSON and its TSV have the same fields. */
 public final class ZeekFormat implements LogFormat {
+  private static final Set<String> KINDS =
+      Set.of("conn", "dns", "ssl", "quic", "http", "kerberos", "ntlm");
+  private static final CharMatcher NOT_A_LETTER = CharMatcher.inRange('a', 'z').negate();
+
   private static final LogSchema SCHEMA = new LogSchema();
   private static final Field PATH = SCHEMA.field("_path", "@stream");
   private static final Field TIME = SCHEMA.field("ts");
+  private static final Field TIMES = SCHEMA.field("ts", "_write_ts");
   private static final Field CLIENT = SCHEMA.field("id.orig_h", "id_orig_h");
   private static final Field SERVER = SCHEMA.field("id.resp_h", "id_resp_h");
   private static final Field SERVER_PORT = SCHEMA.field("id.resp_p", "id_resp_p");
@@ -45,9 +53,10 @@ public final class ZeekFormat implements LogFormat {
       throw new BadRecordException("ts is missing, so this is not a Zeek record");
     }
     var ends =
-        new Ends(record.one(TIME), record.one(CLIENT), record.one(SERVER), record.one(SENSOR));
+        new Ends(
+            record.oneOfEach(TIMES), record.all(CLIENT), record.all(SERVER), record.one(SENSOR));
     boolean succeeded = record.has(SUCCESS, "true") || record.has(SUCCESS, "T");
-    return switch (record.has(PATH) ? record.one(PATH) : pathByShape(record)) {
+    return switch (kindOf(record)) {
       case "conn" -> new LogEvent.Connection(ends, record.one(PROTOCOL), record.one(SERVER_PORT));
       case "dns" -> new LogEvent.Question(ends, record.all(QUERY), record.all(ANSWERS));
       case "ssl", "quic" -> new LogEvent.Visit(ends, LinkKinds.TLS, record.one(TLS_NAME));
@@ -57,6 +66,22 @@ public final class ZeekFormat implements LogFormat {
           new LogEvent.Logon(ends, record.one(USER), record.one(REALM), succeeded).byNtlm();
       default -> new LogEvent.Other();
     };
+  }
+
+  /**
+   * Filters and packages write logs of the usual kinds under other paths, such as {@code
+   * conn-local}, {@code dns_red}, {@code http2} or {@code myconn}. The fields alone do not decide,
+   * since unrelated logs also have a {@code query} or a {@code uri}.
+   */
+  private static String kindOf(LogFieldValues record) {
+    String path = Ascii.toLowerCase(record.one(PATH));
+    int end = NOT_A_LETTER.indexIn(path);
+    String firstWord = end < 0 ? path : path.substring(0, end);
+    if (KINDS.contains(firstWord)) {
+      return firstWord;
+    }
+    String shape = pathByShape(record);
+    return path.isEmpty() || path.contains(shape) ? shape : "";
   }
 
   private static String pathByShape(LogFieldValues record) {

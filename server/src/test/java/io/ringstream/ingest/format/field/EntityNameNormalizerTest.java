@@ -40,7 +40,7 @@ class EntityNameNormalizerTest {
     "ann/CORP.LOCAL, '', account:ann@corp",
     "ann/CORP, '', account:ann@corp",
     "Ann@corp.local, ELSEWHERE, account:ann@corp",
-    "ann@mail.example/CORP.LOCAL, '', account:ann@corp",
+    "ann@mail.example/CORP.LOCAL, '', account:ann@mail",
     "CORP\\ANN, '', account:ann@corp",
     "ann, Corp, account:ann@corp",
     "ann, -, account:ann",
@@ -55,6 +55,6 @@ class EntityNameNormalizerTest {
     "-, CORP,"
   })
   void anAccountHasOneSpelling(String user, String realm, String entity) {
-    assertThat(EntityNameNormalizer.account(user, realm)).isEqualTo(entity);
+    assertThat(AccountNames.of(user, realm)).isEqualTo(entity);
   }
 }

@@ -1,0 +1,119 @@
+package io.ringstream.ingest.format.field;
+
+import static io.ringstream.ingest.format.field.EntityNameNormalizer.before;
+import static io.ringstream.ingest.format.field.EntityNameNormalizer.isBlank;
+
+import com.google.common.base.Ascii;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Normalizes the names of accounts, so that all logs name an account alike. */
+public final class AccountNames {
+  /** What systems write for a client that gave no name. Windows translates its word. */
+  private static final Set<String> NOBODY =
+      Set.of(
+          "anonymous",
+          "anonymous logon",
+          "anonymous-anmeldung",
+          "accesso anonimo",
+          "анонимный вход",
+          "anonymous_principal",
+          "system:anonymous",
+          "wellknown/anonymous",
+          "s-1-5-7",
+          "s-1-0-0",
+          "null sid",
+          "null",
+          "(null)",
+          "(empty)",
+          "<empty>",
+          "n/a",
+          "unknown",
+          "(unknown)",
+          "<unknown>");
+
+  /** Every Windows machine has accounts of its own in these domains, under the same names. */
+  private static final Set<String> OF_EVERY_MACHINE =
+      Set.of(
+          "nt authority",
+          "nt-autorität",
+          "autorite nt",
+          "nt service",
+          "window manager",
+          "font driver host");
+
+  private static final int MAX_CHARS_FOR_JDK = 128;
+  private static final Pattern FINAL_SIGMA = Pattern.compile("(?<=\\p{L})Σ(?![.']?\\p{L})");
+
+  private AccountNames() {}
+
+  /**
+   * Returns the entity of a user, or null if the name is nobody's in particular. A realm written
+   * into {@code user} wins over {@code realm}, but a slash marks one only if {@code realm} names no
+   * other.
+   */
+  public static @Nullable String of(String user, String realm) {
+    if (user.regionMatches(true, 0, "arn:", 0, 4)) {
+      // What follows the last slash of an AWS name is no realm, and its dots tell people apart.
+      return "account:" + lowerCase(user);
+    }
+    // Kerberos escapes an at sign that is part of a name.
+    String plain = user.replace("\\@", "@");
+    int backslash = plain.indexOf('\\');
+    if (backslash >= 0) {
+      return in(plain.substring(backslash + 1), plain.substring(0, backslash));
+    }
+    int last = Math.max(plain.lastIndexOf('/'), plain.lastIndexOf('@'));
+    String end = plain.substring(last + 1);
+    return last < 0 || isNobody(plain) || (plain.charAt(last) == '/' && isInstance(end, realm))
+        ? in(plain, realm)
+        : in(plain.substring(0, last), end);
+  }
+
+  /** Whether a name or an id, without a realm, stands for any client that gave none. */
+  public static boolean isNobody(String name) {
+    return NOBODY.contains(lowerCase(name));
+  }
+
+  /** Whether what follows a slash belongs to a Kerberos principal, as in {@code ann/admin}. */
+  private static boolean isInstance(String end, String realm) {
+    return !isBlank(realm)
+        && !Ascii.equalsIgnoreCase(end, realm)
+        && !Ascii.equalsIgnoreCase(before('.', end), realm)
+        && !Ascii.equalsIgnoreCase(end, before('.', realm));
+  }
+
+  /**
+   * A user that is a mail address has its own realm. The outer one, such as {@code AzureAD}, only
+   * says who checked the password.
+   */
+  private static @Nullable String in(String user, String outerRealm) {
+    int at = user.indexOf('@');
+    String ownRealm = at < 0 ? "" : before('@', user.substring(at + 1));
+    String name = lowerCase(before('@', user));
+    String realm = lowerCase(before('.', isBlank(ownRealm) ? outerRealm : ownRealm));
+    if (isBlank(name) || NOBODY.contains(name) || OF_EVERY_MACHINE.contains(realm)) {
+      return null;
+    }
+    return "account:" + name + (isBlank(realm) ? "" : "@" + realm);
+  }
+
+  /**
+   * The JDK takes quadratic time on a capital sigma, whose small form depends on where its word
+   * ends, and on a dotted capital I. So a long name has those two replaced first, by a simpler
+   * rule.
+   */
+  private static String lowerCase(String name) {
+    if (name.length() <= MAX_CHARS_FOR_JDK) {
+      return name.toLowerCase(Locale.ROOT);
+    }
+    return FINAL_SIGMA
+        .matcher(name)
+        .replaceAll("ς")
+        .replace('Σ', 'σ')
+        .replace("İ", "i\u0307")
+        .toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,55 @@
+package io.ringstream.ingest.format.logs;
+
+import com.google.common.base.CharMatcher;
+import io.ringstream.ingest.format.field.AccountNames;
+import io.ringstream.ingest.format.logs.LogEvent.Ends;
+import io.ringstream.ingest.format.logs.LogSchema.Field;
+
+/** The fields of one user object in ECS or OCSF, and which of them names the account. */
+record UserFields(Field name, Field realm, Field email, Field id, Field fullName) {
+  private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
+  private static final CharMatcher REALM_MARKS = CharMatcher.anyOf("\\@");
+
+  boolean hasNameOrEmail(LogFieldValues record) {
+    return record.has(name) || record.has(email);
+  }
+
+  /** A number is no such id: Unix gives 0 and 1000 to somebody on every machine. */
+  boolean hasDistinctId(LogFieldValues record) {
+    return !DIGITS.matchesAllOf(record.one(id));
+  }
+
+  LogEvent.Logon logon(LogFieldValues record, Ends ends, boolean succeeded) {
+    String domain = record.one(realm);
+    // Some pipelines split a principal such as ann/admin/CORP at its first slash.
+    return domain.contains("/") && !domain.contains("//") && !AccountNames.isNobody(domain)
+        ? new LogEvent.Logon(ends, account(record) + "/" + domain, "", succeeded)
+        : new LogEvent.Logon(ends, account(record), domain, succeeded);
+  }
+
+  private String account(LogFieldValues record) {
+    if (record.has(id, WindowsEvents.ANONYMOUS_SID)) {
+      return "";
+    }
+    String given = record.one(name);
+    if (AccountNames.isNobody(given)) {
+      return record.one(email);
+    } else if (!given.isEmpty() && !isDisplayName(record, given)) {
+      return given;
+    } else if (record.has(email)) {
+      return record.one(email);
+    }
+    // A Windows account may have a space in its name, and other logs know it by that name.
+    boolean isOfWindows =
+        !given.isEmpty() && (record.has(realm) || record.one(id).startsWith("S-1-"));
+    return record.has(id) && !isOfWindows && (hasDistinctId(record) || !given.isEmpty())
+        ? record.one(id)
+        : given;
+  }
+
+  /** Namesakes share a name such as Kim Lee, so it identifies nobody. */
+  private boolean isDisplayName(LogFieldValues record, String given) {
+    return REALM_MARKS.matchesNoneOf(given)
+        && (given.contains(" ") || (record.has(email) && given.equals(record.one(fullName))));
+  }
+}
