@@ -74,6 +74,7 @@ record StatusBuilder(
                 nodeWarnings(nodes, recovery),
                 slowWarnings(),
                 recovery.all(),
+                ProducerWarnings.of(metadata, liveness),
                 watchWarnings)
             .flatMap(List::stream)
             .toList(),

@@ -18,6 +18,7 @@ import io.ringstream.platform.loop.ThreadEventLoop;
 import io.ringstream.platform.raft.RatisLogFactory;
 import io.ringstream.platform.rpc.TcpRpc;
 import io.ringstream.platform.rpc.TlsContexts;
+import io.ringstream.shard.dedup.DedupSettings;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -78,7 +79,8 @@ public final class Main {
             new HttpWebhookSender(),
             machine(folder),
             peers.counters(),
-            forestLimits(config));
+            forestLimits(config),
+            DedupSettings.standard(loops.main()::nowMillis));
     Gateway gateway = Gateway.start(config, tls, new Node(config, world), peers.counters());
     EventLoopWatchdog.watchForSpinning(gateway.eventLoop(), watchdog);
     LoggerFactory.getLogger(Main.class)

@@ -108,8 +108,11 @@ public final class Node implements ClusterApi {
             metadataCache,
             controller,
             world.forest(),
+            world.dedup(),
             world.disk());
     world.counters().gauge(Metric.INDEX_LAG_LINKS, shards::unindexedLinks);
+    world.counters().gauge(Metric.PRODUCER_FILL_RATIO, shards::producerFill);
+    world.counters().gauge(Metric.PRODUCER_DISK_BYTES, shards::producerFileBytes);
     this.directory =
         new DirectoryServer(
             config, world.peers(), loops, metadataCache, world.forest(), world.disk());
@@ -159,7 +162,7 @@ public final class Node implements ClusterApi {
         metadataCache,
         controller,
         config.scrubEvery());
-    controller.startHeartbeats(this::nodeReport, shards::producerBytes, clock);
+    controller.startHeartbeats(this::nodeReport, () -> 0, clock);
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.metrics.Counters;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.rpc.Rpc;
+import io.ringstream.shard.dedup.DedupSettings;
 import io.ringstream.watch.WebhookSender;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -27,4 +28,5 @@ public record NodeEnvironment(
     WebhookSender webhooks,
     LatencyProbes.Machine machine,
     Counters counters,
-    ForestMemoryLimits forest) {}
+    ForestMemoryLimits forest,
+    DedupSettings dedup) {}

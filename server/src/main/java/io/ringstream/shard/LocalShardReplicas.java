@@ -16,6 +16,9 @@ import io.ringstream.platform.raft.RaftReplicaHandle;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.shard.dedup.DedupSettings;
+import io.ringstream.shard.dedup.FetchProducers;
+import io.ringstream.shard.dedup.ProducerMaintenance;
 import io.ringstream.shard.index.Indexer;
 import io.ringstream.shard.protocol.BatchCoalescer;
 import io.ringstream.shard.protocol.ShardMessages.Save;
@@ -25,7 +28,6 @@ import io.ringstream.shard.read.ShardReadService;
 import io.ringstream.shard.read.WatermarkLinkReader;
 import io.ringstream.shard.scan.ScanService;
 import io.ringstream.shard.state.AppendResult;
-import io.ringstream.shard.state.ProducerDedupTable;
 import io.ringstream.shard.state.ShardStateMachine;
 import io.ringstream.shard.write.AppendQueue;
 import io.ringstream.shard.write.ShardLeader;
@@ -42,6 +44,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Opens and runs the shard replicas that the metadata assigns to this node. */
@@ -63,6 +66,7 @@ public final class LocalShardReplicas {
   private final MetadataCache metadataCache;
   private final ControllerClient controller;
   private final AppendQueue.MemoryPool memoryPool;
+  private final DedupSettings dedup;
   private final LocalDiskRoom diskRoom;
   private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
   private long arrangedVersion;
@@ -73,6 +77,7 @@ public final class LocalShardReplicas {
     final TokenRateLimiter rates = new TokenRateLimiter();
     RaftReplicaHandle.@Nullable Open<List<AppendResult>, ShardStateMachine> maintained;
     @Nullable ReplicaMaintenance maintenance;
+    @Nullable ProducerMaintenance producerMaintenance;
     @Nullable ShardLeader shardLeader;
     int leaderlessTicks;
     long opening;
@@ -91,6 +96,7 @@ public final class LocalShardReplicas {
       MetadataCache metadataCache,
       ControllerClient controller,
       ForestMemoryLimits forest,
+      DedupSettings dedup,
       Supplier<NodeReport.Disk> disk) {
     this.diskRoom = new LocalDiskRoom(disk);
     this.config = config;
@@ -101,6 +107,7 @@ public final class LocalShardReplicas {
     this.logs = logs;
     this.metadataCache = metadataCache;
     this.controller = controller;
+    this.dedup = dedup;
     this.memoryPool = new AppendQueue.MemoryPool(config.budget().appendQueueBytes());
     new ShardReadService(
         new LoopRpc(peers, loops.feed()),
@@ -109,6 +116,7 @@ public final class LocalShardReplicas {
         this::machine,
         forest);
     new ScanService(new LoopRpc(peers, loops.query()), this::reader, config.budget().scanBytes());
+    new LoopRpc(peers, loops.scan()).answer(FetchProducers.class, this::serveProducers);
     main.serve(Save.class, this::save);
     main.serve(SaveAll.class, all -> BatchCoalescer.arrive(all, this::save));
     metadataCache.watch(main.loop(), this::arrange);
@@ -128,10 +136,7 @@ public final class LocalShardReplicas {
                     replica
                         .replicaHandle
                         .taken()
-                        .map(
-                            taken ->
-                                NodeReport.ReplicaStatus.of(
-                                    shard, taken.log(), canServeAll(taken.machine())))
+                        .map(taken -> status(shard, replica, taken))
                         .orElse(NodeReport.ReplicaStatus.closed(shard))));
     return all;
   }
@@ -154,11 +159,65 @@ public final class LocalShardReplicas {
         .sum();
   }
 
-  public long producerBytes() {
+  /**
+   * The share of its limit of producer names that this node's fullest shard has used. Any thread
+   * may call.
+   */
+  public double producerFill() {
+    return machines().mapToDouble(this::producerFillOf).max().orElse(0);
+  }
+
+  /** Any thread may call. */
+  public long producerFileBytes() {
+    return machines().mapToLong(machine -> machine.archive().bytes()).sum();
+  }
+
+  private Stream<ShardStateMachine> machines() {
     return replicas.values().stream()
         .flatMap(replica -> replica.replicaHandle.taken().stream())
-        .mapToLong(taken -> taken.machine().producerBytes())
-        .sum();
+        .map(RaftReplicaHandle.Open::machine);
+  }
+
+  private double producerFillOf(ShardStateMachine machine) {
+    return (double) machine.producers().names() / dedup.maxNames();
+  }
+
+  /** Producers that no replica has hold none back, or no node would be ready until they expired. */
+  private NodeReport.ReplicaStatus status(
+      int shard,
+      Replica replica,
+      RaftReplicaHandle.Open<List<AppendResult>, ShardStateMachine> taken) {
+    ShardStateMachine machine = taken.machine();
+    boolean lost =
+        replica.producerMaintenance != null && replica.producerMaintenance.isLostEverywhere();
+    return NodeReport.ReplicaStatus.of(
+            shard, taken.log(), canServeAll(machine) && (machine.archive().isComplete() || lost))
+        .with(new NodeReport.Producers(producerFillOf(machine), lost));
+  }
+
+  private FetchProducers.Response serveProducers(FetchProducers request) {
+    metadataCache.inEpoch(request.shard(), request.epoch());
+    return machine(request.shard()).archive().serve(request);
+  }
+
+  private ProducerMaintenance maintainProducers(
+      int shard,
+      Replica replica,
+      RaftReplicaHandle.Open<List<AppendResult>, ShardStateMachine> taken) {
+    return new ProducerMaintenance(
+        new ProducerMaintenance.Node(
+            maintenance,
+            metadataCache::metadata,
+            dedup,
+            config.scrubEvery(),
+            this::takeRoom,
+            logs::trustsDisk),
+        new ProducerMaintenance.Replica(
+            shard,
+            replica.opening,
+            taken.log(),
+            taken.machine().archive(),
+            () -> replica.replicaHandle.taken().orElse(null) == taken));
   }
 
   /** Reads apply only the jobs in the metadata, so a replica must have purged the retired ones. */
@@ -256,6 +315,7 @@ public final class LocalShardReplicas {
                         taken,
                         config.scrubEvery(),
                         this::takeRoom);
+                replica.producerMaintenance = maintainProducers(shard, replica, taken);
                 new Indexer(
                     indexLoop,
                     taken.machine().store(),
@@ -351,11 +411,10 @@ public final class LocalShardReplicas {
       replica.shardLeader = null;
     }
     if (replica.shardLeader == null && leading.isPresent()) {
-      LongSupplier maxProducers =
+      LongSupplier tableBytes =
           () -> {
             ClusterMetadata metadata = metadataCache.metadata();
-            return ProducerDedupTable.placesPerShard(
-                controller.producerBytes(), metadata.shards().size(), metadata.members().size());
+            return dedup.tableBytes(metadata.shards().size(), metadata.members().size());
           };
       replica.shardLeader =
           new ShardLeader(
@@ -363,7 +422,8 @@ public final class LocalShardReplicas {
               main,
               leading.get(),
               controller,
-              new ShardLeader.Limits(MinAppendInterval.SHARD_MILLIS, maxProducers, memoryPool));
+              new ShardLeader.Limits(
+                  MinAppendInterval.SHARD_MILLIS, dedup, tableBytes, memoryPool));
     }
     return Optional.ofNullable(replica.shardLeader);
   }

@@ -393,7 +393,8 @@ class DiscardedReplicaTest {
     var batch = new BatchFragment(0, 0, true, null, List.of(Chunks.pack(List.of(link))));
     return new LoggedEntry(
         term,
-        CborCodec.encode(new ShardStateMachine.Entry(0, List.of(), List.of(), List.of(batch))));
+        CborCodec.encode(
+            new ShardStateMachine.Entry(0, List.of(), List.of(), List.of(batch), null)));
   }
 
   /** The links before the first gap. */

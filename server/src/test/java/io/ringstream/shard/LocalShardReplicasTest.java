@@ -23,6 +23,7 @@ import io.ringstream.platform.raft.RecoveryEpoch;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.raft.ReplicatedStateMachine;
 import io.ringstream.platform.rpc.ManualRpc;
+import io.ringstream.shard.dedup.DedupSettings;
 import io.ringstream.shard.state.ShardStateMachine;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -61,6 +62,7 @@ class LocalShardReplicasTest {
         metadataCache,
         control,
         new ForestMemoryLimits(4, 0, 0, 1_000),
+        DedupSettings.standard(loop::nowMillis),
         () -> new NodeReport.Disk(0, false));
 
     loop.runFor(500);
@@ -146,6 +148,7 @@ class LocalShardReplicasTest {
         metadataCache,
         new ControllerClient(config, new LoopRpc(peers, loop), metadataCache),
         new ForestMemoryLimits(4, 0, 0, 1_000),
+        DedupSettings.standard(loop::nowMillis),
         () -> new NodeReport.Disk(0, false));
 
     assertThatThrownBy(() -> loop.runFor(500)).hasMessageContaining("opening");

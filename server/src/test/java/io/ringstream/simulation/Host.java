@@ -17,6 +17,7 @@ import io.ringstream.platform.metrics.Counters;
 import io.ringstream.platform.raft.RecoveryEpoch;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.raft.ReplicatedStateMachine;
+import io.ringstream.shard.dedup.DedupSettings;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ final class Host implements ReplicatedLog.Factory {
   private Port port;
   private Node node;
   private int stageCapacity;
+  private DedupSettings dedup;
   private long diskFullUntilMicros;
   private SlowNode.Cause slowness;
   private int slowdowns;
@@ -47,6 +49,7 @@ final class Host implements ReplicatedLog.Factory {
     this.shape = fleet.shape();
     this.disk = disk;
     this.stageCapacity = shape.stageCapacity();
+    this.dedup = DedupSettings.standard(() -> world.nowMicros() / MILLI);
     this.config =
         Configs.of("simulated", id, members, disk.data(), shape.replaceAfter(), shape.scrubEvery());
   }
@@ -118,7 +121,8 @@ final class Host implements ReplicatedLog.Factory {
                 new LatencyProbes.Machine(life.newLoop("probes", () -> 0), () -> 0, this::sync),
                 new Counters(),
                 // The caches are so small that they forget all the time.
-                new ForestMemoryLimits(stageCapacity, 8 * 1024, 1024, 64)));
+                new ForestMemoryLimits(stageCapacity, 8 * 1024, 1024, 64),
+                dedup));
   }
 
   void kill(boolean powerLost) {
@@ -136,6 +140,11 @@ final class Host implements ReplicatedLog.Factory {
   /** It takes effect at the next start. */
   void setStageCapacity(int blocks) {
     stageCapacity = blocks;
+  }
+
+  /** It takes effect at the next start. */
+  void setDedup(DedupSettings settings) {
+    dedup = settings;
   }
 
   void fillDisk(long micros) {

@@ -118,7 +118,22 @@ public record NodeReport(
       boolean complete,
       boolean leads,
       Set<Integer> members,
-      @Nullable MemberElectionState candidacy) {
+      @Nullable MemberElectionState candidacy,
+      Producers producers) {
+    /** A replica that remembers no producers, such as the controller's. */
+    public ReplicaStatus(
+        int group,
+        boolean complete,
+        boolean leads,
+        Set<Integer> members,
+        @Nullable MemberElectionState candidacy) {
+      this(group, complete, leads, members, candidacy, new Producers(0, false));
+    }
+
+    public ReplicaStatus with(Producers remembered) {
+      return new ReplicaStatus(group, complete, leads, members, candidacy, remembered);
+    }
+
     public static ReplicaStatus of(int group, ReplicatedLog<?> log, boolean hasNoGap) {
       return new ReplicaStatus(
           group,
@@ -132,6 +147,14 @@ public record NodeReport(
       return new ReplicaStatus(group, false, false, Set.of(), null);
     }
   }
+
+  /**
+   * A replica's memory of producers.
+   *
+   * @param fill the share that it has used of its limit of names
+   * @param lost it lacks a file of them, and so does every other replica
+   */
+  public record Producers(double fill, boolean lost) {}
 
   /** A journal, of which that many bytes are synced and known to be those of that ring epoch. */
   public record JournalStatus(RingEpochId ringEpoch, int stage, long bytes) {}

@@ -20,6 +20,9 @@ import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.raft.LogRecovery;
 import io.ringstream.platform.raft.RaftLogVerifier;
 import io.ringstream.platform.raft.RaftReplicaHandle;
+import io.ringstream.shard.dedup.ProducerArchive;
+import io.ringstream.shard.dedup.ProducerCalendar;
+import io.ringstream.shard.dedup.SpillRange;
 import io.ringstream.shard.index.IndexRunFile;
 import io.ringstream.shard.state.ShardStateMachine;
 import io.ringstream.shard.store.PositionRange;
@@ -46,6 +49,7 @@ import org.jspecify.annotations.Nullable;
  * history/orders/…, history/audit/…  settled jobs, and the audit log
  * shard-N/log/…, links/…, purged     the same, and the segments up to that snapshot
  * shard-N/index/…                    the index of those segments
+ * shard-N/producers/…                the producers that have left the table in that snapshot
  * stages/G-S.journal                 stage S of generation G, while it is in the ring
  * forest/G/P/                        partition P of the directory of generation G
  * </pre>
@@ -231,7 +235,15 @@ public final class DataFolderChecker {
 
   private void checkShard(Path folder, int shard) throws IOException {
     var snapshotEnds = new ArrayList<Long>();
-    checkLog(folder, shard, snapshot -> snapshotEnds.add(ShardStateMachine.endOf(snapshot)));
+    var snapshotSpills = new ArrayList<ProducerCalendar.Spills>();
+    checkLog(
+        folder,
+        shard,
+        snapshot -> {
+          snapshotEnds.add(ShardStateMachine.endOf(snapshot));
+          snapshotSpills.add(ShardStateMachine.spillsOf(snapshot));
+        });
+    checkProducers(folder.resolve(ProducerArchive.FOLDER), shard, snapshotSpills);
     check(
         folder.resolve("purged"),
         file -> ChecksummedFile.read(file, ShardStateMachine.PURGED_MAGIC),
@@ -268,6 +280,24 @@ public final class DataFolderChecker {
               keepsOwnCopy(folder)
                   ? "Start the node: it fetches those links, or restores what it can from aside/ and from files that end in .damaged. Do not delete those."
                   : remedy(shard, "Start the node: it fetches those links from another replica.")));
+    }
+  }
+
+  private void checkProducers(Path folder, int shard, List<ProducerCalendar.Spills> ofSnapshots)
+      throws IOException {
+    String remedy =
+        isAlone(shard)
+            ? "No link is lost. Start the node, and follow the warning in its status."
+            : "Start the node: it fetches those producers from another replica.";
+    for (Path file : list(folder)) {
+      Optional<SpillRange> range = SpillRange.ofFile(file);
+      if (range.isPresent()) {
+        check(file, it -> checkPages(it, range.get().pagesId()), remedy);
+      }
+    }
+    if (!ofSnapshots.isEmpty()
+        && ofSnapshots.stream().noneMatch(spills -> ProducerArchive.hasFilesFor(folder, spills))) {
+      damage.add(new CheckReport.Damage(folder + " lacks a file.", remedy));
     }
   }
 

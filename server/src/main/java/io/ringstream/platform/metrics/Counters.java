@@ -8,7 +8,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongSupplier;
+import java.util.function.DoubleSupplier;
 
 /**
  * One node's counters, gauges and histograms. No label may come from a client, and that is what
@@ -38,11 +38,11 @@ public final class Counters {
   }
 
   /** Each scrape calls {@code value}, on any thread. */
-  public void gauge(Metric metric, LongSupplier value) {
+  public void gauge(Metric metric, DoubleSupplier value) {
     GaugeWithCallback.builder()
         .name(metric.fullName())
         .help(metric.help())
-        .callback(gauge -> gauge.call((double) value.getAsLong()))
+        .callback(gauge -> gauge.call(value.getAsDouble()))
         .register(registry);
   }
 

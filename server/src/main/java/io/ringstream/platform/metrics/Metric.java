@@ -20,6 +20,9 @@ public enum Metric {
   LINKS_ENTERED_TOTAL(
       "Links that this node's heads have put into a ring: those that the directory did not drop."),
   INDEX_LAG_LINKS("Links in this node's replicas that are not indexed, which questions must scan."),
+  PRODUCER_FILL_RATIO(
+      "The share of its limit of producer names that this node's fullest shard has used."),
+  PRODUCER_DISK_BYTES("The size of the files in which this node's replicas remember producers."),
   CONTROLLER_REACHABLE(
       "1 if this node hears from the controller. If not, it leaves out all metrics below."),
   DISK_FILL_RATIO(

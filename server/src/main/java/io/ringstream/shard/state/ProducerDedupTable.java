@@ -1,236 +1,241 @@
 package io.ringstream.shard.state;
 
-import io.ringstream.api.Code;
 import io.ringstream.controller.protocol.WatermarkRange;
-import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.model.Batch;
-import io.ringstream.model.HeapSize;
+import io.ringstream.shard.dedup.ProducerArchive;
+import io.ringstream.shard.dedup.ProducerCalendar;
+import io.ringstream.shard.dedup.ProducerRecord;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deduplicates retries, which makes saving idempotent. For each producer it remembers those of its
- * batches that came here and are within the window of the newest.
+ * Deduplicates retries, which makes saving idempotent. It holds a shard's recent producers in
+ * memory, and <i>spills</i> the longest idle to the {@link ProducerArchive}. A producer that sends
+ * again comes back whole, through the log, so one that is in memory needs no look at the disk.
  *
  * <pre>
- * clock i64 | producers i32 | for each: name | last seen i64 | outcomes u8 | for each: sequence, body hash, mark, as i64
+ * -1 i64 | {@link ProducerCalendar} | next spill of the idle i64 | clock i64 | producers i32 | {@link RememberedProducer} …
  * </pre>
  *
- * A mark is the batch's watermark, or until that is known minus the position where the batch ends.
+ * Before release 0.3, a table began at its clock, which is never negative.
  */
 public final class ProducerDedupTable {
-  static final int WINDOW = 64;
+  /**
+   * One entry ages the producers by this much at most, so not even a jump of a leader's monotonic
+   * clock can expire them.
+   */
+  public static final long MAX_ELAPSED_MILLIS = Duration.ofMinutes(10).toMillis();
 
-  /** A token may have this many producers for each place that it leaves to other tokens. */
-  private static final int HELD_PER_FREE = 8;
+  private static final long HAS_CALENDAR = -1;
 
-  private static final int NAME_BYTES_PER_PLACE = 128;
+  /**
+   * This often, the producers that have been idle this long are spilled, to keep snapshots small.
+   */
+  private static final long IDLE_MILLIS = Duration.ofHours(6).toMillis();
+
+  /** More than one entry can add, so one spill for each entry keeps the table within its limit. */
+  private static final long MAX_SPILL_BYTES = 5 << 18;
 
   private static final long WEEK_MILLIS = Duration.ofDays(7).toMillis();
-  private static final long SWEEP_EVERY_MILLIS = Duration.ofHours(1).toMillis();
-  private static final int SEQUENCE = 0;
-  private static final int BODY_HASH = 1;
-  private static final int MARK = 2;
-  private static final int FIELDS = 3;
+  private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
 
-  private final long memoryMillis;
-  private final Map<String, Producer> byName = new HashMap<>();
-  private final Map<String, Integer> countByToken = new HashMap<>();
-  private final TreeMap<Long, Producer> awaitingWatermarkByEnd = new TreeMap<>();
-  private long placesTaken;
+  private final Map<String, RememberedProducer> byName = new HashMap<>();
+  private final TreeMap<Long, RememberedProducer> awaitingWatermarkByEnd = new TreeMap<>();
+  private ProducerCalendar calendar = new ProducerCalendar();
+  private long heapBytes;
   private long clockMillis;
+  private long nextIdleSpillMillis;
 
-  private static final class Producer {
-    long lastSeenMillis;
-    long[] outcomes = {};
+  /** Whether the entry being applied may treat a producer that is not in memory as new. */
+  private boolean absentMeansNew;
 
-    int find(int field, long value) {
-      for (int at = 0; at < outcomes.length; at += FIELDS) {
-        if (outcomes[at + field] == value) {
-          return at;
+  private volatile long names;
+
+  /** How many new producers the shard has accepted in its last nine days. It never blocks. */
+  public long names() {
+    return names;
+  }
+
+  /** Returns the result of an earlier attempt of this batch, or null if memory holds none. */
+  public synchronized @Nullable AppendResult recall(Batch.Origin origin) {
+    RememberedProducer producer = byName.get(origin.producer());
+    return producer == null ? null : producer.recall(origin);
+  }
+
+  synchronized boolean holds(String producer) {
+    return byName.containsKey(producer);
+  }
+
+  synchronized boolean hasRoomFor(String producer, long maxNames) {
+    return calendar.hasRoomFor(Batch.Origin.tokenOf(producer), maxNames);
+  }
+
+  synchronized int spillCount() {
+    return calendar.spillCount();
+  }
+
+  synchronized ProducerCalendar.Spills spills() {
+    return calendar.spills();
+  }
+
+  /**
+   * Begins to apply an entry. The clock advances by the time that leaders have measured between
+   * entries, so the time of day has no effect on it.
+   */
+  synchronized void beginEntry(
+      long elapsedMillis, ProducerLookups lookups, ProducerArchive archive) {
+    clockMillis += Math.clamp(elapsedMillis, 0, MAX_ELAPSED_MILLIS);
+    if (calendar.advanceTo(clockMillis)) {
+      names = calendar.names();
+      archive.require(calendar.spills());
+    }
+    absentMeansNew = lookups.spillCount() == calendar.spillCount();
+    if (absentMeansNew) {
+      for (ProducerRecord producer : lookups.returning()) {
+        if (!byName.containsKey(producer.name())) {
+          add(new RememberedProducer(producer, clockMillis));
         }
       }
-      return -1;
-    }
-
-    long newest() {
-      long newest = -1;
-      for (int at = 0; at < outcomes.length; at += FIELDS) {
-        newest = Math.max(newest, outcomes[at + SEQUENCE]);
-      }
-      return newest;
     }
   }
 
-  ProducerDedupTable(int shards) {
-    // A producer that sends once a week visits this shard only once in that many.
-    this.memoryMillis = (shards + 1) * WEEK_MILLIS;
-  }
-
   /**
-   * The heap that one producer takes in one of {@code shards} shards, with a name of usual length.
+   * Begins to replay an entry that a release before 0.3 logged. It must store the same links as it
+   * did then, so producers are forgotten at the same moments.
    */
-  static long bytesEach(int shards) {
-    return 160 + (long) FIELDS * Long.BYTES * Math.ceilDiv(WINDOW, shards);
+  synchronized void beginEarlierEntry(long elapsedMillis, int shards) {
+    boolean sweep = (clockMillis + elapsedMillis) / HOUR_MILLIS > clockMillis / HOUR_MILLIS;
+    clockMillis += elapsedMillis;
+    absentMeansNew = true;
+    if (sweep) {
+      byName.values().stream()
+          .filter(producer -> clockMillis - producer.lastSeenMillis() > (shards + 1) * WEEK_MILLIS)
+          .toList()
+          .forEach(this::remove);
+    }
   }
 
-  /**
-   * How many producers each shard may remember, if each of {@code nodes} has those bytes for all
-   * its replicas.
-   */
-  public static long placesPerShard(long nodeBytes, int shards, int nodes) {
-    int copies = Math.min(nodes, ClusterMetadata.REPLICAS);
-    // A cluster that has shrunk keeps its shards, so each node has more of them.
-    int replicasPerNode =
-        Math.max(Math.min(shards, ClusterMetadata.REPLICAS), Math.ceilDiv(shards * copies, nodes));
-    return nodeBytes / replicasPerNode / bytesEach(shards);
+  /** Returns null if a batch of the entry is to be saved, and otherwise its result. */
+  synchronized @Nullable AppendResult decide(Batch.Origin origin) {
+    return absentMeansNew || holds(origin.producer())
+        ? recall(origin)
+        : new AppendResult.Incomplete();
   }
 
-  long placesTaken() {
-    return placesTaken;
-  }
-
-  /** Whether the producer is known, or its token has yet to use up its share of {@code places}. */
-  boolean hasPlaceFor(String producer, long places) {
-    return byName.containsKey(producer)
-        || countByToken.getOrDefault(Batch.Origin.tokenOf(producer), 0)
-            < HELD_PER_FREE * (places - placesTaken - placesOf(producer));
-  }
-
-  /** Returns the result of an earlier attempt of this batch, or null if the batch is new. */
-  @Nullable AppendResult recall(Batch.Origin origin) {
-    Producer producer = byName.get(origin.producer());
+  synchronized void remember(Batch.Origin origin, long end) {
+    RememberedProducer producer = byName.get(origin.producer());
     if (producer == null) {
-      return null;
+      producer =
+          new RememberedProducer(new ProducerRecord(origin.producer(), new long[0]), clockMillis);
+      add(producer);
+      calendar.addName(Batch.Origin.tokenOf(origin.producer()));
+      names = calendar.names();
     }
-    if (origin.sequence() <= producer.newest() - WINDOW) {
-      return new AppendResult.Refused(
-          Code.SEQUENCE_TOO_OLD,
-          "Sequence "
-              + origin.sequence()
-              + " is "
-              + WINDOW
-              + " or more behind this producer's newest. It was not saved now.");
-    }
-    int at = producer.find(SEQUENCE, origin.sequence());
-    if (at < 0) {
-      return null;
-    }
-    if (producer.outcomes[at + BODY_HASH] != origin.bodyHash()) {
-      return new AppendResult.Refused(
-          Code.SEQUENCE_REUSED,
-          "Sequence "
-              + origin.sequence()
-              + " of this producer is known, with another body. This one was not saved.");
-    }
-    long mark = producer.outcomes[at + MARK];
-    return mark < 0 ? new AppendResult.Stored(-mark) : new AppendResult.Stamped(mark);
-  }
-
-  void remember(Batch.Origin origin, long end) {
-    Producer producer = byName.computeIfAbsent(origin.producer(), this::enrol);
-    long oldest = Math.max(producer.newest(), origin.sequence()) - WINDOW + 1;
-    long[] kept = new long[producer.outcomes.length + FIELDS];
-    int length = 0;
-    for (int at = 0; at < producer.outcomes.length; at += FIELDS) {
-      if (producer.outcomes[at + SEQUENCE] >= oldest) {
-        System.arraycopy(producer.outcomes, at, kept, length, FIELDS);
-        length += FIELDS;
-      }
-    }
-    kept[length + SEQUENCE] = origin.sequence();
-    kept[length + BODY_HASH] = origin.bodyHash();
-    kept[length + MARK] = -end;
-    producer.outcomes = Arrays.copyOf(kept, length + FIELDS);
-    producer.lastSeenMillis = clockMillis;
+    heapBytes -= producer.outcomeBytes();
+    producer.remember(origin, end, clockMillis);
+    heapBytes += producer.outcomeBytes();
     awaitingWatermarkByEnd.put(end, producer);
   }
 
-  void assignWatermark(WatermarkRange range) {
-    Map<Long, Producer> covered =
+  synchronized void assignWatermark(WatermarkRange range) {
+    Map<Long, RememberedProducer> covered =
         awaitingWatermarkByEnd.subMap(range.from(), false, range.to(), true);
-    covered.forEach(
-        (end, producer) -> {
-          int at = producer.find(MARK, -end);
-          if (at >= 0) {
-            producer.outcomes[at + MARK] = range.watermark();
-          }
-        });
+    covered.forEach((end, producer) -> producer.assignWatermark(end, range.watermark()));
     covered.clear();
   }
 
-  /**
-   * Advances the table's clock by the time that leaders have measured between entries, so a wrong
-   * wall clock cannot expire producers.
-   */
-  void age(long elapsedMillis) {
-    boolean sweep =
-        (clockMillis + elapsedMillis) / SWEEP_EVERY_MILLIS > clockMillis / SWEEP_EVERY_MILLIS;
-    clockMillis += elapsedMillis;
-    if (sweep) {
-      byName.values().removeIf(producer -> clockMillis - producer.lastSeenMillis > memoryMillis);
-      countByToken.clear();
-      placesTaken = 0;
-      byName.keySet().forEach(this::count);
+  /** Ends an entry, with one spill if the table is too large or the idle producers are due. */
+  synchronized void endEntry(long tableBytes, ProducerArchive archive) {
+    boolean isTooLarge = heapBytes > tableBytes;
+    if (isTooLarge || clockMillis >= nextIdleSpillMillis) {
+      List<ProducerRecord> leaving =
+          takeLongestIdle(isTooLarge ? tableBytes - tableBytes / 16 : tableBytes);
+      if (!leaving.isEmpty()) {
+        archive.write(calendar.addSpill(), leaving);
+        archive.require(calendar.spills());
+      }
     }
   }
 
-  void write(DataOutputStream out) throws IOException {
+  synchronized void write(DataOutputStream out) throws IOException {
+    out.writeLong(HAS_CALENDAR);
+    calendar.write(out);
+    out.writeLong(nextIdleSpillMillis);
     out.writeLong(clockMillis);
     out.writeInt(byName.size());
-    for (var entry : byName.entrySet()) {
-      out.writeUTF(entry.getKey());
-      out.writeLong(entry.getValue().lastSeenMillis);
-      out.writeByte(entry.getValue().outcomes.length / FIELDS);
-      for (long field : entry.getValue().outcomes) {
-        out.writeLong(field);
-      }
+    for (RememberedProducer producer : byName.values()) {
+      producer.write(out);
     }
   }
 
-  void clear() {
+  synchronized void clear() {
     byName.clear();
-    countByToken.clear();
-    placesTaken = 0;
     awaitingWatermarkByEnd.clear();
+    calendar = new ProducerCalendar();
+    heapBytes = 0;
     clockMillis = 0;
+    nextIdleSpillMillis = 0;
+    names = 0;
   }
 
-  void read(DataInputStream in) throws IOException {
+  synchronized void read(DataInputStream in) throws IOException {
     clear();
     clockMillis = in.readLong();
+    if (clockMillis == HAS_CALENDAR) {
+      calendar = ProducerCalendar.read(in);
+      names = calendar.names();
+      nextIdleSpillMillis = in.readLong();
+      clockMillis = in.readLong();
+    }
     for (int left = in.readInt(); left > 0; left--) {
-      Producer producer = byName.computeIfAbsent(in.readUTF(), this::enrol);
-      producer.lastSeenMillis = in.readLong();
-      producer.outcomes = new long[FIELDS * in.readUnsignedByte()];
-      for (int at = 0; at < producer.outcomes.length; at++) {
-        producer.outcomes[at] = in.readLong();
-        if (at % FIELDS == MARK && producer.outcomes[at] < 0) {
-          awaitingWatermarkByEnd.put(-producer.outcomes[at], producer);
-        }
+      RememberedProducer producer = RememberedProducer.read(in);
+      add(producer);
+      for (long end : producer.endsWithoutWatermark()) {
+        awaitingWatermarkByEnd.put(end, producer);
       }
     }
   }
 
-  private Producer enrol(String name) {
-    count(name);
-    return new Producer();
+  /**
+   * Removes the idle producers, and more until only {@code keptBytes} are left, as far as one spill
+   * goes. A producer stays while one of its batches waits for a watermark.
+   */
+  private List<ProducerRecord> takeLongestIdle(long keptBytes) {
+    var leaving = new ArrayList<ProducerRecord>();
+    long fileBytes = 0;
+    for (RememberedProducer producer :
+        byName.values().stream().sorted(RememberedProducer.LONGEST_IDLE_FIRST).toList()) {
+      if (heapBytes <= keptBytes && clockMillis - producer.lastSeenMillis() < IDLE_MILLIS) {
+        break;
+      }
+      if (fileBytes >= MAX_SPILL_BYTES) {
+        return leaving;
+      }
+      if (producer.endsWithoutWatermark().length == 0) {
+        remove(producer);
+        leaving.add(producer.toRecord());
+        fileBytes += leaving.getLast().fileBytes();
+      }
+    }
+    nextIdleSpillMillis = clockMillis + IDLE_MILLIS;
+    return leaving;
   }
 
-  private void count(String name) {
-    countByToken.merge(Batch.Origin.tokenOf(name), placesOf(name), Integer::sum);
-    placesTaken += placesOf(name);
+  private void add(RememberedProducer producer) {
+    byName.put(producer.name(), producer);
+    heapBytes += producer.heapBytes();
   }
 
-  /** A long name takes as much heap as a whole producer with a usual one. */
-  private static int placesOf(String name) {
-    return 1 + HeapSize.ofText(name) / NAME_BYTES_PER_PLACE;
+  private void remove(RememberedProducer producer) {
+    byName.remove(producer.name());
+    heapBytes -= producer.heapBytes();
   }
 }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
-import io.ringstream.api.Code;
 import io.ringstream.controller.protocol.WatermarkRange;
 import io.ringstream.model.Batch;
 import io.ringstream.platform.codec.CborCodec;
@@ -15,6 +14,8 @@ import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.raft.RaftReplicaHandle;
 import io.ringstream.platform.raft.ReplicatedStateMachine;
+import io.ringstream.shard.dedup.ProducerArchive;
+import io.ringstream.shard.dedup.ProducerCalendar;
 import io.ringstream.shard.index.LinkIndex;
 import io.ringstream.shard.protocol.BatchFragment;
 import io.ringstream.shard.store.LinkStore;
@@ -40,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The Raft state machine of a shard replica: it moves batches from the log into the store, each
  * once. Its snapshot holds no links, only where they end; a replica that skips ahead fetches them
- * from the others afterwards.
+ * from the others afterwards. The same goes for the producers that are on disk.
  *
  * <pre>
  * snapshot = {@link EmptyBatchPositions} | zstd(end i64 | stamped through i64 | producers | term history)
@@ -57,10 +58,11 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
   private final Path folder;
   private final int shards;
   private final Object asideLock = new Object();
-  private final ProducerDedupTable producers;
+  private final ProducerDedupTable producers = new ProducerDedupTable();
   private final EmptyBatchPositions emptyBatches = new EmptyBatchPositions();
   private @Nullable LinkStore store;
   private @Nullable LinkIndex index;
+  private @Nullable ProducerArchive archive;
   private @Nullable BatchFragment partial;
   private boolean partialHasLinks;
   private long term;
@@ -68,25 +70,26 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
   private TermHistory savedHistory = TermHistory.EMPTY;
   private volatile long stampedThrough;
   private volatile int purgedThrough;
-  private volatile long producerPlaces;
+  private int snapshotSpills;
 
   /**
    * What the leader appends. Its outcomes are those of the merged batches' parts, and then those of
    * the fragments.
    *
    * @param elapsedMillis the time since its last entry
+   * @param lookups absent from the entries of releases before 0.3
    */
   @StoredFormat
   public record Entry(
       long elapsedMillis,
       List<WatermarkRange> stamps,
       @JsonProperty("medleys") List<MergedBatches> mergedBatches,
-      @JsonProperty("pieces") List<BatchFragment> fragments) {}
+      @JsonProperty("pieces") List<BatchFragment> fragments,
+      @Nullable ProducerLookups lookups) {}
 
   public ShardStateMachine(Path folder, int shards) {
     this.folder = folder;
     this.shards = shards;
-    this.producers = new ProducerDedupTable(shards);
   }
 
   /** Where the links end that a snapshot stands for. For tools. */
@@ -96,6 +99,13 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     } catch (IOException malformed) {
       throw new UncheckedIOException(malformed);
     }
+  }
+
+  /** The spills of producers whose files a snapshot needs. For tools. */
+  public static ProducerCalendar.Spills spillsOf(byte[] snapshot) {
+    var reader = new ShardStateMachine(Path.of(""), 1);
+    reader.read(snapshot);
+    return reader.producers.spills();
   }
 
   public LinkStore store() {
@@ -116,9 +126,12 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     return emptyBatches.toArray();
   }
 
-  /** The most heap that the producers which it remembers can take. It never blocks. */
-  public long producerBytes() {
-    return producerPlaces * ProducerDedupTable.bytesEach(shards);
+  public ProducerDedupTable producers() {
+    return producers;
+  }
+
+  public ProducerArchive archive() {
+    return requireNonNull(archive);
   }
 
   public long stampedThrough() {
@@ -146,18 +159,6 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     notePurged(Math.min(readPurged(), jobs));
   }
 
-  /**
-   * Returns the result of an earlier attempt, or null if the batch is new and the table has room
-   * for it.
-   */
-  public synchronized @Nullable AppendResult recall(Batch.Origin origin, long maxProducers) {
-    return !producers.hasPlaceFor(origin.producer(), maxProducers)
-        ? new AppendResult.Refused(
-            Code.TOO_MANY_PRODUCERS,
-            "The cluster remembers as many of this token's producers as it can: use a known producer, or give the nodes more memory.")
-        : producers.recall(origin);
-  }
-
   @Override
   public synchronized void noteTerm(long next) {
     term = next;
@@ -166,7 +167,14 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
   @Override
   public synchronized List<AppendResult> apply(byte[] bytes) {
     Entry entry = CborCodec.decodeStored(bytes, Entry.class);
-    producers.age(entry.elapsedMillis());
+    // The log has saved the last snapshot before it applies another entry.
+    archive().noteSnapshot(snapshotSpills);
+    ProducerLookups lookups = entry.lookups();
+    if (lookups == null) {
+      producers.beginEarlierEntry(entry.elapsedMillis(), shards);
+    } else {
+      producers.beginEntry(entry.elapsedMillis(), lookups, archive());
+    }
     for (WatermarkRange range : entry.stamps()) {
       if (range.from() == stampedThrough) {
         producers.assignWatermark(range);
@@ -184,7 +192,9 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     if (store().end() > endBefore) {
       history = history.after(term, bytes, endBefore);
     }
-    producerPlaces = producers.placesTaken();
+    if (lookups != null) {
+      producers.endEntry(lookups.tableBytes(), archive());
+    }
     return outcomes;
   }
 
@@ -203,6 +213,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
       out.writeLong(store().end());
       out.writeLong(stampedThrough);
       producers.write(out);
+      snapshotSpills = producers.spillCount();
       out.write(history.toBytes());
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);
@@ -228,6 +239,8 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     store = LinkStore.open(links, end);
     saveHistory();
     index = new LinkIndex(folder.resolve("index"), end, purgedThrough);
+    snapshotSpills = producers.spillCount();
+    archive = new ProducerArchive(folder.resolve(ProducerArchive.FOLDER), producers.spills());
   }
 
   @Override
@@ -235,6 +248,8 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     abandon();
     long end = read(snapshot);
     saveHistory();
+    snapshotSpills = producers.spillCount();
+    archive().require(producers.spills());
     synchronized (asideLock) {
       store().jumpTo(end);
       setSalvagedAside();
@@ -279,6 +294,9 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     if (index != null) {
       index.close();
     }
+    if (archive != null) {
+      archive.close();
+    }
     if (store != null) {
       store.close();
     }
@@ -295,7 +313,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
       }
     }
     Batch.Origin origin = fragment.origin();
-    AppendResult known = origin == null || !fragment.last() ? null : producers.recall(origin);
+    AppendResult known = origin == null || !fragment.last() ? null : producers.decide(origin);
     if (known != null) {
       abandon();
       return known;
@@ -331,7 +349,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     long end = store().end();
     for (MergedBatches.Part part : mergedBatch.parts()) {
       Batch.Origin origin = part.origin();
-      AppendResult known = origin == null ? null : producers.recall(origin);
+      AppendResult known = origin == null ? null : producers.decide(origin);
       if (known == null) {
         fresh.set(row, row + part.links());
         end += part.links();
@@ -395,7 +413,6 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
       long end = in.readLong();
       stampedThrough = in.readLong();
       producers.read(in);
-      producerPlaces = producers.placesTaken();
       // A snapshot of version 0.1 ends here, and so has an empty history.
       history = TermHistory.fromBytes(in.readAllBytes());
       return end;

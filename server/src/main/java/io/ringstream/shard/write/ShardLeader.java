@@ -15,11 +15,14 @@ import io.ringstream.platform.raft.RaftReplicaHandle;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.FencingToken;
+import io.ringstream.shard.dedup.DedupSettings;
 import io.ringstream.shard.protocol.BatchFragment;
 import io.ringstream.shard.protocol.ShardMessages.Save;
 import io.ringstream.shard.protocol.ShardMessages.Saved;
 import io.ringstream.shard.state.AppendResult;
 import io.ringstream.shard.state.MergedBatches;
+import io.ringstream.shard.state.ProducerDedupTable;
+import io.ringstream.shard.state.RetryCheck;
 import io.ringstream.shard.state.ShardStateMachine;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -74,6 +77,7 @@ public final class ShardLeader {
   private boolean reporting;
   private State state = State.LEADING;
   private long lastEntryMillis;
+  private long producersAgedMillis;
   private int entriesWithinBatches;
   private long lastReportMillis;
 
@@ -85,7 +89,9 @@ public final class ShardLeader {
     ENDED
   }
 
-  public record Limits(long paceMillis, LongSupplier maxProducers, AppendQueue.MemoryPool room) {}
+  /** {@code tableBytes} gives the heap that each replica has for its table of producers. */
+  public record Limits(
+      long paceMillis, DedupSettings dedup, LongSupplier tableBytes, AppendQueue.MemoryPool room) {}
 
   private record PendingFragment(PendingBatch batch, BatchFragment fragment) {}
 
@@ -112,6 +118,7 @@ public final class ShardLeader {
     this.appendQueue = new AppendQueue(limits.room());
     this.lastEntryMillis = loop.nowMillis();
     this.lastReportMillis = lastEntryMillis;
+    this.producersAgedMillis = limits.dedup().clockMillis().getAsLong();
     // An empty entry ends any batch that an earlier leader left half written.
     appending = true;
     append();
@@ -123,7 +130,8 @@ public final class ShardLeader {
 
   public CompletableFuture<Saved> save(Save save) {
     Batch.Origin origin = save.fragment().origin();
-    AppendResult known = origin == null ? null : recall(origin);
+    AppendResult known =
+        origin == null ? null : RetryCheck.onArrival(machine, origin, limits.dedup().maxNames());
     CompletableFuture<Saved> reply;
     if (known != null) {
       reply = new CompletableFuture<>();
@@ -160,6 +168,7 @@ public final class ShardLeader {
     boolean hasWork =
         !toAppend.isEmpty()
             || mayTakeMore()
+            || hasProducersToAge()
             || (hasWatermarksToStore() && sinceEntryMillis >= STORE_WATERMARKS_WITHIN_MILLIS);
     if (!appending && hasWork) {
       appending = true;
@@ -185,6 +194,15 @@ public final class ShardLeader {
         && disk.coversAll(appendQueue, loop.nowMillis());
   }
 
+  /**
+   * Producers age only by entries, so a shard that refuses new names would stay full without any.
+   */
+  private boolean hasProducersToAge() {
+    return machine.producers().names() > 0
+        && limits.dedup().clockMillis().getAsLong() - producersAgedMillis
+            >= ProducerDedupTable.MAX_ELAPSED_MILLIS / 2;
+  }
+
   private boolean hasWatermarksToStore() {
     return !watermarks.isEmpty() && watermarks.getLast().to() > machine.stampedThrough();
   }
@@ -193,17 +211,21 @@ public final class ShardLeader {
     if (hasEnded()) {
       return;
     }
-    EntryContents contents = partition(takeForEntry());
+    var retries = new RetryCheck(machine);
+    EntryContents contents = partition(takeForEntry(retries));
     List<PendingFragment> taken =
         Stream.concat(contents.small().stream(), contents.others().stream()).toList();
     List<WatermarkRange> unstored =
         watermarks.stream().filter(range -> range.to() > machine.stampedThrough()).toList();
+    long elapsedMillis = limits.dedup().clockMillis().getAsLong() - producersAgedMillis;
+    producersAgedMillis += elapsedMillis;
     var entry =
         new ShardStateMachine.Entry(
-            loop.nowMillis() - lastEntryMillis,
+            elapsedMillis,
             unstored,
             MergedBatches.of(contents.small().stream().map(PendingFragment::fragment).toList()),
-            contents.others().stream().map(PendingFragment::fragment).toList());
+            contents.others().stream().map(PendingFragment::fragment).toList(),
+            retries.finish(limits.tableBytes().getAsLong()));
     lastEntryMillis = loop.nowMillis();
     loop.when(
         log.append(CborCodec.encode(entry)),
@@ -214,7 +236,7 @@ public final class ShardLeader {
         });
   }
 
-  private List<PendingFragment> takeForEntry() {
+  private List<PendingFragment> takeForEntry(RetryCheck retries) {
     var taken = new ArrayList<PendingFragment>();
     for (long bytes = 0; bytes < FULL_ENTRY_BYTES && (!toAppend.isEmpty() || mayTakeMore()); ) {
       if (toAppend.isEmpty()) {
@@ -226,6 +248,10 @@ public final class ShardLeader {
       BatchFragment fragment = taken.getLast().fragment();
       bytes +=
           MergedBatches.takes(fragment) ? MergedBatches.mostBytesFor(fragment) : fragment.bytes();
+      Batch.Origin origin = fragment.origin();
+      if (origin != null && fragment.last()) {
+        bytes += retries.add(origin);
+      }
       linksSinceReport += fragment.links();
       if (fragment.last() && entriesWithinBatches >= MAX_ENTRIES_WITHIN_BATCHES) {
         break;
@@ -251,14 +277,10 @@ public final class ShardLeader {
       boolean joins =
           isFirstHere
               && MergedBatches.takes(next.fragment())
-              && (origin == null || recall(origin) == null);
+              && (origin == null || machine.producers().recall(origin) == null);
       (joins ? contents.small() : contents.others()).add(next);
     }
     return contents;
-  }
-
-  private @Nullable AppendResult recall(Batch.Origin origin) {
-    return machine.recall(origin, limits.maxProducers().getAsLong());
   }
 
   private void enqueue(PendingBatch batch) {

@@ -83,7 +83,8 @@ class MergedBatchesTest {
     apply(List.of(batch("a", 2)));
     var empty = new BatchFragment(0, 0, true, new Batch.Origin("b", 0, 0), List.of());
     machine.apply(
-        CborCodec.encode(new ShardStateMachine.Entry(0, List.of(), List.of(), List.of(empty))));
+        CborCodec.encode(
+            new ShardStateMachine.Entry(0, List.of(), List.of(), List.of(empty), null)));
 
     byte[] snapshot = machine.snapshot();
     machine.open(snapshot);
@@ -98,7 +99,8 @@ class MergedBatchesTest {
     apply(List.of(batch("a", 2)));
     var empty = new BatchFragment(0, 0, true, new Batch.Origin("b", 0, 0), List.of());
     machine.apply(
-        CborCodec.encode(new ShardStateMachine.Entry(0, List.of(), List.of(), List.of(empty))));
+        CborCodec.encode(
+            new ShardStateMachine.Entry(0, List.of(), List.of(), List.of(empty), null)));
     byte[] snapshot = machine.snapshot();
     int frameBytes = 2 * Integer.BYTES + Long.BYTES;
 
@@ -124,7 +126,7 @@ class MergedBatchesTest {
     assertThat(batches).allMatch(MergedBatches::takes);
     return machine.apply(
         CborCodec.encode(
-            new ShardStateMachine.Entry(0, List.of(), MergedBatches.of(batches), List.of())));
+            new ShardStateMachine.Entry(0, List.of(), MergedBatches.of(batches), List.of(), null)));
   }
 
   private BatchFragment batch(String producer, int count) {

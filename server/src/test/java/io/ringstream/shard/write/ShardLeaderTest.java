@@ -24,6 +24,7 @@ import io.ringstream.platform.raft.RaftReplicaHandle;
 import io.ringstream.platform.rpc.ManualRpc;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.FencingToken;
+import io.ringstream.shard.dedup.DedupSettings;
 import io.ringstream.shard.protocol.BatchFragment;
 import io.ringstream.shard.protocol.ShardMessages.Save;
 import io.ringstream.shard.protocol.ShardMessages.Saved;
@@ -297,7 +298,11 @@ class ShardLeaderTest {
   /** The new leader has committed its empty entry, and waits for a response to its first report. */
   private void beginTerm() {
     var limits =
-        new ShardLeader.Limits(PACE_MILLIS, () -> 100, new AppendQueue.MemoryPool(memoryBytes));
+        new ShardLeader.Limits(
+            PACE_MILLIS,
+            DedupSettings.standard(loop::nowMillis),
+            () -> 1 << 20,
+            new AppendQueue.MemoryPool(memoryBytes));
     leader =
         new ShardLeader(
             0, endpoint, new RaftReplicaHandle.Open<>(log, machine), controller, limits);

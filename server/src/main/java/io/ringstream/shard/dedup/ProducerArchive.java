@@ -1,0 +1,271 @@
+package io.ringstream.shard.dedup;
+
+import io.ringstream.forest.file.CorruptPageException;
+import io.ringstream.forest.file.PagedFileWriter;
+import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.rpc.RpcException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica's files of producers, a small LSM tree. Replicas merge their files at their own pace,
+ * but any files that cover the calendar's spills give the same answers. Any thread may call it.
+ */
+public final class ProducerArchive implements AutoCloseable {
+  public static final String FOLDER = "producers";
+
+  private static final Logger LOG = LoggerFactory.getLogger(ProducerArchive.class);
+  private static final int FETCH_PAGES = 1024;
+
+  private final Path folder;
+  private final List<Run> runs = new ArrayList<>();
+  private ProducerCalendar.Spills spills;
+  private volatile Cover sound = new Cover(List.of(), OptionalInt.empty());
+  private volatile int snapshotSpills;
+  private boolean closed;
+
+  /** An open file, and what is known of it. */
+  static final class Run {
+    final ProducerFile file;
+    volatile ProducerFilter filter = ProducerFilter.NONE;
+
+    /** Whether the maintenance loop has read all of it since the last scrub began. */
+    boolean verified;
+
+    private boolean damaged;
+
+    private Run(ProducerFile file) {
+      this.file = file;
+    }
+
+    SpillRange range() {
+      return file.range();
+    }
+  }
+
+  /** The fewest runs that cover the spills, newest first, down to the first that is missing. */
+  record Cover(List<Run> runs, OptionalInt missing) {}
+
+  /** The result of looking a producer up. */
+  public sealed interface Lookup {
+    record Found(ProducerRecord producer) implements Lookup {}
+
+    record Absent() implements Lookup {}
+
+    /** A file that may hold the producer is missing or damaged. */
+    record Unknown() implements Lookup {}
+  }
+
+  /** Opens the files of a snapshot. Later ones are deleted, for the log to make them again. */
+  public ProducerArchive(Path folder, ProducerCalendar.Spills spills) {
+    this.folder = folder;
+    this.spills = spills;
+    this.snapshotSpills = spills.end();
+    for (Path file : list(folder)) {
+      SpillRange.ofFile(file)
+          .filter(range -> range.to() <= spills.end())
+          .ifPresentOrElse(this::admit, () -> DurableFiles.deleteTree(file));
+    }
+    require(spills);
+  }
+
+  /** Whether the files in the folder cover all those spills. For tools. */
+  public static boolean hasFilesFor(Path folder, ProducerCalendar.Spills spills) {
+    List<SpillRange> present =
+        list(folder).stream().flatMap(file -> SpillRange.ofFile(file).stream()).toList();
+    return IntStream.range(spills.first(), spills.end())
+        .allMatch(spill -> present.stream().anyMatch(range -> range.contains(spill)));
+  }
+
+  /** Writes one spill durably. It counts from the next call of {@link #require}. */
+  public void write(int spill, List<ProducerRecord> producers) {
+    try (PagedFileWriter pages = create(SpillRange.of(spill), "spill")) {
+      var writer = new ProducerFile.Writer(pages);
+      producers.stream()
+          .flatMap(ProducerRecord::rows)
+          .sorted(Comparator.comparing(ProducerRow::key))
+          .forEachOrdered(writer::add);
+      writer.commit();
+    }
+    admit(SpillRange.of(spill));
+  }
+
+  public synchronized void require(ProducerCalendar.Spills required) {
+    spills = required;
+    sound = cover(run -> !run.damaged);
+  }
+
+  /** A durable snapshot includes that many spills, so no restart will delete their files. */
+  public void noteSnapshot(int spillCount) {
+    snapshotSpills = spillCount;
+  }
+
+  /** Until a damaged file has been replaced, its sound pages still answer. */
+  public synchronized Lookup find(String producer) {
+    if (closed) {
+      return new Lookup.Unknown();
+    }
+    Cover cover = isComplete() ? sound : cover(_ -> true);
+    ProducerRow.Key key = ProducerRow.Key.of(producer);
+    for (Run run : cover.runs()) {
+      try {
+        List<ProducerRow> rows = run.filter.mayContain(key) ? run.file.find(key) : List.of();
+        if (!rows.isEmpty()) {
+          return new Lookup.Found(ProducerRecord.of(producer, rows));
+        }
+      } catch (CorruptPageException damage) {
+        noteDamage(damage);
+        return new Lookup.Unknown();
+      }
+    }
+    return cover.missing().isEmpty() ? new Lookup.Absent() : new Lookup.Unknown();
+  }
+
+  /** Serves another replica. It declines if the two are too far apart in the log for now. */
+  public synchronized FetchProducers.Response serve(FetchProducers request) {
+    if (closed || request.spill() < spills.first() || request.spill() >= spills.end()) {
+      throw RpcException.declined("this replica does not keep that spill of producers");
+    }
+    List<Run> holders =
+        runs.stream().filter(run -> !run.damaged && run.range().contains(request.spill())).toList();
+    if (holders.isEmpty()) {
+      return new FetchProducers.Response(null);
+    }
+    ProducerFile file =
+        holders.stream()
+            .filter(run -> run.range().to() <= request.spillCount())
+            .findFirst()
+            .orElseThrow(() -> RpcException.declined("that file of producers has later spills"))
+            .file;
+    try {
+      return new FetchProducers.Response(
+          new FetchProducers.Part(
+              file.range(),
+              file.pages().pages(),
+              file.pages().readPages(request.firstPage(), FETCH_PAGES)));
+    } catch (CorruptPageException damage) {
+      noteDamage(damage);
+      throw RpcException.declined("that file of producers is damaged");
+    }
+  }
+
+  /** Whether every spill is in a file that is not known to be damaged. It never blocks. */
+  public boolean isComplete() {
+    return sound.missing().isEmpty();
+  }
+
+  /** The size of the files that lookups use. It never blocks. */
+  public long bytes() {
+    return sound.runs().stream().mapToLong(run -> run.file.bytes()).sum();
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    runs.forEach(run -> run.file.close());
+  }
+
+  Cover soundCover() {
+    return sound;
+  }
+
+  synchronized ProducerCalendar.Spills spills() {
+    return spills;
+  }
+
+  boolean survivesRestart(Run run) {
+    return run.range().to() <= snapshotSpills;
+  }
+
+  PagedFileWriter create(SpillRange range, String writer) {
+    DurableFiles.createDirectories(folder);
+    return ProducerFile.newPages(folder, range, writer);
+  }
+
+  /** Opens a finished file, in place of a damaged one that had its name. */
+  synchronized void admit(SpillRange range) {
+    remove(run -> run.range().equals(range));
+    try {
+      runs.add(new Run(new ProducerFile(folder, range)));
+    } catch (CorruptPageException _) {
+      warnOfDamage(range);
+      DurableFiles.deleteTree(range.fileIn(folder));
+    }
+    require(spills);
+  }
+
+  synchronized void noteDamage(CorruptPageException damage) {
+    for (Run run : runs) {
+      if (!run.damaged && run.range().pagesId().equals(damage.file())) {
+        run.damaged = true;
+        warnOfDamage(run.range());
+      }
+    }
+    require(spills);
+  }
+
+  /** Deletes the files that have expired, and those that others have replaced for good. */
+  void deleteNeedless() {
+    remove(this::isNeedless).forEach(run -> DurableFiles.deleteTree(run.range().fileIn(folder)));
+  }
+
+  private boolean isNeedless(Run run) {
+    return run.range().to() <= spills.first()
+        || (isComplete()
+            && run.range().to() <= spills.end()
+            && !sound.runs().contains(run)
+            && sound.runs().stream()
+                .filter(other -> other.range().overlaps(run.range()))
+                .allMatch(this::survivesRestart));
+  }
+
+  private synchronized List<Run> remove(Predicate<Run> which) {
+    List<Run> removed = runs.stream().filter(which).toList();
+    runs.removeAll(removed);
+    removed.forEach(run -> run.file.close());
+    return removed;
+  }
+
+  private Cover cover(Predicate<Run> usable) {
+    var chosen = new ArrayList<Run>();
+    for (int end = spills.end(); end > spills.first(); end = chosen.getLast().range().from()) {
+      int spill = end - 1;
+      Optional<Run> longest =
+          runs.stream()
+              .filter(run -> usable.test(run) && run.range().contains(spill))
+              .min(Comparator.comparingInt(run -> run.range().from()));
+      if (longest.isEmpty()) {
+        return new Cover(List.copyOf(chosen), OptionalInt.of(spill));
+      }
+      chosen.add(longest.get());
+    }
+    return new Cover(List.copyOf(chosen), OptionalInt.empty());
+  }
+
+  private void warnOfDamage(SpillRange range) {
+    LOG.warn("{} is damaged, and will be fetched from another replica", range.fileIn(folder));
+  }
+
+  private static List<Path> list(Path folder) {
+    if (!Files.isDirectory(folder)) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.sorted().toList();
+    } catch (IOException failure) {
+      throw new UncheckedIOException("Cannot list " + folder, failure);
+    }
+  }
+}

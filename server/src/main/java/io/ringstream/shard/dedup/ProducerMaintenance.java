@@ -1,0 +1,257 @@
+package io.ringstream.shard.dedup;
+
+import io.ringstream.forest.file.CorruptPageException;
+import io.ringstream.forest.file.PagedFile;
+import io.ringstream.forest.file.PagedFileWriter;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.raft.ReplicatedLog;
+import io.ringstream.shard.dedup.ProducerArchive.Run;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Maintains one replica's files of producers, one task at a time and in small steps. It fetches
+ * those that are missing or damaged, verifies each and builds its filter, merges them, and deletes
+ * those that are no longer needed.
+ */
+public final class ProducerMaintenance {
+  private static final Logger LOG = LoggerFactory.getLogger(ProducerMaintenance.class);
+  private static final long IDLE_MILLIS = 300;
+  private static final long FETCH_MILLIS = 5_000;
+  private static final int ROWS_PER_STEP = 16_384;
+
+  private final Node node;
+  private final Replica replica;
+  private final EventLoop loop;
+  private final ProducerArchive archive;
+
+  /** The nodes that lacked {@link #wantedSpill} too, when they were last asked. */
+  private final Set<Integer> lacking = new HashSet<>();
+
+  private OptionalInt wantedSpill = OptionalInt.empty();
+  private int source;
+  private long nextFetchMillis;
+  private long nextScrubMillis;
+  private volatile boolean lostEverywhere;
+
+  /**
+   * What all replicas of a node share.
+   *
+   * @param acceptsLoss whether the operator lets a shard go on without files that no replica has
+   */
+  public record Node(
+      LoopRpc maintenance,
+      Supplier<ClusterMetadata> metadata,
+      DedupSettings settings,
+      Duration scrubEvery,
+      LongPredicate takeRoom,
+      BooleanSupplier acceptsLoss) {}
+
+  /**
+   * A replica, from when its log is opened until it is closed.
+   *
+   * @param opening differs each time
+   */
+  public record Replica(
+      int shard,
+      long opening,
+      ReplicatedLog<?> log,
+      ProducerArchive archive,
+      BooleanSupplier isOpen) {}
+
+  private record Download(SpillRange range, PagedFileWriter file, long pages) {}
+
+  public ProducerMaintenance(Node node, Replica replica) {
+    this.node = node;
+    this.replica = replica;
+    this.loop = node.maintenance().loop();
+    this.archive = replica.archive();
+    this.nextFetchMillis = loop.nowMillis();
+    this.nextScrubMillis = loop.nowMillis() + node.scrubEvery().toMillis();
+    loop.execute(this::chooseTask);
+  }
+
+  /** Whether this replica lacks a file, and every other has answered that it does too. */
+  public boolean isLostEverywhere() {
+    return lostEverywhere;
+  }
+
+  private void chooseTask() {
+    if (!replica.isOpen().getAsBoolean()) {
+      return;
+    }
+    archive.deleteNeedless();
+    ProducerArchive.Cover cover = archive.soundCover();
+    if (!cover.missing().equals(wantedSpill)) {
+      wantedSpill = cover.missing();
+      lacking.clear();
+      lostEverywhere = false;
+    }
+    if (loop.nowMillis() >= nextScrubMillis) {
+      nextScrubMillis = loop.nowMillis() + node.scrubEvery().toMillis();
+      cover.runs().forEach(run -> run.verified = false);
+    }
+    Optional<Run> unverified = cover.runs().stream().filter(run -> !run.verified).findFirst();
+    if (wantedSpill.isPresent() && loop.nowMillis() >= nextFetchMillis) {
+      repair(wantedSpill.getAsInt());
+    } else if (unverified.isPresent()) {
+      verify(unverified.get(), cover.runs());
+    } else {
+      ProducerMerge.next(
+              cover.runs().stream().filter(archive::survivesRestart).toList(),
+              archive.spills().dayStarts())
+          // While a file is missing, the inputs of a merge are not deleted.
+          .filter(inputs -> wantedSpill.isEmpty() && node.takeRoom().test(inputs.bytes()))
+          .ifPresentOrElse(this::merge, () -> loop.after(IDLE_MILLIS, this::chooseTask));
+    }
+  }
+
+  /** If the memory for filters is used up, the file gets none, and every lookup reads it. */
+  private void verify(Run run, List<Run> all) {
+    ClusterMetadata metadata = node.metadata().get();
+    long freeBytes =
+        node.settings().filterBytes(metadata.shards().size(), metadata.members().size())
+            - all.stream().mapToLong(other -> other.filter.bytes()).sum()
+            + run.filter.bytes();
+    var filter = new ProducerFilter(Math.clamp(freeBytes, 0, run.file.producers()));
+    ProducerFile.Cursor rows = run.file.scan();
+    inSteps(
+        () -> {
+          for (int row = 0; row < ROWS_PER_STEP; row++) {
+            if (!rows.hasNext()) {
+              run.filter = filter;
+              run.verified = true;
+              return true;
+            }
+            filter.add(rows.next().key());
+          }
+          return false;
+        },
+        () -> {});
+  }
+
+  private void merge(ProducerMerge.Inputs inputs) {
+    PagedFileWriter output = create(inputs.range());
+    var merge = new ProducerMerge(inputs, output);
+    inSteps(
+        () -> {
+          boolean isDone = merge.advance(ROWS_PER_STEP);
+          if (isDone) {
+            archive.admit(inputs.range());
+          }
+          return isDone;
+        },
+        output::close);
+  }
+
+  /** Repeats a step until it returns true, it meets damage, or the replica is closed. */
+  private void inSteps(BooleanSupplier step, Runnable cleanUp) {
+    try {
+      if (replica.isOpen().getAsBoolean() && !step.getAsBoolean()) {
+        loop.execute(() -> inSteps(step, cleanUp));
+        return;
+      }
+    } catch (CorruptPageException damage) {
+      archive.noteDamage(damage);
+    }
+    cleanUp.run();
+    loop.execute(this::chooseTask);
+  }
+
+  private void repair(int spill) {
+    List<Integer> others =
+        node.metadata().get().placement(replica.shard()).holders().stream()
+            .filter(holder -> holder != node.maintenance().self())
+            .toList();
+    // A replica that is behind may still want a file that has rightly expired.
+    lostEverywhere = replica.log().isCaughtUp() && lacking.containsAll(others);
+    if (lostEverywhere && node.acceptsLoss().getAsBoolean()) {
+      giveUp(spill);
+    } else if (others.isEmpty()) {
+      endFetch(null);
+    } else {
+      fetch(others.get(Math.floorMod(source, others.size())), spill, null);
+    }
+  }
+
+  private void giveUp(int spill) {
+    LOG.warn(
+        "No replica of shard {} has spill {} of its producers. Since trust-disk is set, the shard goes on without it, and a retry of those batches would count twice",
+        replica.shard(),
+        spill);
+    archive.write(spill, List.of());
+    loop.execute(this::chooseTask);
+  }
+
+  private void fetch(int from, int spill, @Nullable Download begun) {
+    int epoch = node.metadata().get().placement(replica.shard()).epoch().number();
+    var request =
+        new FetchProducers(
+            replica.shard(),
+            epoch,
+            spill,
+            archive.spills().end(),
+            begun == null ? 0 : begun.pages());
+    lacking.remove(from);
+    loop.when(
+        node.maintenance().call(from, request, FETCH_MILLIS),
+        response -> {
+          FetchProducers.Part part = response.part();
+          if (part == null) {
+            lacking.add(from);
+            endFetch(begun);
+          } else if (replica.isOpen().getAsBoolean()
+              && replica.log().isReadableIn(epoch)
+              // The source may have merged the file into another meanwhile.
+              && (begun == null || begun.range().equals(part.file()))
+              && node.takeRoom().test(part.pages().length)) {
+            store(
+                from,
+                spill,
+                part,
+                begun == null ? new Download(part.file(), create(part.file()), 0) : begun);
+          } else {
+            endFetch(begun);
+          }
+        },
+        _ -> endFetch(begun));
+  }
+
+  private void store(int from, int spill, FetchProducers.Part part, Download download) {
+    download.file().writePages(download.pages(), part.pages(), part.pages().length);
+    long pages = download.pages() + part.pages().length / PagedFile.PAGE_BYTES;
+    if (pages < part.filePages()) {
+      fetch(from, spill, new Download(download.range(), download.file(), pages));
+    } else {
+      download.file().commit();
+      archive.admit(download.range());
+      loop.execute(this::chooseTask);
+    }
+  }
+
+  /** The next source is asked after a pause, in which other tasks run. */
+  private void endFetch(@Nullable Download unfinished) {
+    if (unfinished != null) {
+      unfinished.file().close();
+    }
+    source++;
+    nextFetchMillis = loop.nowMillis() + IDLE_MILLIS;
+    loop.execute(this::chooseTask);
+  }
+
+  private PagedFileWriter create(SpillRange range) {
+    return archive.create(range, Long.toHexString(replica.opening()));
+  }
+}
