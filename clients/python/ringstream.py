@@ -186,10 +186,17 @@ class Client:
             raise
         return saved
 
-    def send_body(self, body, format="links", *, sensor=None, tags=(), extras=()):
-        """Saves up to 16 MiB of a log, perhaps compressed, as one batch. Returns the receipt."""
+    def send_body(
+        self, body, format="links", *, sensor=None, tags=(), extras=(), columns=None, separator=None
+    ):
+        """Saves up to 16 MiB of a log, perhaps compressed, as one batch. Returns the receipt.
+
+        A table without a header needs `columns`, such as "src,dst,-,time". So does one whose titles
+        are unknown, as in "src=User,dst=Host". `separator` is a word such as "semicolon".
+        """
         body = body.encode() if isinstance(body, str) else bytes(body)
         query = {"format": format, "sensor": sensor, "tag": _names(tags), "extra": _names(extras)}
+        query.update(columns=columns, separator=separator)
         with self._sending:  # A batch that fell 64 sequences behind would be refused.
             if self._process != os.getpid():
                 self._become_producer()

@@ -59,6 +59,19 @@ public record BodyOptions(
         format, sensor, tags, extras, skipErrors, defaultSensor, Map.copyOf(more));
   }
 
+  /**
+   * States what a table's columns hold: {@code src,dst,-,time} for one without a header, or {@code
+   * src=User,dst=Host} for a header of unknown titles.
+   */
+  public BodyOptions withColumns(@Nullable String columns) {
+    return declaring("columns", columns);
+  }
+
+  /** States what separates the cells of CSV: comma, semicolon, tab, pipe or space. */
+  public BodyOptions withSeparator(@Nullable String separator) {
+    return declaring("separator", separator);
+  }
+
   /** Uses the end of {@code name} if the whole is too long for a sensor. */
   public BodyOptions withDefaultSensor(String name) {
     String end = name;

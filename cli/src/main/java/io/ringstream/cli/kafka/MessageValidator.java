@@ -5,14 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.primitives.Bytes;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
+import io.ringstream.cli.terminal.Failure;
 import io.ringstream.ingest.format.AccessTokenLimitCheck;
 import io.ringstream.ingest.format.BodyFormat;
 import io.ringstream.ingest.format.BodyParser;
-import io.ringstream.ingest.format.CsvLines;
 import io.ringstream.ingest.format.ParseOptions;
 import io.ringstream.ingest.format.ParsedBody;
+import io.ringstream.ingest.format.table.Columns;
+import io.ringstream.ingest.format.table.CsvQuotes;
+import io.ringstream.ingest.format.table.CsvTable;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -30,6 +34,7 @@ final class MessageValidator {
 
   private final BodyParser reader = new BodyParser();
   private final ParseOptions reading;
+  private final CsvTable table;
 
   record DeadLetter(Message message, String reason) {}
 
@@ -37,7 +42,15 @@ final class MessageValidator {
   record Sorted(int count, List<Message> readable, byte[] body, List<DeadLetter> deadLetters) {}
 
   MessageValidator(ParseOptions reading) {
+    Columns columns = reading.declared().columns();
+    if (reading.format() == BodyFormat.CSV && columns.listed().isEmpty()) {
+      throw new Failure(
+          "Messages in CSV have no header, so list their columns in order, as in --columns src,dst,time.");
+    }
     this.reading = reading;
+    this.table = new CsvTable(columns);
+    // Options that no body could satisfy must stop the command, and not make every message dead.
+    reader.read(InputStream.nullInputStream(), null, reading, _ -> {});
   }
 
   Sorted sortAll(List<Message> messages) {
@@ -97,10 +110,9 @@ final class MessageValidator {
   }
 
   private Optional<String> fault(List<Message> messages, long maxLinks) {
-    if (reading.format() == BodyFormat.CSV
-        && messages.stream().anyMatch(MessageValidator::hasCsvHeader)) {
-      // Amid a batch, it would pass for a link between "src" and "dst".
-      return Optional.of("A message in CSV may have no header row.");
+    if (reading.format() == BodyFormat.CSV && messages.stream().anyMatch(this::leavesQuoteOpen)) {
+      // Amid a batch, its cell could take in the messages after it.
+      return Optional.of("A message in CSV must close its quotes.");
     }
     return fault(join(messages), maxLinks);
   }
@@ -122,11 +134,13 @@ final class MessageValidator {
     }
   }
 
-  private static boolean hasCsvHeader(Message message) {
-    var csv = new CsvLines();
-    return new String(message.value(), UTF_8)
-        .lines()
-        .anyMatch(line -> csv.next(line) == CsvLines.Kind.HEADER);
+  private boolean leavesQuoteOpen(Message message) {
+    if (!Bytes.contains(message.value(), (byte) '"')) {
+      return false;
+    }
+    var quotes = new CsvQuotes(table);
+    new String(message.value(), UTF_8).replace("\ufeff", "").lines().forEach(quotes::next);
+    return quotes.isOpen();
   }
 
   private byte[] join(List<Message> messages) {

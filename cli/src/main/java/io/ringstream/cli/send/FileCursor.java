@@ -7,7 +7,7 @@ import com.google.common.primitives.Bytes;
 import io.ringstream.cli.send.FollowState.Layout;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.ingest.format.BodyFormat;
-import io.ringstream.ingest.format.CsvLines;
+import io.ringstream.ingest.format.table.Columns;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +28,7 @@ final class FileCursor {
   private static final String NO_END = "last line before a rotation has no end";
 
   private final LogFile file;
+  private final Columns columns;
   private final boolean skipsErrors;
   private final Supplier<@Nullable BodyFormat> knownFormat;
   private final Consumer<String> onLoss;
@@ -61,10 +62,12 @@ final class FileCursor {
   FileCursor(
       LogFile file,
       Inheritance before,
+      Columns columns,
       boolean skipsErrors,
       Supplier<@Nullable BodyFormat> knownFormat,
       Consumer<String> onLoss) {
     this.file = file;
+    this.columns = columns;
     this.skipsErrors = skipsErrors;
     this.layout = before.layout();
     this.header = before.header();
@@ -101,6 +104,7 @@ final class FileCursor {
     byte[] bytes = slice.bytes();
     file.take(slice, bytes.length);
     splitter.feed(bytes, bytes.length);
+    splitter.requireLayout();
     splitter.flush();
     handOver(slice, sink);
     whole = splitter.endedOffset() > slice.offset() ? slice.at(splitter.endedOffset()) : whole;
@@ -117,13 +121,6 @@ final class FileCursor {
       onLoss.accept(
           "its line %d opens a quote, so the lines from there on are not sent until another comes."
               .formatted(openQuoteLine));
-    }
-  }
-
-  void flushAtRotation(Consumer<Excerpt> sink) {
-    if (splitter != null) {
-      splitter.flushAtRotation();
-      handOver(null, sink);
     }
   }
 
@@ -152,7 +149,7 @@ final class FileCursor {
   Inheritance leave() {
     if (undecided != null) {
       if (needsFormat) {
-        throw new Failure("its format was not recognised, so name it with --format.");
+        throw new Failure(Uploader.UNRECOGNISED);
       }
       reportCut(NO_END, new String(undecided.bytes(), UTF_8));
       file.take(undecided, undecided.bytes().length);
@@ -174,7 +171,7 @@ final class FileCursor {
         reportCut(NO_END, reportedRest);
       } else {
         onLoss.accept(
-            "it was rotated with the quote of line %d still open, so the lines from there on were not sent. If the quote is stray, start again with --skip-errors; once that file is compressed or deleted, send them by hand: %s"
+            "it was rotated with the quote of line %d still open, so the lines from there on were not sent. If the quote is stray, copy them to a file with the header, remove the quote, and send that: %s"
                 .formatted(splitter.openQuoteLine(), quoted(reportedRest)));
       }
     }
@@ -202,11 +199,12 @@ final class FileCursor {
     if (Input.isCompressed(bytes)) {
       throw new Failure("a compressed file cannot be followed: send it without --follow.");
     }
+    Uploader.requireNoUtf16(bytes);
     layout = layout == null ? recognise(bytes) : layoutAfter(layout, bytes);
     int firstLineBytes = Bytes.indexOf(bytes, (byte) '\n') + 1;
     if (layout == null || (mayBeginMidLine && firstLineBytes == 0)) {
       if (bytes.length >= (layout == null ? SHOWS_FORMAT_BYTES : BATCH_BYTES)) {
-        throw new Failure("its format was not recognised, so name it with --format.");
+        throw new Failure(Uploader.UNRECOGNISED);
       }
       undecided = slice;
       return false;
@@ -246,7 +244,7 @@ final class FileCursor {
     BodyFormat format =
         givenFormat != null
             ? givenFormat
-            : BodyFormat.recognise(sample.getBytes(UTF_8)).orElse(null);
+            : BodyFormat.recognise(sample.getBytes(UTF_8), columns).orElse(null);
     boolean isJson = Splitter.beginsAsJson(sample);
     needsFormat = format == null && !sample.isBlank();
     if (format == null
@@ -261,13 +259,11 @@ final class FileCursor {
     return new Layout(format, Splitter.isJson(format, isJson));
   }
 
-  private static boolean isSurelyWhole(String line, Layout layout) {
+  private boolean isSurelyWhole(String line, Layout layout) {
     if (layout.json()) {
       return line.startsWith("{");
     }
-    return layout.format() == BodyFormat.CSV
-        ? new CsvLines().next(line.strip()) != CsvLines.Kind.ROW
-        : line.startsWith("#");
+    return Header.isHeaderLine(layout.format(), columns, line);
   }
 
   private void reportCut(String why, String text) {
@@ -281,7 +277,7 @@ final class FileCursor {
   }
 
   private Splitter newSplitter(Layout of) {
-    var made = new Splitter(of.format(), of.json(), 2 * BATCH_BYTES, skipsErrors, excerpts::add);
+    var made = new Splitter(of.format(), of.json(), 2 * BATCH_BYTES, columns, excerpts::add);
     if (skipsErrors || of.format() != BodyFormat.LINKS) {
       made.skipOverlongRecords(
           at ->

@@ -2,9 +2,13 @@ package io.ringstream.cli.send;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
+import io.ringstream.cli.terminal.Failure;
 import io.ringstream.ingest.format.BodyFormat;
-import io.ringstream.ingest.format.CsvLines;
-import io.ringstream.ingest.format.CsvQuotes;
+import io.ringstream.ingest.format.table.Columns;
+import io.ringstream.ingest.format.table.CsvQuotes;
+import io.ringstream.ingest.format.table.CsvTable;
+import io.ringstream.ingest.format.table.LayoutException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,16 +19,39 @@ final class Header {
   private static final List<String> ZEEK_KEYS =
       List.of("#separator", "#set_separator", "#empty_field", "#unset_field", "#path", "#fields");
 
+  private static final CharMatcher LINE_END = CharMatcher.anyOf("\r\n");
+
   private final BodyFormat format;
   private final Map<String, String> lines = new LinkedHashMap<>();
-  private final CsvLines csv = new CsvLines();
+  private final CsvTable csv;
   private final List<String> undecided = new ArrayList<>();
-  private CsvQuotes quotes = new CsvQuotes();
-  private CsvLines.Kind lastKind = CsvLines.Kind.ROW;
-  private boolean isInherited;
+  private CsvQuotes quotes;
+  private CsvTable.Kind lastKind = CsvTable.Kind.ROW;
 
-  Header(BodyFormat format) {
+  Header(BodyFormat format, Columns columns) {
     this.format = format;
+    this.csv = new CsvTable(columns);
+    this.quotes = new CsvQuotes(csv);
+  }
+
+  /** Whether a file's first line is a header or a comment, and so not the rest of a cut row. */
+  static boolean isHeaderLine(BodyFormat format, Columns columns, String line) {
+    return format == BodyFormat.CSV
+        ? line.startsWith("# ") || CsvTable.isHeader(withoutMarks(line), columns)
+        : line.startsWith("#");
+  }
+
+  /** Whether lines of CSV have come that cannot be sent until a header does. */
+  boolean isAwaited() {
+    return csv.lacksHeader();
+  }
+
+  void requireLayout() {
+    try {
+      csv.requireLayout();
+    } catch (LayoutException unknown) {
+      throw new Failure(unknown.detail() + ".");
+    }
   }
 
   /**
@@ -46,9 +73,14 @@ final class Header {
   }
 
   /** Whether this line, which is in no cell, describes rows and is none. To be asked once. */
-  boolean claims(byte[] bytes, int from, int to) {
+  boolean claims(byte[] bytes, int from, int to, long lineNumber) {
     if (format == BodyFormat.CSV) {
-      return claimsCsv(text(bytes, from, to));
+      try {
+        lastKind = csv.next(text(bytes, from, to));
+      } catch (LayoutException unknown) {
+        throw new Failure("Line " + lineNumber + ": " + unknown.detail() + ".");
+      }
+      return lastKind == CsvTable.Kind.HEADER || lastKind == CsvTable.Kind.COMMENT;
     }
     boolean hasMark = bytes[from] == (byte) 0xef && text(bytes, from, to).startsWith("#");
     return format == BodyFormat.ZEEK && (bytes[from] == '#' || hasMark);
@@ -65,19 +97,15 @@ final class Header {
 
   /** The lines after an open quote were rows, and one of them may have been a header. */
   void quoteWasStray() {
-    for (String line : undecided) {
-      if (csv.next(line) == CsvLines.Kind.HEADER) {
-        lines.put("columns", line);
-      }
-    }
+    undecided.forEach(this::addIfCsvHeader);
     undecided.clear();
-    quotes = new CsvQuotes();
+    quotes = new CsvQuotes(csv);
   }
 
   void add(byte[] bytes, int from, int to) {
     String line = text(bytes, from, to);
     if (format == BodyFormat.CSV) {
-      if (lastKind == CsvLines.Kind.HEADER) {
+      if (lastKind == CsvTable.Kind.HEADER) {
         lines.put("columns", line);
       }
       return;
@@ -93,10 +121,9 @@ final class Header {
     if (format != BodyFormat.CSV) {
       text.lines().map(line -> line.getBytes(UTF_8)).forEach(line -> add(line, 0, line.length));
     } else if (!text.isEmpty()) {
-      lines.put("columns", text.stripTrailing());
-      isInherited = isNewFile;
-      if (!isNewFile) {
-        csv.next(text.stripTrailing());
+      addIfCsvHeader(withoutMarks(text));
+      if (isNewFile) {
+        csv.beginFile();
       }
     }
   }
@@ -105,28 +132,22 @@ final class Header {
     return lines.isEmpty() ? "" : String.join("\n", lines.values()) + "\n";
   }
 
-  private boolean claimsCsv(String line) {
-    if (isInherited) {
-      inheritUnlessHeader(line);
+  private void addIfCsvHeader(String line) {
+    try {
+      if (csv.next(line) == CsvTable.Kind.HEADER) {
+        lines.put("columns", line);
+      }
+    } catch (LayoutException unknown) {
+      throw new Failure(unknown.detail() + ".");
     }
-    lastKind = csv.next(line);
-    if (lastKind == CsvLines.Kind.ROW && !csv.hasHeader()) {
-      lines.put("columns", csv.marker());
-    } else if (lastKind != CsvLines.Kind.ROW) {
-      quotes = new CsvQuotes(); // A quote in a comment opens no cell.
-    }
-    return lastKind != CsvLines.Kind.ROW;
-  }
-
-  private void inheritUnlessHeader(String line) {
-    CsvLines.Kind kind = new CsvLines().next(line);
-    if (kind == CsvLines.Kind.ROW) {
-      csv.next(text().stripTrailing());
-    }
-    isInherited = kind == CsvLines.Kind.COMMENT;
   }
 
   private static String text(byte[] bytes, int from, int to) {
-    return new String(bytes, from, to - from, UTF_8).replace("\ufeff", "").stripTrailing();
+    return withoutMarks(new String(bytes, from, to - from, UTF_8));
+  }
+
+  /** Drops a byte order mark and the end of the line. A last tab stays, as a cell follows it. */
+  private static String withoutMarks(String line) {
+    return LINE_END.trimTrailingFrom(line.startsWith("\ufeff") ? line.substring(1) : line);
   }
 }

@@ -3,6 +3,7 @@ package io.ringstream.cli.send;
 import io.ringstream.cli.terminal.Formatting;
 import io.ringstream.client.BodyOptions;
 import io.ringstream.ingest.format.BodyFormat;
+import io.ringstream.ingest.format.table.Columns;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,30 @@ public final class Labels {
               + " account-to-server. May be repeated.")
   private List<String> extras = new ArrayList<>();
 
+  @Option(
+      names = "--columns",
+      paramLabel = "COLUMNS",
+      description =
+          "What a table's columns hold. For a table without a header, list them in order, with a"
+              + " dash for one to ignore: src,dst,-,time. For a header of unknown titles, name"
+              + " them: src=User,dst=Host,time=When.")
+  private @Nullable String columns;
+
+  @Option(
+      names = "--separator",
+      paramLabel = "NAME",
+      description =
+          "What separates the cells of CSV: comma, semicolon, tab, pipe or space. Default: what"
+              + " the header shows, or a comma if there is none.")
+  private @Nullable String separator;
+
+  public Columns columns() {
+    return Columns.parse(columns, separator);
+  }
+
   public BodyOptions options(BodyFormat format, boolean skipErrors) {
-    return new BodyOptions(Formatting.word(format), sensor, tags, extras, skipErrors);
+    return new BodyOptions(Formatting.word(format), sensor, tags, extras, skipErrors)
+        .withColumns(columns)
+        .withSeparator(separator);
   }
 }

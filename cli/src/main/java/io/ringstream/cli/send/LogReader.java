@@ -3,6 +3,7 @@ package io.ringstream.cli.send;
 import io.ringstream.cli.send.FileCursor.Inheritance;
 import io.ringstream.cli.send.FollowState.Layout;
 import io.ringstream.ingest.format.BodyFormat;
+import io.ringstream.ingest.format.table.Columns;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class LogReader {
   private final FollowedLog log;
   private final @Nullable BodyFormat givenFormat;
+  private final Columns columns;
   private final boolean skipsErrors;
   private final Consumer<String> onLoss;
   private final Queue<Batch> batches = new ArrayDeque<>();
@@ -39,15 +41,17 @@ final class LogReader {
   record Batch(Excerpt excerpt, FollowState state) {}
 
   LogReader(FollowedLog log, @Nullable BodyFormat givenFormat, Consumer<String> onLoss) {
-    this(log, givenFormat, false, onLoss);
+    this(log, givenFormat, Columns.UNSTATED, false, onLoss);
   }
 
   LogReader(
       FollowedLog log,
       @Nullable BodyFormat givenFormat,
+      Columns columns,
       boolean skipsErrors,
       Consumer<String> onLoss) {
     this.skipsErrors = skipsErrors;
+    this.columns = columns;
     this.log = log;
     this.givenFormat = givenFormat;
     this.format = givenFormat;
@@ -74,7 +78,8 @@ final class LogReader {
       LogFile file = files.get(earlier.place());
       if (file != null) {
         var cursor =
-            new FileCursor(file, inheritanceOf(earlier), skipsErrors, () -> format, onLoss);
+            new FileCursor(
+                file, inheritanceOf(earlier), columns, skipsErrors, () -> format, onLoss);
         cursor.resume(earlier.line());
         cursors.put(file, cursor);
       }
@@ -93,7 +98,7 @@ final class LogReader {
         if (order.get(at).equals(log.current())) {
           readCurrent();
         } else {
-          readRotated(order.get(at));
+          read(cursorOf(order.get(at)));
         }
       }
     }
@@ -117,17 +122,8 @@ final class LogReader {
       if (!cursor.isAtEnd() || !log.isCurrentOver()) {
         return;
       }
-      cursor.flushAtRotation(sinkOf(cursor));
       inheritance = cursor.leave();
       log.advance();
-    }
-  }
-
-  private void readRotated(LogFile file) throws IOException {
-    FileCursor cursor = cursorOf(file);
-    read(cursor);
-    if (!file.hasUnreadBytes()) {
-      cursor.flushAtRotation(sinkOf(cursor));
     }
   }
 
@@ -155,7 +151,7 @@ final class LogReader {
 
   private FileCursor cursorOf(LogFile file) {
     return cursors.computeIfAbsent(
-        file, _ -> new FileCursor(file, inheritance, skipsErrors, () -> format, onLoss));
+        file, _ -> new FileCursor(file, inheritance, columns, skipsErrors, () -> format, onLoss));
   }
 
   private void forgetClosedFiles() {

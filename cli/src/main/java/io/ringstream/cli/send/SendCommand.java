@@ -57,9 +57,7 @@ public final class SendCommand implements Callable<Integer> {
 
   @Option(
       names = "--skip-errors",
-      description =
-          "Skip bad records in the links format too, as is always done in the others."
-              + " In CSV, take a quote that stays open for a stray one.")
+      description = "Skip bad records in the links format too, as is always done in the others.")
   private boolean skipErrors;
 
   @Option(
@@ -134,7 +132,9 @@ public final class SendCommand implements Callable<Integer> {
 
   private int sendAll(
       List<Input> inputs, Ringstream cluster, SendTotals totals, Terminal terminal) {
-    var uploader = new Uploader(cluster.producer("send"), totals, terminal, format, this::options);
+    var uploader =
+        new Uploader(
+            cluster.producer("send"), totals, terminal, format, labels.columns(), this::options);
     try (var _ = CtrlC.says(() -> reportSignal(totals))) {
       try (uploader) {
         inputs.stream().takeWhile(_ -> !uploader.isOver()).forEach(uploader::send);
@@ -162,7 +162,7 @@ public final class SendCommand implements Callable<Integer> {
         var log =
             new FollowedLog(
                 new LogFolder(input.path(), stateFile.folder(), glob), ROTATED_LOG_QUIET, onLoss)) {
-      var reader = new LogReader(log, format, skipErrors, onLoss);
+      var reader = new LogReader(log, format, labels.columns(), skipErrors, onLoss);
       var follower =
           new Follower(
               input, stateFile, log, reader, destination(input, cluster), totals, terminal);

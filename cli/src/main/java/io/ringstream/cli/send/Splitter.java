@@ -4,7 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.ingest.format.BodyFormat;
-import io.ringstream.ingest.format.CsvQuotes;
+import io.ringstream.ingest.format.table.Columns;
+import io.ringstream.ingest.format.table.CsvQuotes;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * The lines after an open quote of CSV may be the text of a cell. They wait until the next quote,
- * or the end of the input, shows what they are.
+ * or the end of the input, shows what they are. Lines before a table's header wait in the same
+ * place, until the header has come.
  */
 final class Splitter {
   /** Well past what a node takes, so that the node is the one to skip or refuse a long record. */
@@ -32,7 +34,6 @@ final class Splitter {
   private static final int FIRST_BUFFER_BYTES = 4096;
 
   private final int excerptBytes;
-  private final boolean skipsOpenQuotes;
   private final Consumer<Excerpt> sink;
   private final Header header;
   private final @Nullable JsonNesting json;
@@ -60,20 +61,18 @@ final class Splitter {
   private boolean isOverlong;
 
   Splitter(BodyFormat format, boolean isJson, int excerptBytes, Consumer<Excerpt> sink) {
-    this(format, isJson, excerptBytes, false, sink);
+    this(format, isJson, excerptBytes, Columns.UNSTATED, sink);
   }
 
-  /** With {@code skipsOpenQuotes}, a quote that stays open for too long is stray, and no error. */
   Splitter(
       BodyFormat format,
       boolean isJson,
       int excerptBytes,
-      boolean skipsOpenQuotes,
+      Columns columns,
       Consumer<Excerpt> sink) {
     this.excerptBytes = excerptBytes;
-    this.skipsOpenQuotes = skipsOpenQuotes;
     this.sink = sink;
-    this.header = new Header(format);
+    this.header = new Header(format, columns);
     this.json = isJson ? new JsonNesting() : null;
   }
 
@@ -147,20 +146,21 @@ final class Splitter {
     return waiting > 0 ? firstWaitingLine : 0;
   }
 
-  /** Hands over the lines that wait too, if the user has said that open quotes are stray. */
-  synchronized void flushAtRotation() {
-    if (skipsOpenQuotes) {
-      flushAfterStrayQuote();
-    }
-    flush();
+  /** Fails if lines of a table have come, and nothing says what their columns are. */
+  synchronized void requireLayout() {
+    header.requireLayout();
   }
 
   /** Hands over the whole records. */
   synchronized void flush() {
+    flushWithBodyOf(whole);
+  }
+
+  private void flushWithBodyOf(int bodyBytes) {
     if (records > 0) {
       byte[] prefix = header.text().getBytes(UTF_8);
-      byte[] body = Arrays.copyOf(prefix, prefix.length + whole);
-      System.arraycopy(buffer, 0, body, prefix.length, whole);
+      byte[] body = Arrays.copyOf(prefix, prefix.length + bodyBytes);
+      System.arraycopy(buffer, 0, body, prefix.length, bodyBytes);
       recordsBefore += records;
       var end = new Excerpt.End(wholeOffset, wholeLine, recordsBefore, sharesLines);
       sink.accept(new Excerpt(body, header.text(), firstLine, lastLine, records, end));
@@ -178,6 +178,7 @@ final class Splitter {
       endRecord();
       noteEnd();
     }
+    requireLayout();
     flushAfterStrayQuote();
     if (json != null && json.hasUnclosedArray()) {
       throw new Failure("an array has no closing bracket, so the input was cut short.");
@@ -197,7 +198,7 @@ final class Splitter {
     }
     line += endsLine ? 1 : 0;
     noteEnd();
-    if (!header.hasOpenQuote()) {
+    if (!header.hasOpenQuote() && !header.isAwaited()) {
       release();
     }
     if (whole >= excerptBytes || records >= MAX_RECORDS) {
@@ -268,28 +269,40 @@ final class Splitter {
       return;
     }
     CsvQuotes.Place place = header.placeOf(buffer, ended, length);
-    if (place == CsvQuotes.Place.OVERLONG && !skipsOpenQuotes) {
-      throw new Failure(
-          "Line %d opens a quote that stays open for over %s, so the lines after it may be rows or the text of a cell. Close or remove the quote, or add --skip-errors to read them as rows."
-              .formatted(firstWaitingLine, CsvQuotes.LIMIT));
+    if (place == CsvQuotes.Place.OVERLONG) {
+      throw new Failure("Line " + firstWaitingLine + ": " + CsvQuotes.OPEN_TOO_LONG + ".");
     }
-    if (place == CsvQuotes.Place.OVERLONG
-        || (place == CsvQuotes.Place.OUTSIDE && header.hasUndecidedLines())) {
+    if (place == CsvQuotes.Place.OUTSIDE && header.hasUndecidedLines()) {
       flushAfterStrayQuote();
       place = header.placeOf(buffer, ended, length);
     }
-    if (place == CsvQuotes.Place.OUTSIDE) {
-      release();
-      if (header.claims(buffer, ended, length)) {
-        flush();
-        header.add(buffer, 0, length);
-        length = 0;
-        return;
-      }
+    if (place == CsvQuotes.Place.OUTSIDE && givesLineToHeader()) {
+      return;
     }
     firstWaitingLine = waiting++ == 0 ? recordLine : firstWaitingLine;
     lastWaitingLine = line;
     ended = length;
+  }
+
+  /** Returns false if the line that has just ended is a record. */
+  private boolean givesLineToHeader() {
+    boolean followsTitles = header.isAwaited();
+    if (!followsTitles) {
+      release();
+    }
+    if (!header.claims(buffer, ended, length, recordLine)) {
+      return false;
+    }
+    if (header.isAwaited()) {
+      ended = length; // A comment among titles waits with them.
+      return true;
+    }
+    release();
+    // Titles are sent with the header below them, so that a node reports them as skipped.
+    flushWithBodyOf(followsTitles ? length : whole);
+    header.add(buffer, 0, length);
+    length = 0;
+    return true;
   }
 
   private static boolean isSpace(byte next) {

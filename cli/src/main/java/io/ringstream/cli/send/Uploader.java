@@ -10,6 +10,8 @@ import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.client.BodyOptions;
 import io.ringstream.client.Producer;
 import io.ringstream.ingest.format.BodyFormat;
+import io.ringstream.ingest.format.Utf16Check;
+import io.ringstream.ingest.format.table.Columns;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes inputs, one after another, to a producer, until all are sent or something goes wrong. */
 final class Uploader implements AutoCloseable {
+  static final String UNRECOGNISED =
+      "its format was not recognised, so name it with --format. An edge list needs that if its first line could be a title; put # before any line that is one.";
+
   private static final int EXCERPT_BYTES = 512 << 10;
   private static final int READ_BYTES = 64 << 10;
   private static final Duration SIGNAL_DELAY = Duration.ofSeconds(1);
@@ -35,6 +40,7 @@ final class Uploader implements AutoCloseable {
   private final SendTotals totals;
   private final Terminal terminal;
   private final @Nullable BodyFormat givenFormat;
+  private final Columns columns;
   private final Function<BodyFormat, BodyOptions> options;
 
   /** One thread for the progress line, as the other may be held up by backpressure. */
@@ -45,11 +51,13 @@ final class Uploader implements AutoCloseable {
       SendTotals totals,
       Terminal terminal,
       @Nullable BodyFormat givenFormat,
+      Columns columns,
       Function<BodyFormat, BodyOptions> options) {
     this.producer = producer;
     this.totals = totals;
     this.terminal = terminal;
     this.givenFormat = givenFormat;
+    this.columns = columns;
     this.options = options;
     everyTick(() -> terminal.progress(totals.progress()));
   }
@@ -72,6 +80,12 @@ final class Uploader implements AutoCloseable {
     return text.endsWith("}") ? text : text.substring(0, text.lastIndexOf('\n') + 1);
   }
 
+  static void requireNoUtf16(byte[] head) {
+    if (Utf16Check.hasByteOrderMark(head)) {
+      throw new Failure(Utf16Check.ADVICE + ".");
+    }
+  }
+
   boolean isOver() {
     return totals.hasFailed();
   }
@@ -90,11 +104,7 @@ final class Uploader implements AutoCloseable {
     boolean isJson = Splitter.isJson(format, Splitter.beginsAsJson(new String(head, UTF_8)));
     var splitter =
         new Splitter(
-            format,
-            isJson,
-            EXCERPT_BYTES,
-            reading.skipErrors(),
-            excerpt -> post(input, excerpt, reading));
+            format, isJson, EXCERPT_BYTES, columns, excerpt -> post(input, excerpt, reading));
     var trickle = everyTick(splitter::flush);
     try {
       splitter.feed(head, head.length);
@@ -162,12 +172,13 @@ final class Uploader implements AutoCloseable {
   private boolean showsEnough(byte[] head) {
     String whole = wholeLines(head);
     return !whole.isBlank()
-        && (givenFormat != null || BodyFormat.recognise(whole.getBytes(UTF_8)).isPresent());
+        && (givenFormat != null
+            || BodyFormat.recognise(whole.getBytes(UTF_8), columns).isPresent());
   }
 
   private Optional<BodyFormat> formatOf(Input input, byte[] head) {
     Optional<BodyFormat> format =
-        Optional.ofNullable(givenFormat).or(() -> BodyFormat.recognise(head));
+        Optional.ofNullable(givenFormat).or(() -> BodyFormat.recognise(head, columns));
     if (isBlank(head) && head.length < READ_BYTES) {
       return Optional.empty();
     }
@@ -177,8 +188,9 @@ final class Uploader implements AutoCloseable {
       terminal.note("Left out " + input.name() + ": to send it, name it or its --format.");
       return Optional.empty();
     }
+    requireNoUtf16(head);
     if (format.isEmpty()) {
-      throw new Failure("its format was not recognised, so name it with --format.");
+      throw new Failure(UNRECOGNISED);
     }
     return format;
   }

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.github.luben.zstd.Zstd;
 import io.ringstream.cli.kafka.MessageValidator.Sorted;
 import io.ringstream.ingest.format.BodyFormat;
+import io.ringstream.ingest.format.Declarations;
 import io.ringstream.ingest.format.ParseOptions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -166,7 +168,13 @@ class PartitionWorkerTest {
   private static PartitionWorker worker(
       String producer, BodyFormat format, OffsetAndMetadata committed) {
     var validator =
-        new MessageValidator(new ParseOptions(format, false, "", null, List.of(), Set.of(), 0));
+        new MessageValidator(
+            new ParseOptions(format, false, "", null, List.of(), Set.of(), 0)
+                .with(
+                    new Declarations(
+                        format == BodyFormat.CSV
+                            ? Map.of(Declarations.COLUMNS, "src,dst")
+                            : Map.of())));
     return new PartitionWorker(
         producer,
         "token",

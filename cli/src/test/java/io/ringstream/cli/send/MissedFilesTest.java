@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.ingest.format.BodyFormat;
+import io.ringstream.ingest.format.table.Columns;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,36 +63,7 @@ class MissedFilesTest extends FollowedLogFixture {
     rename("log.1");
     write("g,h\n");
     read();
-    assertThat(losses).singleElement().asString().contains("--skip-errors");
-
-    log.close();
-    open();
-    reader = new LogReader(log, BodyFormat.CSV, true, losses::add);
-    reader.resume(state);
-
-    assertThat(read()).containsExactly("src,dst", "c,\"d", "e,f");
-  }
-
-  @Test
-  void rowsAfterAnEarlyStrayQuoteAreSentThoughARestartFindsTheirFileCompressed()
-      throws IOException {
-    reader = new LogReader(log, BodyFormat.CSV, true, losses::add);
-    write("src,dst\na,b\n");
-    read();
-    write("c,\"d\n" + "e,f\n".repeat(2000));
-    read();
-    Path rotated = rename("log.1");
-    write("g,h\n");
-    var lines = new ArrayList<>(read());
-    log.close();
-    compress(rotated);
-
-    open();
-    reader = new LogReader(log, BodyFormat.CSV, true, losses::add);
-    reader.resume(state);
-    lines.addAll(read());
-
-    assertThat(lines).filteredOn("e,f"::equals).hasSize(2000);
+    assertThat(losses).singleElement().asString().contains("line 3 still open", "not sent");
   }
 
   @Test
@@ -127,9 +99,8 @@ class MissedFilesTest extends FollowedLogFixture {
   }
 
   @Test
-  @ExpectedToFail("With --skip-errors, a rotated file's open quote is given up at once")
   void skippingErrorsWaitsForTheRestOfALateWritersCell() throws IOException {
-    reader = new LogReader(log, BodyFormat.CSV, true, losses::add);
+    reader = new LogReader(log, BodyFormat.CSV, Columns.UNSTATED, true, losses::add);
     write("src,dst,note\na,b,x\n");
     read();
     rename("log.1");

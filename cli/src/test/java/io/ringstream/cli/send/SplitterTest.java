@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.ringstream.api.Json;
 import io.ringstream.ingest.format.BodyFormat;
 import io.ringstream.ingest.format.BodyParser;
+import io.ringstream.ingest.format.Declarations;
 import io.ringstream.ingest.format.ParseOptions;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -22,7 +23,6 @@ import net.jqwik.api.constraints.Chars;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 import net.jqwik.api.constraints.StringLength;
-import org.junit.jupiter.api.Test;
 
 class SplitterTest {
   enum Layout {
@@ -75,15 +75,6 @@ class SplitterTest {
     assertThat(text(split(BodyFormat.CSV, csv, 1 << 20).getLast())).isEqualTo("src,dst\nf,g\n");
   }
 
-  @Test
-  void anUnknownCsvHeaderOutlastsARestart() {
-    byte[] titles = "Quelle,Port,Größe,Ziel\n".getBytes(UTF_8);
-    var splitter = new Splitter(BodyFormat.CSV, false, 1, _ -> {});
-    splitter.feed(titles, titles.length);
-
-    assertThat(splitter.header()).contains("#unknown-header");
-  }
-
   @Example
   void quoteThatStaysOpenTooLongStopsTheInputBeforeItsLine() {
     byte[] csv = ("src,dst\na,b\nc,\"d\n" + "x,y\n".repeat(5_000) + "\"\n").getBytes(UTF_8);
@@ -91,28 +82,10 @@ class SplitterTest {
     var splitter = new Splitter(BodyFormat.CSV, false, 1 << 20, excerpts::add);
 
     assertThatThrownBy(() -> splitter.feed(csv, csv.length))
-        .hasMessageContainingAll("Line 3 opens a quote", "--skip-errors");
+        .hasMessageContainingAll("Line 3: a quote opens", "remove the quote");
 
     splitter.flush();
     assertThat(excerpts).extracting(SplitterTest::text).containsExactly("src,dst\na,b\n");
-  }
-
-  @Example
-  void skippingErrorsCostsOnlyTheRowOfAQuoteThatStaysOpen() {
-    byte[] csv = ("src,dst\nc,\"d\n" + "x,y\n".repeat(5_000)).getBytes(UTF_8);
-    var excerpts = new ArrayList<Excerpt>();
-    var splitter = new Splitter(BodyFormat.CSV, false, 1 << 20, true, excerpts::add);
-    var reading = new ParseOptions(BodyFormat.CSV, false, "", null, List.of(), Set.of(), 0);
-
-    splitter.feed(csv, csv.length);
-    splitter.finish();
-
-    assertThat(
-            excerpts.stream()
-                .map(it -> new ByteArrayInputStream(it.body()))
-                .mapToInt(body -> new BodyParser().read(body, null, reading, _ -> {}).links())
-                .sum())
-        .isEqualTo(5_000);
   }
 
   @Example
@@ -140,9 +113,57 @@ class SplitterTest {
     assertThat(split(BodyFormat.CSV, "dst,src\r\na,b\r\nc,d\r\n", 1))
         .extracting(SplitterTest::text)
         .containsExactly("dst,src\na,b\r\n", "dst,src\nc,d\r\n");
-    assertThat(split(BodyFormat.CSV, "a,b\nc,d\n", 1))
+    assertThatThrownBy(() -> split(BodyFormat.CSV, "a,b\nc,d\n", 1))
+        .hasMessageContainingAll("'a,b'", "--columns");
+  }
+
+  @Example
+  void rowThatSpellsTitlesIsALinkWhereverABatchBegins() {
+    byte[] rows = "a,b,1767225600\nclient-host,server-host,1767225600\n".getBytes(UTF_8);
+    var declared = new Declarations(Map.of(Declarations.COLUMNS, "src,dst,time"));
+    var reading =
+        new ParseOptions(BodyFormat.CSV, false, "", null, List.of(), Set.of(), 0).with(declared);
+    var excerpts = new ArrayList<Excerpt>();
+
+    new Splitter(BodyFormat.CSV, false, 1, declared.columns(), excerpts::add)
+        .feed(rows, rows.length);
+
+    assertThat(excerpts)
+        .map(
+            it ->
+                new BodyParser()
+                    .read(new ByteArrayInputStream(it.body()), null, reading, _ -> {})
+                    .links())
+        .containsExactly(1, 1);
+  }
+
+  @Example
+  void titlesAreSentOnceWithTheHeaderBelowThem() {
+    String start = "Report\n# by fw\n\nMonday\nsrc\tdst\t\n";
+
+    assertThat(split(BodyFormat.CSV, start + "a\tb\t\"x\ny\"\nc\td\t\n", 1))
+        .extracting(SplitterTest::text, Excerpt::firstLine)
+        .containsExactly(
+            tuple(start, 1L),
+            tuple("src\tdst\t\na\tb\t\"x\ny\"\n", 6L),
+            tuple("src\tdst\t\nc\td\t\n", 8L));
+  }
+
+  @Example
+  void linesAfterAnOpenQuoteWaitHoweverOftenTheInputPauses() {
+    byte[] start = "src,dst,note\na,b,\"it said:\nc,d,hello\n".getBytes(UTF_8);
+    var excerpts = new ArrayList<Excerpt>();
+    var splitter = new Splitter(BodyFormat.CSV, false, 1, excerpts::add);
+
+    splitter.feed(start, start.length);
+    splitter.flush();
+    assertThat(excerpts).isEmpty();
+    assertThat(splitter.openQuoteLine()).isEqualTo(2);
+
+    splitter.feed("\"\n".getBytes(UTF_8), 2);
+    assertThat(excerpts)
         .extracting(SplitterTest::text)
-        .containsExactly("#no-header\na,b\n", "#no-header\nc,d\n");
+        .containsExactly(new String(start, UTF_8) + "\"\n");
   }
 
   @Example
@@ -171,7 +192,7 @@ class SplitterTest {
 
   @Example
   void noExcerptHasSoManyRecordsThatItsBadOnesCouldRefuseItsGoodOnes() {
-    assertThat(split(BodyFormat.CSV, "a,b\n" + ",\n".repeat(80_000), 512 << 10))
+    assertThat(split(BodyFormat.CSV, "src,dst\na,b\n" + ",\n".repeat(80_000), 512 << 10))
         .allMatch(excerpt -> excerpt.records() <= 50_000);
   }
 

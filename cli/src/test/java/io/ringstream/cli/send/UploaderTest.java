@@ -9,6 +9,7 @@ import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.client.BodyOptions;
 import io.ringstream.client.Ringstream;
 import io.ringstream.ingest.format.BodyFormat;
+import io.ringstream.ingest.format.table.Columns;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -38,6 +39,7 @@ class UploaderTest {
                 totals,
                 new Terminal(Main.commands()),
                 BodyFormat.CSV,
+                Columns.UNSTATED,
                 _ -> options)) {
       Thread sender = Thread.ofPlatform().start(() -> uploader.send(new Input(pipe, true)));
       Files.write(pipe, "src,dst\nann,10.1.3.1".getBytes(UTF_8));

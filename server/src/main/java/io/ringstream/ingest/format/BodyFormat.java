@@ -2,6 +2,7 @@ package io.ringstream.ingest.format;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
+import io.ringstream.ingest.format.table.Columns;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
@@ -18,7 +19,12 @@ public enum BodyFormat {
 
   /** The format of a file that begins with these bytes, once decompressed, if they show it. */
   public static Optional<BodyFormat> recognise(byte[] head) {
-    return FormatDetector.of(head);
+    return recognise(head, Columns.UNSTATED);
+  }
+
+  /** The same, for a file that has these columns if it is a table. */
+  public static Optional<BodyFormat> recognise(byte[] head, Columns columns) {
+    return FormatDetector.of(head, columns);
   }
 
   /** The format of that name in any case, or else a refusal that lists the names. */

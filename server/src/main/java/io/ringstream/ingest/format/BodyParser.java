@@ -108,8 +108,8 @@ public final class BodyParser {
         case SURICATA -> json.readAll(asLog(new SuricataFormat(), rules));
         case OCSF -> json.readAll(asLog(new OcsfFormat(), rules));
         case ECS -> json.readAll(asLog(new EcsFormat(), rules));
-        case CSV -> lines.readAllCsv(new CsvFormat(packer, reading.nowMillis()));
-        case EDGES -> lines.readAll(new EdgeListFormat(packer, reading.nowMillis()));
+        case CSV -> new CsvFormat(packer, reading).readAll(lines);
+        case EDGES -> lines.readAll(new EdgeListFormat(packer, reading, window::line));
       }
     }
   }

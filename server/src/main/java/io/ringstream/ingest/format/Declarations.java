@@ -1,6 +1,7 @@
 package io.ringstream.ingest.format;
 
 import com.google.common.collect.ImmutableSortedMap;
+import io.ringstream.ingest.format.table.Columns;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,9 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record Declarations(Map<String, String> parameters) {
   public static final String COLUMNS = "columns";
+  public static final String SEPARATOR = "separator";
 
   /** The query parameters of {@code POST /v1/links} that are declarations. */
-  public static final List<String> NAMES = List.of(COLUMNS);
+  public static final List<String> NAMES = List.of(COLUMNS, SEPARATOR);
 
   public static final Declarations NONE = new Declarations(Map.of());
 
@@ -35,6 +37,11 @@ public record Declarations(Map<String, String> parameters) {
       }
     }
     return new Declarations(parameters);
+  }
+
+  /** What is stated about a table's layout. It is refused if no table could have it. */
+  public Columns columns() {
+    return Columns.parse(parameters.get(COLUMNS), parameters.get(SEPARATOR));
   }
 
   public Optional<String> get(String name) {

@@ -1,55 +1,144 @@
 package io.ringstream.ingest.format;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
 import io.ringstream.ingest.format.field.BadRecordException;
-import io.ringstream.ingest.format.field.LinkFieldBuffer;
-import io.ringstream.ingest.format.field.TimestampParser;
-import java.util.List;
+import io.ringstream.ingest.format.table.CellText;
+import io.ringstream.ingest.format.table.Cells;
+import io.ringstream.ingest.format.table.ColumnTitles;
+import io.ringstream.ingest.format.table.Columns;
+import io.ringstream.ingest.format.table.LayoutException;
+import io.ringstream.ingest.format.table.TableLayout;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Parses an edge list, the usual format of public graph data sets: two names and an optional time
- * in seconds on each line.
+ * Parses an edge list, the usual format of public graph data sets. It has no header. Unless its
+ * columns are listed, each line has two names and perhaps a time.
  */
 final class EdgeListFormat implements LineSplitter.Reader {
-  private static final Splitter WORDS =
-      Splitter.on(CharMatcher.anyOf(" \t")).omitEmptyStrings().limit(4);
+  private static final TableLayout NAMES = Columns.parse("src,dst", null).listed().orElseThrow();
+  private static final TableLayout NAMES_AND_TIME =
+      Columns.parse("src,dst,time", null).listed().orElseThrow();
+  private static final String MIXED_WARNING =
+      "Some lines have a time and others have none: the latter were saved with the time of their arrival.";
 
   private final ParsedBodyBuilder packer;
-  private final long nowMillis;
-  private final LinkFieldBuffer src = LinkFieldBuffer.name("the first name");
-  private final LinkFieldBuffer dst = LinkFieldBuffer.name("the second name");
+  private final RowToLink rows;
+  private final Optional<TableLayout> listed;
+  private final IntSupplier lineNumber;
+  private final BitSet noQuotes = new BitSet();
+  private boolean sawTime;
+  private boolean sawNoTime;
+  private boolean sawTabs;
 
-  EdgeListFormat(ParsedBodyBuilder packer, long nowMillis) {
+  /** The first link that would turn out to be a title, if the table below it had another shape. */
+  private @Nullable EdgeLine possibleTitle;
+
+  EdgeListFormat(ParsedBodyBuilder packer, ParseOptions reading, IntSupplier lineNumber) {
+    Columns columns = reading.declared().columns();
+    if (columns.impliesCsv()) {
+      throw new Refusal(
+          Code.INVALID_REQUEST,
+          "An edge list has no titles and no separator to choose. Use the format csv for this table.");
+    }
     this.packer = packer;
-    this.nowMillis = nowMillis;
+    this.rows = new RowToLink(packer, reading.nowMillis());
+    this.listed = columns.listed();
+    this.lineNumber = lineNumber;
   }
 
   @Override
-  public void read(String line) throws BadRecordException {
-    LineSplitter.requireNoBareReturn(line);
-    List<String> words = words(line);
-    if (words.isEmpty()) {
+  public void read(String text) throws BadRecordException {
+    if (text.indexOf('\r') >= 0) {
+      throw new BadRecordException(CellText.BARE_RETURN);
+    }
+    EdgeLine line = EdgeLine.of(text);
+    if (line.words().isEmpty()) {
       return;
     }
-    if (words.size() != 2 && words.size() != 3) {
-      throw new BadRecordException("expected two names, and perhaps a time in seconds");
-    }
-    long timeMillis = words.size() == 3 ? TimestampParser.ofSeconds(words.get(2)) : nowMillis;
-    packer.link(src.set(words.get(0)), dst.set(words.get(1)), timeMillis, null, List.of(), null);
-    if (words.size() == 3 && timeMillis < CsvFormat.MIN_LIKELY_MILLIS) {
-      packer.warn(CsvFormat.EARLY_WARNING);
+    requirePlainWords(line);
+    var cells = new Cells(line.words(), noQuotes);
+    if (listed.isPresent()) {
+      rows.add(listed.get(), cells);
+    } else if (NAMES_AND_TIME.fits(cells)) {
+      rows.add(NAMES_AND_TIME, cells);
+      noteShape(line, true);
+    } else if (NAMES.fits(cells)) {
+      requireTwoNames(line);
+      rows.add(NAMES, cells);
+      noteShape(line, false);
+    } else {
+      throw new BadRecordException(
+          "expected two names, and perhaps a time: for other columns, "
+              + Columns.advice("a list such as src,dst,-,time"));
     }
   }
 
-  /** The words before any comment. The second is a name whatever it begins with. */
-  static List<String> words(String line) {
-    List<String> words = WORDS.splitToList(line);
-    for (int at = 0; at < words.size(); at++) {
-      if (at != 1 && words.get(at).startsWith("#")) {
-        return words.subList(0, at);
+  private static void requirePlainWords(EdgeLine line) throws BadRecordException {
+    if (line.hasEmptyCell()) {
+      throw new BadRecordException("a cell before a tab is empty");
+    }
+    if (line.hasTabs() && line.hasSpaces()) {
+      throw new BadRecordException(
+          "both tabs and spaces separate its words: if names have spaces, use the format csv with the separator tab");
+    }
+    for (String word : line.words()) {
+      char last = word.charAt(word.length() - 1);
+      if (word.charAt(0) == '"' || last == ',' || last == ';') {
+        throw new BadRecordException(
+            "an edge list has no quotes, commas or semicolons around its words: use the format csv");
       }
     }
-    return words;
+  }
+
+  /** Two words may also be a header, a title, a footer, or a row that has lost a name. */
+  private void requireTwoNames(EdgeLine line) throws BadRecordException {
+    String first = line.words().getFirst();
+    String second = line.words().getLast();
+    if (ColumnTitles.isUsual(first) && ColumnTitles.isUsual(second)) {
+      throw doubt("this line reads like a header");
+    }
+    if (CellText.beginsWithDigit(second)
+        && (sawTime || !CharMatcher.inRange('0', '9').matchesAllOf(first))
+        && CellText.looksLikeTime(second)) {
+      throw doubt("the second word looks like a time, so a name may be missing");
+    }
+    boolean isInBrackets = first.startsWith("(") && second.endsWith(")") && !first.endsWith(")");
+    if (isInBrackets || (standsOut(line) && !line.hasSureNames())) {
+      throw doubt("this line may be a remark, or lacks the time or the tabs of those before it");
+    }
+  }
+
+  private void noteShape(EdgeLine line, boolean hasTime) {
+    sawTime |= hasTime;
+    sawNoTime |= !hasTime;
+    sawTabs |= line.hasTabs();
+    if (possibleTitle != null && standsOut(possibleTitle)) {
+      throw CsvFormat.refusal(
+          lineNumber.getAsInt(),
+          new LayoutException(
+              "the earlier line %s lacks the time or the tabs of this one, so it may be a title. If it is, put # before it. Otherwise send lines of each shape by themselves"
+                  .formatted(CellText.shown(String.join(" ", possibleTitle.words())))));
+    }
+    if (possibleTitle == null && !hasTime && !line.hasSureNames()) {
+      possibleTitle = line;
+    }
+    if (sawTime && sawNoTime) {
+      packer.warn(MIXED_WARNING);
+    }
+  }
+
+  /** Whether a line without a time has another shape than the table's links. */
+  private boolean standsOut(EdgeLine line) {
+    return sawTime || (sawTabs && !line.hasTabs());
+  }
+
+  private static BadRecordException doubt(String cause) {
+    return new BadRecordException(
+        cause + ": if every line is just two names, " + Columns.advice("src,dst"));
   }
 }

@@ -5,7 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.base.CharMatcher;
 import io.ringstream.ingest.format.logs.ZeekDefaultColumns;
+import io.ringstream.ingest.format.table.Columns;
+import io.ringstream.ingest.format.table.CsvTable;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -14,9 +17,11 @@ import java.util.Set;
 
 /** Detects the format of a file from its first record. */
 final class FormatDetector {
+  private static final CharMatcher CSV_MARKS = CharMatcher.anyOf(",;|\"");
+
   private FormatDetector() {}
 
-  static Optional<BodyFormat> of(byte[] head) {
+  static Optional<BodyFormat> of(byte[] head, Columns columns) {
     String text = new String(head, UTF_8).replace("\ufeff", "").stripLeading();
     if (text.startsWith("{") || text.startsWith("[")) {
       return byKeys(keysOfFirstObject(text));
@@ -24,16 +29,18 @@ final class FormatDetector {
     if (text.startsWith("#separator") || text.startsWith("#fields") || text.startsWith("#path")) {
       return Optional.of(BodyFormat.ZEEK);
     }
-    // A row such as "cn=ann,dc=corp host:1" fits two formats, so a later one has to decide.
-    List<String> rows = text.lines().filter(line -> !EdgeListFormat.words(line).isEmpty()).toList();
-    int whole = text.endsWith("\n") || rows.size() < 2 ? rows.size() : rows.size() - 1;
-    for (int at = 0; at < rows.size(); at++) {
-      Set<BodyFormat> fitting = byRow(rows.get(at));
-      if (fitting.size() < 2 && (at < whole || fitting.contains(BodyFormat.CSV))) {
-        return fitting.stream().findFirst();
-      }
+    List<String> rows =
+        text.lines()
+            .filter(line -> !line.startsWith("//") && !EdgeLine.of(line).words().isEmpty())
+            .toList();
+    if (rows.isEmpty() || isBinaryOrHalfOfJson(rows.getFirst())) {
+      return Optional.empty();
+    } else if (rows.getFirst().startsWith("{")) {
+      return byKeys(keysOfFirstObject(String.join("\n", rows)));
+    } else if (ZeekDefaultColumns.of(rows.getFirst()) != null) {
+      return Optional.of(BodyFormat.ZEEK);
     }
-    return Optional.empty();
+    return ofTable(text, rows, columns);
   }
 
   /** A record with the keys of two formats is neither's, as the wrong guess would skip them all. */
@@ -55,24 +62,37 @@ final class FormatDetector {
     return Optional.empty();
   }
 
-  private static Set<BodyFormat> byRow(String row) {
-    if (row.chars().anyMatch(c -> c == '\ufffd' || (c < ' ' && c != '\t'))) {
-      return Set.of();
-    } else if (ZeekDefaultColumns.of(row) != null) {
-      return Set.of(BodyFormat.ZEEK);
-    } else if (row.endsWith("}") && row.contains("\"")) {
-      return Set.of(); // The second half of a line of JSON.
+  private static boolean isBinaryOrHalfOfJson(String row) {
+    return row.chars().anyMatch(c -> c < ' ' && c != '\t')
+        || (!row.startsWith("{") && row.endsWith("}") && row.contains("\""));
+  }
+
+  /**
+   * CSV is always a safe answer, since it is refused unless its layout is stated. An edge list has
+   * no header, so it is only recognised by a first line that could not be one.
+   */
+  private static Optional<BodyFormat> ofTable(String text, List<String> rows, Columns columns) {
+    String first = rows.getFirst();
+    EdgeLine edge = EdgeLine.of(first);
+    if (columns.impliesCsv()) {
+      return Optional.of(BodyFormat.CSV);
     }
-    List<String> words = EdgeListFormat.words(row);
-    boolean isEdge = words.size() == 2 || (words.size() == 3 && words.get(2).matches("[-0-9.]+"));
-    if (row.contains(",") && !row.contains("\t")) {
-      boolean isSurelyCsv =
-          !isEdge || row.startsWith("\"") || new CsvLines().next(row) == CsvLines.Kind.HEADER;
-      return isSurelyCsv ? Set.of(BodyFormat.CSV) : Set.of(BodyFormat.CSV, BodyFormat.EDGES);
+    boolean hasCsvMarks = CSV_MARKS.matchesAnyOf(first);
+    if (columns.listed().isPresent()) {
+      // A row such as "cn=ann,dc=corp host:1" fits both formats.
+      boolean fitsBoth =
+          hasCsvMarks && edge.words().size() == columns.listed().get().titles().size();
+      return fitsBoth
+          ? Optional.empty()
+          : Optional.of(hasCsvMarks ? BodyFormat.CSV : BodyFormat.EDGES);
     }
-    // An edge list has no header, so "src dst" would be saved as a link.
-    boolean isHeader = words.size() == 2 && CsvHeader.columnsOf(words) != null;
-    return isEdge && !isHeader ? Set.of(BodyFormat.EDGES) : Set.of();
+    if (!hasCsvMarks && edge.isSurelyALink()) {
+      return Optional.of(BodyFormat.EDGES);
+    }
+    boolean isTable =
+        ((hasCsvMarks || edge.hasTabs()) && !first.contains("\ufffd"))
+            || text.lines().anyMatch(line -> CsvTable.isHeader(line, columns));
+    return isTable ? Optional.of(BodyFormat.CSV) : Optional.empty();
   }
 
   private static Set<String> keysOfFirstObject(String text) {

@@ -5,8 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.ringstream.ingest.format.field.BadRecordException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Splits a body into records, one on each line. Blank lines are skipped. */
@@ -19,12 +17,8 @@ final class LineSplitter {
     boolean isHere() throws IOException;
   }
 
-  interface CsvReader {
-    /** With a {@code fault}, the line must give no link. */
-    void read(String line, @Nullable BadRecordException fault) throws BadRecordException;
-  }
-
-  private record CsvLine(int number, String text, @Nullable BadRecordException fault) {}
+  /** A line with a {@code fault} gives no link, but may still be a header or open a quote. */
+  record Line(int number, String text, @Nullable BadRecordException fault) {}
 
   private final RecordBuffer window;
   private final ParsedBodyBuilder packer;
@@ -38,30 +32,12 @@ final class LineSplitter {
     readUntil(() -> false, reader);
   }
 
-  /**
-   * Keeps the lines inside a quoted cell from the reader, and reports them as unreadable. A line
-   * with a fault may still be a header or open a quote, so the reader sees it too.
-   */
-  void readAllCsv(CsvReader reader) throws IOException {
-    var quotes = new CsvQuotes();
-    var undecided = new ArrayList<CsvLine>();
-    while (window.peek() != RecordBuffer.END) {
-      CsvLine line = nextCsvLine();
-      if (line.text().isBlank()) {
-        continue;
-      }
-      undecided.add(line);
-      switch (quotes.next(line.text())) {
-        case OUTSIDE -> release(undecided, reader);
-        case UNDECIDED -> {}
-        case OVERLONG -> release(undecided, LineSplitter::refuseAfterOpenQuote);
-        case CLOSING -> release(undecided, LineSplitter::refuseInCell);
-      }
-    }
-    release(undecided, reader);
+  boolean hasNext() throws IOException {
+    return window.peek() != RecordBuffer.END;
   }
 
-  private CsvLine nextCsvLine() throws IOException {
+  /** The next line, blank or not, for a format whose records may span lines. */
+  Line next() throws IOException {
     int number = window.line();
     ParsedBodyBuilder.requireFewEnough(number, "lines");
     window.beginRecord();
@@ -76,7 +52,7 @@ final class LineSplitter {
       fault = e;
     }
     window.take();
-    return new CsvLine(number, text, fault);
+    return new Line(number, text, fault);
   }
 
   /** Stops at the end, or before a line at whose start the test passes. */
@@ -95,36 +71,6 @@ final class LineSplitter {
       }
       window.take();
     }
-  }
-
-  static void requireNoBareReturn(String line) throws BadRecordException {
-    if (line.indexOf('\r') >= 0) {
-      throw new BadRecordException("a line must end with LF or CRLF, and not with CR alone");
-    }
-  }
-
-  private void release(List<CsvLine> lines, CsvReader reader) {
-    for (CsvLine line : lines) {
-      try {
-        reader.read(line.text(), line.fault());
-      } catch (BadRecordException e) {
-        packer.unreadable(line.number(), e.detail());
-      }
-    }
-    lines.clear();
-  }
-
-  private static void refuseInCell(String line, @Nullable BadRecordException fault)
-      throws BadRecordException {
-    throw new BadRecordException("this line is part of a quoted cell, which may not span lines");
-  }
-
-  private static void refuseAfterOpenQuote(String line, @Nullable BadRecordException fault)
-      throws BadRecordException {
-    throw new BadRecordException(
-        "this line may be part of a cell, as a quote before it stays open for over "
-            + CsvQuotes.LIMIT
-            + ": close or remove that quote");
   }
 
   private static String text(ByteBuffer line) {

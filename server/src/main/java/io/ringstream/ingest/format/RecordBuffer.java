@@ -3,6 +3,7 @@ package io.ringstream.ingest.format;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.ringstream.api.Receipt.Problem;
 import io.ringstream.ingest.format.field.BadRecordException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -35,6 +36,9 @@ final class RecordBuffer {
     boolean more = true;
     while (limit < length && more) {
       more = fill();
+    }
+    if (limit >= 2 && Utf16Check.hasByteOrderMark(bytes)) {
+      throw ParsedBodyBuilder.refusal("", new Problem(1, Utf16Check.ADVICE));
     }
     if (limit >= length && Arrays.equals(bytes, 0, length, BYTE_ORDER_MARK, 0, length)) {
       position = length;

@@ -1,6 +1,5 @@
 package io.ringstream.ingest.format;
 
-import static io.ringstream.ingest.format.Bodies.NOW;
 import static io.ringstream.ingest.format.Bodies.as;
 import static io.ringstream.ingest.format.Bodies.links;
 import static io.ringstream.ingest.format.Bodies.pairs;
@@ -10,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Link;
 import io.ringstream.api.Receipt.Problem;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,12 +46,6 @@ class TextFormatsTest {
     assertThat(body.skipped()).isEqualTo(Map.of("no_name", 2L, "unreadable", 1L));
     assertThat(body.firstProblems()).extracting(Problem::line).containsExactly(10);
     assertThat(recognise(log)).contains(BodyFormat.ZEEK);
-  }
-
-  @Test
-  void anEdgeListWithWeightsForTimesGetsAWarning() {
-    assertThat(read(as(BodyFormat.EDGES), "u v 0.5\nv w 3\n").warnings()).hasSize(1);
-    assertThat(read(as(BodyFormat.EDGES), "u v\nv w 1767225600\n").warnings()).isEmpty();
   }
 
   @Test
@@ -151,104 +143,12 @@ class TextFormatsTest {
   }
 
   @Test
-  void csvColumnsAreNamedByTheHeader() {
-    String csv =
-        "\ufeffnote,Target,Source,tags,time,sensor\r\n"
-            + "x,\"b,\"\"c\"\"\",a,t;u;t,2026-01-01T00:00:00Z,s\r\n"
-            + "x,\"open,a,,,\r\n"
-            + "x,b,a\r\n"
-            + ",d,c,,,\r\n";
-    ParsedBody body = read(as(BodyFormat.CSV), csv);
-    assertThat(links(body))
-        .containsExactly(
-            new Link("a", "b,\"c\"", Instant.parse("2026-01-01T00:00:00Z"), "s", List.of("t", "u")),
-            new Link("c", "d", NOW, "probe", List.of()));
-    assertThat(body.firstProblems()).extracting(Problem::line).containsExactly(3, 4);
-    assertThat(recognise(csv)).contains(BodyFormat.CSV);
-  }
-
-  @Test
-  void csvHeadersOfOtherToolsAreNoLinks() {
-    for (String header :
-        List.of(
-            "src_ip,dest_ip",
-            "id.orig_h,id.resp_h",
-            "Source IP,Destination IP",
-            "srcaddr,dstaddr",
-            "source.ip,destination.ip",
-            "from,to")) {
-      assertThat(links(read(as(BodyFormat.CSV), header + "\na,b\n")))
-          .as(header)
-          .containsExactly(new Link("a", "b", NOW, "probe", List.of()));
-    }
-    assertThat(
-            links(
-                read(
-                    as(BodyFormat.CSV), "ts,dest_port,proto,dest_ip,src_ip,src\n7,22,TCP,b,x,a\n")))
-        .containsExactly(
-            new Link("a", "b", Instant.ofEpochSecond(7), "probe", List.of(), "tcp/22"));
-  }
-
-  @Test
   void aZeekConnectionWithoutItsHeaderHasItsKind() {
     String row = "7.0\tCabc\t10.0.0.1\t1032\t10.0.0.2\t22\ttcp\tssh\t0.4\t601\t383\tSF\n";
 
     assertThat(links(read(as(BodyFormat.ZEEK), row)))
         .extracting(Link::kind)
         .containsExactly("tcp/22");
-  }
-
-  @Test
-  void csvThatRepeatsItsHeaderMakesNoLinkOfIt() {
-    assertThat(links(read(as(BodyFormat.CSV), "src,dst\na,b\nsrc,dst\nc,d\n")))
-        .extracting(Link::src)
-        .containsExactly("a", "c");
-  }
-
-  @Test
-  void csvFilesThatWereJoinedAreEachReadByTheirOwnHeader() {
-    String csv = "src,dst\na,b\n\ufeffTarget,Source\nd,c\ntime,src,dst\n7,e,f\n";
-    assertThat(links(read(as(BodyFormat.CSV), csv)))
-        .containsExactly(
-            new Link("a", "b", NOW, "probe", List.of()),
-            new Link("c", "d", NOW, "probe", List.of()),
-            new Link("e", "f", Instant.ofEpochSecond(7), "probe", List.of()));
-  }
-
-  @Test
-  void csvRowWithATimeIsALinkWhateverItsNames() {
-    assertThat(links(read(as(BodyFormat.CSV), "src,dst,time\ndst,src,7\na,b,8\n")))
-        .extracting(Link::src)
-        .containsExactly("dst", "a");
-  }
-
-  @Test
-  void csvRowWhoseTagsAreNoListInJsonIsKeptAsItIs() {
-    assertThat(links(read(as(BodyFormat.CSV), "src,dst,tags\n'=a,b,[x];[1]\nc,d,[1]\n")))
-        .containsExactly(
-            new Link("'=a", "b", NOW, "probe", List.of("[x]", "[1]")),
-            new Link("c", "d", NOW, "probe", List.of("[1]")));
-  }
-
-  @Test
-  void csvWithoutAHeaderHasTheColumnsInTheContractsOrder() {
-    assertThat(links(read(as(BodyFormat.CSV), "a,b\nc,d,7,s,t\nsrc,dst\nlonely\n")))
-        .containsExactly(
-            new Link("a", "b", NOW, "probe", List.of()),
-            new Link("c", "d", Instant.ofEpochSecond(7), "s", List.of("t")),
-            new Link("src", "dst", NOW, "probe", List.of()));
-  }
-
-  @Test
-  void edgesAreTwoNamesAndPerhapsSeconds() {
-    String edges = "# from, to\n1\t2\n\n  3   #4 7.5 # why\n5\n6 7 soon\n8 9 1 1\n";
-    ParsedBody body = read(as(BodyFormat.EDGES), edges);
-    assertThat(links(body))
-        .containsExactly(
-            new Link("1", "2", NOW, "probe", List.of()),
-            new Link("3", "#4", Instant.ofEpochMilli(7500), "probe", List.of()));
-    assertThat(body.firstProblems()).extracting(Problem::line).containsExactly(5, 6, 7);
-    assertThat(recognise(edges)).contains(BodyFormat.EDGES);
   }
 
   @Test

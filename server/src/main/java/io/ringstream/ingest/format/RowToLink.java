@@ -1,0 +1,153 @@
+package io.ringstream.ingest.format;
+
+import io.ringstream.api.Link;
+import io.ringstream.ingest.format.field.BadRecordException;
+import io.ringstream.ingest.format.field.LinkFieldBuffer;
+import io.ringstream.ingest.format.field.LinkKinds;
+import io.ringstream.ingest.format.table.CellText;
+import io.ringstream.ingest.format.table.Cells;
+import io.ringstream.ingest.format.table.Field;
+import io.ringstream.ingest.format.table.TableLayout;
+import java.util.List;
+
+/** Turns a row of CSV or of an edge list into a link, unless its cells cannot be meant as one. */
+final class RowToLink {
+  /** In 1973. A port or a count, read as seconds, lies before that. */
+  private static final long MIN_LIKELY_MILLIS = 100_000_000_000L;
+
+  private static final String EARLY_WARNING =
+      "Some times are numbers too small for seconds since 1970: those links were saved with dates before 1974, so a cut by age will drop them.";
+
+  /** The first title in Wireshark's exports, whose times count from the start of the capture. */
+  private static final String PACKET_NUMBER = "No.";
+
+  private static final List<Field> TEXT_FIELDS =
+      List.of(Field.SRC, Field.DST, Field.SENSOR, Field.KIND);
+
+  private final ParsedBodyBuilder packer;
+  private final long nowMillis;
+  private final LinkFieldBuffer src = LinkFieldBuffer.name("src");
+  private final LinkFieldBuffer dst = LinkFieldBuffer.name("dst");
+  private final LinkFieldBuffer sensor = LinkFieldBuffer.sensor();
+  private final LinkFieldBuffer kind = LinkFieldBuffer.kind();
+  private final LinkFieldBuffer tag = LinkFieldBuffer.tag();
+
+  RowToLink(ParsedBodyBuilder packer, long nowMillis) {
+    this.packer = packer;
+    this.nowMillis = nowMillis;
+  }
+
+  void add(TableLayout layout, Cells row) throws BadRecordException {
+    requireFits(layout, row);
+    if (layout.origin() != TableLayout.Origin.EXPORT) {
+      requireNames(layout.text(row, Field.SRC), layout.text(row, Field.DST));
+    }
+    String tagsCell = layout.text(row, Field.TAGS);
+    List<String> exportedTags = TagsCell.asJsonList(ExportedCell.restore(tagsCell));
+    List<String> tags = exportedTags == null ? TagsCell.separated(tagsCell) : exportedTags;
+    if (exportedTags != null || layout.origin() == TableLayout.Origin.EXPORT) {
+      List<String> restored = row.texts().stream().map(ExportedCell::restore).toList();
+      link(layout, new Cells(restored, row.quoted()), tags);
+    } else {
+      requireNoPadding(layout, row, tags);
+      link(layout, row, tags);
+    }
+  }
+
+  private static void requireFits(TableLayout layout, Cells row) throws BadRecordException {
+    if (!layout.fits(row)) {
+      int count = row.texts().size();
+      String found = "the row has " + count + (count == 1 ? " column" : " columns");
+      throw new BadRecordException(
+          layout.origin() == TableLayout.Origin.LIST
+              ? found
+                  + ", and "
+                  + layout.titles().size()
+                  + " are listed: check --columns and --separator (or columns= and separator=)"
+              : found + ", and the header names " + layout.titles().size());
+    }
+  }
+
+  /** One entity called NULL would join everything that lacks a name. */
+  private static void requireNames(String from, String to) throws BadRecordException {
+    requireValue(Field.SRC, from);
+    requireValue(Field.DST, to);
+    if (CellText.isTotal(from, to) || CellText.isTotal(to, from)) {
+      throw new BadRecordException("this row gives a total, and not a link");
+    }
+  }
+
+  private static void requireValue(Field end, String name) throws BadRecordException {
+    if (CellText.meansNoValue(name)) {
+      throw new BadRecordException(
+          "%s is %s, which stands for a missing value: if it is a name, send it in the links format"
+              .formatted(end.word(), CellText.shown(name)));
+    }
+  }
+
+  /** RFC 4180 keeps the space in "a, b", and most who write one do not mean it to be kept. */
+  private static void requireNoPadding(TableLayout layout, Cells row, List<String> tags)
+      throws BadRecordException {
+    for (Field field : TEXT_FIELDS) {
+      if (isPadded(layout.text(row, field)) && !layout.isQuoted(row, field)) {
+        throw new BadRecordException(
+            field.word() + " begins or ends with a space: remove it, or put the cell in quotes");
+      }
+    }
+    for (String one : tags) {
+      if (isPadded(one)) {
+        throw new BadRecordException(
+            "a tag begins or ends with a space: remove it, or list the tags in JSON");
+      }
+    }
+  }
+
+  private static boolean isPadded(String text) {
+    return !text.isEmpty()
+        && (Character.isSpaceChar(text.charAt(0))
+            || Character.isSpaceChar(text.charAt(text.length() - 1)));
+  }
+
+  private void link(TableLayout layout, Cells row, List<String> tags) throws BadRecordException {
+    String time = layout.text(row, Field.TIME).strip();
+    long timeMillis = layout.has(Field.TIME) ? CellText.timeMillis(time) : nowMillis;
+    boolean isEarly = timeMillis < MIN_LIKELY_MILLIS && CellText.isNumber(time);
+    if (isEarly && layout.titles().getFirst().equalsIgnoreCase(PACKET_NUMBER)) {
+      throw new BadRecordException(
+          "time counts from the start of the capture: have Wireshark show seconds since 1970");
+    }
+    String ownSensor = layout.text(row, Field.SENSOR);
+    // An export's link has been saved before, so an empty sensor is what it has.
+    boolean hasSensor =
+        !ownSensor.isEmpty()
+            || (layout.origin() == TableLayout.Origin.EXPORT && layout.has(Field.SENSOR));
+    packer.link(
+        src.set(layout.text(row, Field.SRC)),
+        dst.set(layout.text(row, Field.DST)),
+        timeMillis,
+        hasSensor ? sensor.set(ownSensor) : null,
+        checked(tags),
+        kind.set(kindIn(layout, row)));
+    if (isEarly) {
+      packer.warn(EARLY_WARNING);
+    }
+  }
+
+  private static String kindIn(TableLayout layout, Cells row) {
+    String own = layout.text(row, Field.KIND);
+    String protocol = layout.text(row, Field.PROTOCOL);
+    return !own.isEmpty() || protocol.isEmpty()
+        ? own
+        : LinkKinds.connection(protocol.strip(), layout.text(row, Field.PORT).strip());
+  }
+
+  private List<String> checked(List<String> tags) throws BadRecordException {
+    if (tags.size() > Link.MAX_TAGS) {
+      throw ParsedBodyBuilder.tooManyTags();
+    }
+    for (String one : tags) {
+      tag.set(one);
+    }
+    return tags;
+  }
+}

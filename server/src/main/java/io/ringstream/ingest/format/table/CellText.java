@@ -1,0 +1,133 @@
+package io.ringstream.ingest.format.table;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import io.ringstream.ingest.format.field.BadRecordException;
+import io.ringstream.ingest.format.field.TimestampParser;
+import java.math.BigDecimal;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** Reads the text of single cells, as databases and spreadsheets write it. */
+public final class CellText {
+  public static final String BARE_RETURN = "a line must end with LF or CRLF, and not with CR alone";
+
+  private static final int SHOWN_CHARACTERS = 60;
+
+  private static final Set<String> NO_VALUE_IN_ANY_CASE =
+      Set.of(
+          "-",
+          "--",
+          "?",
+          "null",
+          "(null)",
+          "<null>",
+          "[null]",
+          "\\n",
+          "none",
+          "(none)",
+          "n/a",
+          "<na>",
+          "<nil>",
+          "undefined",
+          "unknown",
+          "(empty)",
+          "(blank)",
+          "#n/a",
+          "#nv",
+          "#null!",
+          "#ref!",
+          "#value!",
+          "#name?",
+          "#num!",
+          "#div/0!",
+          "#error!",
+          "#spill!",
+          "#calc!");
+
+  /** In another case, these are people's names. */
+  private static final Set<String> NO_VALUE = Set.of("NA", "NaN", "nan", "NaT");
+
+  private static final int LONGEST_NO_VALUE =
+      NO_VALUE_IN_ANY_CASE.stream().mapToInt(String::length).max().orElseThrow();
+
+  private static final Pattern TOTAL =
+      Pattern.compile("(?i)((grand |sub)?totals?( \\w+)?|sum|summe|gesamt|count|rows):?");
+  private static final CharMatcher OF_A_NUMBER = CharMatcher.anyOf("0123456789.,+-").precomputed();
+
+  /** A date in any order, a time of day, or seconds or a finer unit from 2001 to 2033. */
+  private static final Pattern LIKE_A_TIME =
+      Pattern.compile(
+          "(\\d{4}[-/.]\\d\\d?[-/.]\\d\\d?|\\d\\d?[-.]\\d\\d?[-.]\\d{4}|\\d\\d?/\\d\\d?/\\d{2,4}"
+              + "|\\d\\d?[- ]\\p{L}{3,9}[- ]\\d{4}|\\p{L}{3,9} \\d\\d?, \\d{4})([T ,].*)?"
+              + "|(.{0,30} )?\\d\\d?:\\d\\d:\\d\\d([. Z+].*)?|1\\d{9}(\\d{3}){0,3}(\\.\\d+)?");
+
+  /** As counts these would lie before 1977, or after 2570. Ten digits are seconds of our time. */
+  private static final Pattern DATE_WITHOUT_SEPARATORS =
+      Pattern.compile(
+          "(19|20)\\d\\d(0[1-9]|1[0-2])(0[1-9]|[12]\\d|3[01])(\\d{4}|\\d{6}(\\.\\d+)?)?");
+
+  private CellText() {}
+
+  /** Whether this is what some program writes in place of a value that it does not have. */
+  public static boolean meansNoValue(String text) {
+    return text.length() <= LONGEST_NO_VALUE
+        && (NO_VALUE.contains(text) || NO_VALUE_IN_ANY_CASE.contains(Ascii.toLowerCase(text)));
+  }
+
+  /** Whether these two cells are a word such as "Total" and its number. */
+  public static boolean isTotal(String label, String number) {
+    return !isNumber(label) && isNumber(number) && TOTAL.matcher(label).matches();
+  }
+
+  public static boolean isNumber(String text) {
+    return !text.isEmpty() && OF_A_NUMBER.matchesAllOf(text);
+  }
+
+  public static boolean beginsWithDigit(String text) {
+    return !text.isEmpty() && Character.isDigit(text.charAt(0));
+  }
+
+  /** This is only ever a reason to ask the sender, and never to read a cell as a time. */
+  public static boolean looksLikeTime(String text) {
+    return LIKE_A_TIME.matcher(text.strip()).matches();
+  }
+
+  public static long timeMillis(String text) throws BadRecordException {
+    if (text.isEmpty()) {
+      throw new BadRecordException(
+          "time is empty: fill it in, or send such rows without a column of times");
+    }
+    if ((text.startsWith("19") || text.startsWith("20"))
+        && DATE_WITHOUT_SEPARATORS.matcher(text).matches()) {
+      throw badTime("time may be a date or a count since 1970", text);
+    }
+    long millis;
+    try {
+      millis = TimestampParser.ofLog(text);
+    } catch (BadRecordException unreadable) {
+      throw badTime(unreadable.detail(), text);
+    }
+    if ((text.contains("E+") || text.contains("e+")) && new BigDecimal(text).scale() < 0) {
+      throw badTime("time has been rounded, as spreadsheets do with long numbers", text);
+    }
+    return millis;
+  }
+
+  /** The beginning of a sender's text, in quotes, for a message. */
+  public static String shown(String text) {
+    var start = new StringBuilder();
+    text.codePoints()
+        .limit(SHOWN_CHARACTERS)
+        .forEach(point -> start.appendCodePoint(Character.isISOControl(point) ? ' ' : point));
+    return "'" + start + (start.length() < text.length() ? "...'" : "'");
+  }
+
+  private static BadRecordException badTime(String cause, String text) {
+    return new BadRecordException(
+        cause
+            + ": write "
+            + shown(text)
+            + " in RFC 3339, with a date, a time of day and a time zone");
+  }
+}
