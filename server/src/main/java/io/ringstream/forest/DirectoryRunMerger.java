@@ -68,7 +68,7 @@ public final class DirectoryRunMerger implements AutoCloseable {
     Input(PagedFile file) {
       this.file = file;
       this.unread = file.field(0);
-      this.offset = DirectoryRun.recordsOffset(file.field(1));
+      this.offset = BucketedRun.recordsOffset(file.field(1));
       this.buffer =
           ByteBuffer.allocate((int) Math.min(unread, BUFFER_RECORDS) * DirectoryRun.RECORD_BYTES);
     }

@@ -1,5 +1,6 @@
 package io.ringstream.forest.file;
 
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -12,7 +13,7 @@ import java.util.regex.Pattern;
  * @param to the stage after the last one that it covers
  */
 public record ForestFileId(long generation, int partition, Kind kind, int from, int to) {
-  private static final Pattern NAME = Pattern.compile("(\\d{1,9})-(\\d{1,9})\\.(run|stage)");
+  private static final Pattern NAME = Pattern.compile("(\\d{1,9})-(\\d{1,9})\\.(run|stage|names)");
 
   /** What a file holds. */
   public enum Kind {
@@ -22,7 +23,9 @@ public record ForestFileId(long generation, int partition, Kind kind, int from, 
      */
     RUN,
     /** The tree links and sets of one stage; see {@link io.ringstream.forest.RetiredStageFile}. */
-    STAGE
+    STAGE,
+    /** One partition's names for a range of eras; see {@link io.ringstream.forest.NameRun}. */
+    NAMES
   }
 
   /** The file that the host of a sealed stage writes for one partition. */
@@ -38,14 +41,14 @@ public record ForestFileId(long generation, int partition, Kind kind, int from, 
             new ForestFileId(
                 generation,
                 partition,
-                parts.group(3).equals("run") ? Kind.RUN : Kind.STAGE,
+                Kind.valueOf(parts.group(3).toUpperCase(Locale.ROOT)),
                 Integer.parseInt(parts.group(1)),
                 Integer.parseInt(parts.group(2))))
         : Optional.empty();
   }
 
   public String name() {
-    return from + "-" + to + (kind == Kind.RUN ? ".run" : ".stage");
+    return from + "-" + to + "." + kind.name().toLowerCase(Locale.ROOT);
   }
 
   /** The file's path below the forest's folder. */

@@ -1,5 +1,6 @@
 package io.ringstream.shard.store;
 
+import io.ringstream.model.Varints;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -64,8 +65,8 @@ final class SurvivingPositions {
   private static void readRuns(ByteBuffer in, long from, long[] positions) {
     long next = from;
     for (int row = 0; row < positions.length; ) {
-      next += readVarint(in);
-      for (long left = readVarint(in); left > 0; left--) {
+      next += Varints.get(in);
+      for (long left = Varints.get(in); left > 0; left--) {
         positions[row++] = next++;
       }
     }
@@ -94,16 +95,5 @@ final class SurvivingPositions {
       out.write((int) (rest & 0x7f) | 0x80);
     }
     out.write((int) rest);
-  }
-
-  private static long readVarint(ByteBuffer in) {
-    long number = 0;
-    for (int shift = 0; ; shift += 7) {
-      byte part = in.get();
-      number |= (part & 0x7fL) << shift;
-      if (part >= 0) {
-        return number;
-      }
-    }
   }
 }
