@@ -896,6 +896,50 @@ paths:
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/upgrade:
+    get:
+      operationId: getUpgrade
+      tags: [cluster]
+      summary: The cluster's feature level, and the release that each member runs
+      responses:
+        "200":
+          description: The upgrade as it now stands.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Upgrade"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    put:
+      operationId: finalizeUpgrade
+      tags: [cluster]
+      summary: Raise the feature level
+      description: |
+        The nodes then use the messages and stored formats of that level, and none can go back to a release
+        that lacks it. It gets 409 if a member does not answer, if a member's release lacks the level, or if
+        the cluster is at a higher one. Asking for the present level changes nothing.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [level]
+              properties:
+                level: {type: integer, minimum: 1, maximum: 2147483647}
+            example: {"level": 1}
+      responses:
+        "200":
+          description: The upgrade as it now stands.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Upgrade"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/nodes:
     get:
       operationId: listNodes
@@ -2115,6 +2159,23 @@ components:
       properties:
         policies: {type: object, additionalProperties: {$ref: "#/components/schemas/Policy"}}
 
+    Upgrade:
+      type: object
+      required: [level, nodes, unreachable]
+      properties:
+        level: {type: integer, description: The cluster's feature level.}
+        nodes:
+          type: array
+          description: The members that answered, with the feature levels at which their release can run.
+          items:
+            type: object
+            required: [id, version, oldest_level, newest_level]
+            properties:
+              id: {type: integer}
+              version: {type: string}
+              oldest_level: {type: integer}
+              newest_level: {type: integer}
+        unreachable: {type: array, items: {type: integer}, description: The ids of the other members.}
     Roll:
       type: object
       required: [nodes]

@@ -53,6 +53,21 @@ class ImportsTest {
   }
 
   @Test
+  void questionsSeeAForestOnlyThroughItsReader() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("..query.groups", "..query.links", "..gateway..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "..query.stages",
+            "io.ringstream.ring..",
+            "io.ringstream.directory",
+            "io.ringstream.forest..")
+        .check(PRODUCT);
+  }
+
+  @Test
   void onlyTheRaftPackageKnowsRatis() {
     noClasses()
         .that()

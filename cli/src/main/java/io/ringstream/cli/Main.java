@@ -10,6 +10,7 @@ import io.ringstream.cli.admin.BackupCommand;
 import io.ringstream.cli.admin.CheckCommand;
 import io.ringstream.cli.admin.NodesCommand;
 import io.ringstream.cli.admin.RestoreCommand;
+import io.ringstream.cli.admin.UpgradeCommand;
 import io.ringstream.cli.demo.DemoCommand;
 import io.ringstream.cli.job.CutCommand;
 import io.ringstream.cli.job.HoldCommand;
@@ -100,6 +101,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       PolicyCommand.class,
       StatusCommand.class,
       NodesCommand.class,
+      UpgradeCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
       TokenCommand.class,

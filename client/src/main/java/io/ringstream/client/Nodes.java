@@ -1,12 +1,14 @@
 package io.ringstream.client;
 
 import io.ringstream.api.Roll;
+import io.ringstream.api.Upgrade;
 import java.time.Duration;
 import java.util.Map;
 
 /** The cluster's members. Each call returns the roll as it stands afterwards. */
 public final class Nodes {
   private static final String PATH = "/v1/nodes";
+  private static final String UPGRADE_PATH = "/v1/upgrade";
 
   private final Transport transport;
   private final Duration timeout;
@@ -33,6 +35,17 @@ public final class Nodes {
   /** Removes a member that holds nothing, for good. */
   public Roll remove(int id) {
     return call(new Request("DELETE", PATH, Integer.toString(id)));
+  }
+
+  /** The cluster's feature level, and the release that each member runs. */
+  public Upgrade upgrade() {
+    return transport.call(new Request("GET", UPGRADE_PATH), Upgrade.class, timeout);
+  }
+
+  /** Raises the feature level, for good. It is refused unless every member can run at it. */
+  public Upgrade finalizeUpgrade(int level) {
+    return transport.call(
+        new Request("PUT", UPGRADE_PATH).json(Map.of("level", level)), Upgrade.class, timeout);
   }
 
   private Roll set(int id, Roll.State state) {

@@ -121,6 +121,8 @@ public final class Routes {
     add(GET, "/v1/nodes", ASK, 200, LIGHT, NONE, _ -> cluster.nodes().roll());
     add(PUT, "/v1/nodes/{id}", ADMINISTER, 200, LIGHT, NONE, nodes::set);
     add(DELETE, "/v1/nodes/{id}", ADMINISTER, 200, LIGHT, NONE, nodes::remove);
+    add(GET, "/v1/upgrade", ADMINISTER, 200, LIGHT, NONE, _ -> cluster.upgrades().show());
+    add(PUT, "/v1/upgrade", ADMINISTER, 200, LIGHT, NONE, nodes::finalizeUpgrade);
 
     TokenEndpoints tokens = new TokenEndpoints(cluster);
     add(GET, "/v1/tokens", ADMINISTER, 200, LIGHT, NONE, _ -> tokens.list());

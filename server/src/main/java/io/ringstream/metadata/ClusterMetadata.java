@@ -98,6 +98,7 @@ public record ClusterMetadata(
     // Metadata versions saved by version 0.1 lack this field.
     slow = slow == null ? List.of() : slow;
     featureLevel = Math.max(featureLevel, FeatureLevels.FIRST);
+    FeatureLevels.SUPPORTED.require(featureLevel);
   }
 
   /** A new cluster: one shard for each founder, led by it and replicated to the next two. */
@@ -391,6 +392,10 @@ public record ClusterMetadata(
 
   public ClusterMetadata withVersion(long next) {
     return edit(copy -> copy.version = next);
+  }
+
+  public ClusterMetadata withFeatureLevel(int level) {
+    return edit(copy -> copy.featureLevel = level);
   }
 
   public ClusterMetadata withMembers(List<NodeAddress> all, List<Integer> leaving) {

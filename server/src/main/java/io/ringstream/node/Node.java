@@ -3,6 +3,7 @@ package io.ringstream.node;
 import io.ringstream.admin.AuditService;
 import io.ringstream.admin.MembershipService;
 import io.ringstream.admin.TokenService;
+import io.ringstream.admin.UpgradeService;
 import io.ringstream.admin.backup.BackupRestoreService;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Refusal;
@@ -23,6 +24,7 @@ import io.ringstream.ingest.BatchRouter;
 import io.ringstream.job.JobService;
 import io.ringstream.job.PolicyRunner;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.Forest;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.model.Label;
 import io.ringstream.platform.config.NodeConfig;
@@ -33,7 +35,9 @@ import io.ringstream.platform.metrics.Metric;
 import io.ringstream.query.groups.GroupQueryService;
 import io.ringstream.query.links.LinkQueryService;
 import io.ringstream.query.links.LinkQueryStarter;
+import io.ringstream.query.stages.StagedForestReader;
 import io.ringstream.ring.RingNode;
+import io.ringstream.ring.protocol.RingMessages.LookupRequest;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.service.FencingToken;
 import io.ringstream.shard.LocalShardReplicas;
@@ -71,6 +75,7 @@ public final class Node implements ClusterApi {
   private final JobService service;
   private final TokenService tokens;
   private final AuditService audit;
+  private final UpgradeService upgrades;
   private final LatencyProbes probes;
   private String lastAdvice = "";
 
@@ -85,6 +90,7 @@ public final class Node implements ClusterApi {
     this.clock = world.calendar();
     this.controller = new ControllerClient(config, main, metadataCache);
     world.peers().identify(metadataCache::clusterId, this::refuseFolder);
+    metadataCache.watch(loops.main(), it -> world.peers().requireFeatureLevel(it.featureLevel()));
     this.replicaHandle =
         new ControllerReplica(
             config,
@@ -128,7 +134,11 @@ public final class Node implements ClusterApi {
             directory,
             world.counters());
     this.dispatch = new BatchRouter(main, metadataCache, new SplittableRandom(random.nextLong()));
-    this.groupQueries = new GroupQueryService(main, metadataCache);
+    this.groupQueries =
+        new GroupQueryService(
+            main,
+            new StagedForestReader(main, metadataCache, Forest.MAIN_VIEW),
+            LookupRequest.NO_TOKEN);
     this.linkQueries =
         new LinkQueryService(
             new LinkQueryStarter(
@@ -156,6 +166,7 @@ public final class Node implements ClusterApi {
             config.self(), world.machine().loop(), world.peers(), controller::cannotCall);
     replicaHandle.resignWhile(inbound::isUnreachable);
     this.probes = new LatencyProbes(world.machine(), world.peers(), metadataCache, inbound);
+    this.upgrades = new UpgradeService(main, metadataCache, controller);
     this.audit = new AuditService(loops.main(), loops.scan(), metadataCache.archive(), controller);
     new ArchiveFollower(
         new LoopRpc(world.peers(), loops.maintenance()),
@@ -188,6 +199,11 @@ public final class Node implements ClusterApi {
   @Override
   public Nodes nodes() {
     return asMember(new MembershipService(controller));
+  }
+
+  @Override
+  public Upgrades upgrades() {
+    return asMember(upgrades);
   }
 
   @Override

@@ -12,7 +12,7 @@ import io.ringstream.model.Label;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcException;
-import io.ringstream.query.groups.StageClient;
+import io.ringstream.query.stages.StageClient;
 import io.ringstream.ring.protocol.RingMessages.LookUpInGeneration;
 import io.ringstream.ring.protocol.RingMessages.LookupRequest;
 import io.ringstream.ring.protocol.RingMessages.LookupResponse;

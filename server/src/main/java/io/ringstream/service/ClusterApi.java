@@ -14,6 +14,7 @@ import io.ringstream.api.Receipt;
 import io.ringstream.api.Roll;
 import io.ringstream.api.Status;
 import io.ringstream.api.Token;
+import io.ringstream.api.Upgrade;
 import io.ringstream.api.Watch;
 import io.ringstream.model.Batch;
 import io.ringstream.platform.fair.ClientKey;
@@ -38,6 +39,8 @@ public interface ClusterApi {
   Jobs jobs();
 
   Nodes nodes();
+
+  Upgrades upgrades();
 
   Backups backups();
 
@@ -216,6 +219,14 @@ public interface ClusterApi {
     CompletableFuture<Roll> drain(int node, Author author);
 
     CompletableFuture<Roll> remove(int node, Author author);
+  }
+
+  /** Shows and raises the cluster's feature level. */
+  interface Upgrades {
+    CompletableFuture<Upgrade> show();
+
+    /** Refused unless every member can run at that level. Repeating it changes nothing. */
+    CompletableFuture<Upgrade> raiseLevel(int level, Author author);
   }
 
   /** Authenticates callers. Changes return all the tokens that are then in force. */

@@ -17,6 +17,7 @@ import io.ringstream.api.Roll;
 import io.ringstream.api.Secrets;
 import io.ringstream.api.Status;
 import io.ringstream.api.Token;
+import io.ringstream.api.Upgrade;
 import io.ringstream.controller.protocol.ControllerMessages.Jobs;
 import io.ringstream.controller.protocol.WatchMessages.Watches;
 import io.ringstream.model.Batch;
@@ -47,10 +48,13 @@ public final class FakeCluster
         ClusterApi.Jobs,
         ClusterApi.Backups,
         ClusterApi.Nodes,
+        ClusterApi.Upgrades,
         ClusterApi.Tokens {
   static final long WATERMARK = 42;
   private static final Instant TIME = Instant.parse("2026-01-01T00:00:00.125Z");
   private static final List<String> MUTES = List.of("resolvers");
+  private static final Upgrade UPGRADE =
+      new Upgrade(1, List.of(new Upgrade.Node(0, "0.3.0", 1, 1)), List.of(1));
   private static final Roll ROLL =
       new Roll(List.of(new Roll.Node(0, "127.0.0.1:7400:7401", Roll.State.WORKING, true, 3)));
   private static final Answer.Groups GROUPS =
@@ -500,6 +504,21 @@ public final class FakeCluster
         1.0,
         0L,
         null);
+  }
+
+  @Override
+  public Upgrades upgrades() {
+    return this;
+  }
+
+  @Override
+  public CompletableFuture<Upgrade> show() {
+    return answer(UPGRADE, "upgrade");
+  }
+
+  @Override
+  public CompletableFuture<Upgrade> raiseLevel(int level, Author author) {
+    return answer(UPGRADE, "raiseLevel", level);
   }
 
   @Override

@@ -1,12 +1,13 @@
 package io.ringstream.gateway.endpoints;
 
 import io.ringstream.api.Roll;
+import io.ringstream.api.Upgrade;
 import io.ringstream.gateway.request.AdmittedRequest;
 import io.ringstream.gateway.request.StrictDecoding;
 import io.ringstream.service.ClusterApi;
 import java.util.concurrent.CompletableFuture;
 
-/** Serves the HTTP endpoints that change the membership. */
+/** Serves the HTTP endpoints that change the members, and the feature level at which they run. */
 public record MembershipEndpoints(ClusterApi cluster) {
   private static final int MAX_ID = 999_999_999;
 
@@ -20,6 +21,11 @@ public record MembershipEndpoints(ClusterApi cluster) {
 
   public CompletableFuture<Roll> remove(AdmittedRequest call) {
     return cluster.nodes().remove(id(call), call.author());
+  }
+
+  public CompletableFuture<Upgrade> finalizeUpgrade(AdmittedRequest call) {
+    long level = call.json().only("level").whole("level", 1, Integer.MAX_VALUE);
+    return cluster.upgrades().raiseLevel((int) level, call.author());
   }
 
   private static int id(AdmittedRequest call) {

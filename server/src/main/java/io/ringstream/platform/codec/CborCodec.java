@@ -22,6 +22,7 @@ import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
+import com.google.common.base.Throwables;
 import io.ringstream.platform.disk.NewerFormatException;
 import java.io.IOException;
 import java.lang.reflect.Constructor;
@@ -73,6 +74,8 @@ public final class CborCodec {
     try {
       return decode(bytes, type);
     } catch (IllegalArgumentException notUnderstood) {
+      Throwables.getCausalChain(notUnderstood)
+          .forEach(cause -> Throwables.throwIfInstanceOf(cause, NewerFormatException.class));
       throw new NewerFormatException(
           type.getSimpleName(), offendingName(notUnderstood), notUnderstood);
     }

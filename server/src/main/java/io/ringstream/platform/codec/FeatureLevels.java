@@ -1,5 +1,7 @@
 package io.ringstream.platform.codec;
 
+import io.ringstream.platform.disk.NewerFormatException;
+
 /**
  * A range of feature levels. A level stands for one set of messages and stored formats, like
  * Kafka's metadata version. The controller commits the cluster's level, and every node writes and
@@ -15,6 +17,20 @@ public record FeatureLevels(int oldest, int newest) {
 
   public boolean includes(int level) {
     return oldest <= level && level <= newest;
+  }
+
+  /** Refuses the data of a cluster at any other level. */
+  public void require(int level) {
+    if (!includes(level)) {
+      throw new NewerFormatException(
+          "The cluster is at feature level %d, and this release runs only at %s: %s."
+              .formatted(
+                  level,
+                  this,
+                  level > newest
+                      ? "run a later release"
+                      : "go back to the earlier release, and finalize its upgrade first"));
+    }
   }
 
   public boolean overlaps(FeatureLevels other) {

@@ -22,6 +22,10 @@ public final class NewerFormatException extends UncheckedIOException {
         new IOException(cause));
   }
 
+  public NewerFormatException(String sentence) {
+    super(sentence, new IOException("unknown format"));
+  }
+
   /** What to tell the operator. */
   public String sentence() {
     return String.valueOf(getMessage());

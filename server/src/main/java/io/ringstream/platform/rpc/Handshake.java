@@ -2,17 +2,22 @@ package io.ringstream.platform.rpc;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.codec.FeatureLevels;
 
 /**
  * The first frame in each direction. Both sides close the connection unless it is what they expect.
- * {@link HandshakeState} compares the cluster ids.
+ *
+ * @param protocol stands for the frames and this record. Versions before 0.3 had no levels, and
+ *     raised it instead.
+ * @param levels those at which this node can still run; null from a version before 0.3
  */
 @JsonIgnoreProperties(ignoreUnknown = true) // Any release must be able to read its protocol.
-public record Handshake(int protocol, String cluster, int to, long clusterId) {
+public record Handshake(
+    int protocol, String cluster, int to, long clusterId, FeatureLevels levels) {
   static final int PROTOCOL = 8;
 
   Handshake withClusterId(long id) {
-    return new Handshake(protocol, cluster, to, id);
+    return new Handshake(protocol, cluster, to, id, levels);
   }
 
   Frame frame() {
@@ -38,5 +43,19 @@ public record Handshake(int protocol, String cluster, int to, long clusterId) {
           "it takes node %d's address for that of node %d".formatted(to, other.to()));
     }
     return other;
+  }
+
+  void requireCompatible(Handshake other) {
+    if (clusterId != Rpc.NO_CLUSTER
+        && other.clusterId != Rpc.NO_CLUSTER
+        && clusterId != other.clusterId) {
+      throw new IllegalArgumentException(
+          "its data folder belongs to another cluster of the same name");
+    }
+    if (other.levels == null || !levels.overlaps(other.levels)) {
+      throw new IllegalArgumentException(
+          "it can run at feature %s, and this node at %s: run a release that has the cluster's level on both"
+              .formatted(other.levels, levels));
+    }
   }
 }

@@ -1,51 +1,49 @@
 package io.ringstream.platform.rpc;
 
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
- * The cluster ids of one connection's two ends. A node with an empty disk has none, and may talk to
- * anyone. Once it has learned one, it sends its handshake again before any other frame.
+ * What one connection's two ends have said of themselves. A node with an empty disk has no cluster
+ * id, and may talk to anyone. Once it has learned one, or a higher feature level, it sends its
+ * handshake again before any other frame.
  */
 final class HandshakeState {
-  private final Handshake own;
-  private final LongSupplier ownId;
-  private long announcedId;
-  private long peerId = Rpc.NO_CLUSTER;
+  private final Supplier<Handshake> own;
+  private Handshake announced;
+  private Handshake peer;
 
-  HandshakeState(Handshake own, LongSupplier ownId) {
+  HandshakeState(Supplier<Handshake> own) {
     this.own = own;
-    this.ownId = ownId;
+    this.announced = own.get();
+    this.peer = announced.withClusterId(Rpc.NO_CLUSTER);
   }
 
   int to() {
-    return own.to();
+    return announced.to();
   }
 
   long peerId() {
-    return peerId;
+    return peer.clusterId();
   }
 
   Frame hello() {
-    announcedId = ownId.getAsLong();
-    return own.withClusterId(announcedId).frame();
+    announced = own.get();
+    return announced.frame();
   }
 
   void announceIfChanged(Consumer<Frame> send) {
-    if (announcedId != ownId.getAsLong()) {
+    if (!announced.equals(own.get())) {
       send.accept(hello());
     }
   }
 
   void accept(Frame hello) {
-    peerId = own.require(hello).clusterId();
+    peer = announced.require(hello);
   }
 
-  void requireSameCluster() {
-    long id = ownId.getAsLong();
-    if (id != Rpc.NO_CLUSTER && peerId != Rpc.NO_CLUSTER && id != peerId) {
-      throw new IllegalArgumentException(
-          "its data folder belongs to another cluster of the same name");
-    }
+  /** This comes after both handshakes have been sent, so that each end can tell its operator. */
+  void requireCompatible() {
+    own.get().requireCompatible(peer);
   }
 }

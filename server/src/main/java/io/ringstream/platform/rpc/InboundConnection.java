@@ -62,7 +62,7 @@ final class InboundConnection extends FramedConnection {
     } else if (frame.kind() == Frame.Kind.HELLO) {
       hello.accept(frame);
     } else if (frame.kind() == Frame.Kind.REQUEST) {
-      hello.requireSameCluster();
+      hello.requireCompatible();
       long call = frame.call();
       serving.add(call);
       handler

@@ -112,7 +112,7 @@ final class OutboundConnection extends FramedConnection {
       hello.accept(frame);
       onPeerId.accept(hello.peerId());
     }
-    hello.requireSameCluster();
+    hello.requireCompatible();
     if (isHello) {
       greeted = true;
       trust();

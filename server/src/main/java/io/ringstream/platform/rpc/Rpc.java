@@ -37,4 +37,7 @@ public interface Rpc {
    * @param outnumbered is told of the members with one other id, whenever they are the majority
    */
   default void identify(LongSupplier clusterId, Consumer<List<Integer>> outnumbered) {}
+
+  /** From now on, exchanges no request with a node whose release is too old for that level. */
+  default void requireFeatureLevel(int level) {}
 }

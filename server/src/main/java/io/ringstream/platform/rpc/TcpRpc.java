@@ -18,6 +18,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.config.StartupException;
@@ -91,6 +92,7 @@ public final class TcpRpc implements Rpc, AutoCloseable {
   private final RequestRelay relays;
   private final Map<Integer, Long> clusterIds = new HashMap<>();
   private volatile LongSupplier clusterId = () -> NO_CLUSTER;
+  private volatile FeatureLevels levels = FeatureLevels.SUPPORTED;
   private volatile Consumer<List<Integer>> outnumbered = _ -> {};
 
   private record Lane(int node, boolean bulk) {}
@@ -160,6 +162,11 @@ public final class TcpRpc implements Rpc, AutoCloseable {
   public void identify(LongSupplier id, Consumer<List<Integer>> whenOutnumbered) {
     outnumbered = whenOutnumbered;
     clusterId = id;
+  }
+
+  @Override
+  public void requireFeatureLevel(int level) {
+    levels = FeatureLevels.SUPPORTED.from(level);
   }
 
   @Override
@@ -256,8 +263,7 @@ public final class TcpRpc implements Rpc, AutoCloseable {
 
   private HandshakeState handshakeWith(int server) {
     return new HandshakeState(
-        new Handshake(Handshake.PROTOCOL, cluster, server, NO_CLUSTER),
-        () -> clusterId.getAsLong());
+        () -> new Handshake(Handshake.PROTOCOL, cluster, server, clusterId.getAsLong(), levels));
   }
 
   private void heardClusterId(int node, long id) {

@@ -1,6 +1,5 @@
 /**
- * Answers questions about groups. Each becomes a lookup that passes through the ring, followed for
- * members and paths by reads from the stages and shards. It runs on the main loop of the node that
- * was asked.
+ * Answers questions about groups. It sees a forest only through {@link
+ * io.ringstream.query.groups.ForestReader}, and runs on the main loop of the node that was asked.
  */
 package io.ringstream.query.groups;

@@ -2,23 +2,44 @@ package io.ringstream.platform.rpc;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.platform.codec.FeatureLevels;
 import org.junit.jupiter.api.Test;
 
 class HandshakeTest {
-  private final Handshake own = new Handshake(1, "desk", 4, 0);
+  private final Handshake own = new Handshake(1, "desk", 4, 0, FeatureLevels.SUPPORTED);
 
   @Test
   void aPeerOfAnotherReleaseIsRefusedInWordsThatSayWhatToDo() {
-    assertThatThrownBy(() -> own.require(new Handshake(2, "desk", 4, 0).frame()))
+    assertThatThrownBy(
+            () -> own.require(new Handshake(2, "desk", 4, 0, FeatureLevels.SUPPORTED).frame()))
         .hasMessageContaining("protocol 2, and this node 1")
         .hasMessageContaining("run the same release");
   }
 
   @Test
   void soIsOneOfAnotherClusterOrWithAWrongAddress() {
-    assertThatThrownBy(() -> own.require(new Handshake(1, "other", 4, 0).frame()))
+    assertThatThrownBy(
+            () -> own.require(new Handshake(1, "other", 4, 0, FeatureLevels.SUPPORTED).frame()))
         .hasMessageContaining("another cluster");
-    assertThatThrownBy(() -> own.require(new Handshake(1, "desk", 5, 0).frame()))
+    assertThatThrownBy(
+            () -> own.require(new Handshake(1, "desk", 5, 0, FeatureLevels.SUPPORTED).frame()))
         .hasMessageContaining("node 5");
+  }
+
+  @Test
+  void releasesTalkUntilTheClusterHasLeftTheLevelsThatTheyShare() {
+    Handshake older = at(new FeatureLevels(1, 1));
+    var newer = new FeatureLevels(1, 2);
+
+    older.requireCompatible(older.require(at(newer).frame()));
+
+    assertThatThrownBy(() -> older.requireCompatible(at(newer.from(2))))
+        .hasMessageContaining("feature level 2, and this node at level 1");
+    assertThatThrownBy(() -> at(newer.from(2)).requireCompatible(older))
+        .hasMessageContaining("feature level 1, and this node at level 2");
+  }
+
+  private static Handshake at(FeatureLevels levels) {
+    return new Handshake(1, "desk", 4, 0, levels);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.ringstream.platform.codec.FeatureLevels;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,6 @@ class SlowLineTest {
 
   private static HandshakeState hello() {
     return new HandshakeState(
-        new Handshake(Handshake.PROTOCOL, "c", 0, Rpc.NO_CLUSTER), () -> Rpc.NO_CLUSTER);
+        () -> new Handshake(Handshake.PROTOCOL, "c", 0, Rpc.NO_CLUSTER, FeatureLevels.SUPPORTED));
   }
 }

@@ -1,4 +1,4 @@
-package io.ringstream.query.groups;
+package io.ringstream.query.stages;
 
 import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -10,7 +10,7 @@ import io.ringstream.forest.StageSetPage;
 import io.ringstream.forest.StageSetScanner;
 import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcRequest.Done;
-import io.ringstream.query.groups.GroupListingScan.Found;
+import io.ringstream.query.stages.GroupListingScan.Found;
 import io.ringstream.ring.protocol.RingMessages.ReadView;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,4 +1,4 @@
-package io.ringstream.query.groups;
+package io.ringstream.query.stages;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Freshness;

@@ -1,4 +1,4 @@
-package io.ringstream.query.groups;
+package io.ringstream.query.stages;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -7,6 +7,7 @@ import io.ringstream.api.Freshness;
 import io.ringstream.api.Link;
 import io.ringstream.forest.EntityLookup;
 import io.ringstream.forest.GroupMemberRange;
+import io.ringstream.query.groups.CursorSigner;
 import io.ringstream.ring.protocol.RingMessages.ReadView;
 import io.ringstream.shard.read.WatermarkLinkReader;
 import java.util.ArrayList;

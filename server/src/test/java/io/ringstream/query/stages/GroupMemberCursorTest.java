@@ -1,4 +1,4 @@
-package io.ringstream.query.groups;
+package io.ringstream.query.stages;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -7,6 +7,7 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Refusal;
 import io.ringstream.metadata.RingEpochId;
+import io.ringstream.query.groups.CursorSigner;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.ringstream.query.groups;
+package io.ringstream.query.stages;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

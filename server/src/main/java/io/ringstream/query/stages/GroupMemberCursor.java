@@ -1,4 +1,4 @@
-package io.ringstream.query.groups;
+package io.ringstream.query.stages;
 
 import io.ringstream.forest.GroupMemberRange;
 import io.ringstream.model.Label;

@@ -1,4 +1,4 @@
-package io.ringstream.query.groups;
+package io.ringstream.query.stages;
 
 import io.ringstream.directory.DirectoryMessages.LookedUp;
 import io.ringstream.directory.LabelLookupClient;

@@ -1,4 +1,4 @@
-package io.ringstream.query.groups;
+package io.ringstream.query.stages;
 
 import static java.util.Comparator.reverseOrder;
 import static java.util.stream.Collectors.mapping;

@@ -1,4 +1,4 @@
-package io.ringstream.query.groups;
+package io.ringstream.query.stages;
 
 import static io.ringstream.service.ClusterApi.Questions.MAX_CHAIN;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -56,7 +56,7 @@ final class PathFinder {
               connected,
               links,
               all.size() > limit,
-              GroupQueryService.unknown(List.of(a, b), seen));
+              StagedForestReader.unknown(List.of(a, b), seen));
         });
   }
 

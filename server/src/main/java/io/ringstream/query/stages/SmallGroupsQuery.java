@@ -1,4 +1,4 @@
-package io.ringstream.query.groups;
+package io.ringstream.query.stages;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Code;
@@ -7,7 +7,8 @@ import io.ringstream.api.Refusal;
 import io.ringstream.forest.GroupSizeHistogram;
 import io.ringstream.forest.StageSetPage;
 import io.ringstream.forest.StageSetScanner;
-import io.ringstream.query.groups.GroupListingScan.Found;
+import io.ringstream.query.groups.CursorSigner;
+import io.ringstream.query.stages.GroupListingScan.Found;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

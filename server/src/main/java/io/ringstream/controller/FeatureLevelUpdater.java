@@ -1,0 +1,31 @@
+package io.ringstream.controller;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.controller.protocol.UpgradeMessages.RaiseFeatureLevel;
+import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.platform.codec.FeatureLevels;
+
+/** Commits a higher feature level. */
+final class FeatureLevelUpdater {
+  private FeatureLevelUpdater() {}
+
+  static void raise(NextControllerState pendingState, RaiseFeatureLevel request) {
+    ClusterMetadata metadata = pendingState.metadata();
+    if (request.level() == metadata.featureLevel()) {
+      return;
+    }
+    if (request.level() < metadata.featureLevel()) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "The cluster is at feature level %d, and cannot go back. To run an older release, restore a backup that it made."
+              .formatted(metadata.featureLevel()));
+    }
+    if (!request.able().containsAll(metadata.memberIds())
+        || !FeatureLevels.SUPPORTED.includes(request.level())) {
+      throw Refusal.unavailable("The members have just changed. Send it again.");
+    }
+    pendingState.revise(metadata.withFeatureLevel(request.level()));
+  }
+}
