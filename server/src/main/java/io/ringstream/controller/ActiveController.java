@@ -95,6 +95,9 @@ final class ActiveController implements CommitBatcher.Listener {
   private static final long MAX_CREDIT_LINKS = 500_000;
 
   private final int self;
+  private final long tenureId;
+  private final boolean trustsDisk;
+  private final ReplicatedLog<Boolean> log;
   private final EventLoop loop;
   private final SecurityConfig security;
   private final InstantSource calendar;
@@ -136,6 +139,9 @@ final class ActiveController implements CommitBatcher.Listener {
     this.archive = archive;
     int shards = requireNonNull(machine.state()).metadata().shards().size();
     this.self = endpoint.self();
+    this.tenureId = watchEnvironment.random().nextLong();
+    this.trustsDisk = config.trustDisk();
+    this.log = log;
     this.loop = endpoint.loop();
     this.throttle = new IngestCredits(shards);
     this.liveness = new NodeLiveness(loop::nowMillis, startedMillis);
@@ -189,7 +195,10 @@ final class ActiveController implements CommitBatcher.Listener {
   CompletableFuture<HeartbeatResponse> heartbeat(Heartbeat beat) {
     heartbeats.heard(beat, rounds.state().metadata());
     return polls.hold(
-        state -> Heartbeats.hasNews(beat, state), state -> heartbeats.reply(beat, state));
+        state -> Heartbeats.hasNews(beat, state),
+        state ->
+            heartbeats.reply(
+                beat, state, log.lastCommitted().orElse(beat.testimony().mark().entry())));
   }
 
   CompletableFuture<ShardProgressResponse> reached(ReportShardProgress report) {
@@ -396,6 +405,7 @@ final class ActiveController implements CommitBatcher.Listener {
 
   @Override
   public void beforePendingRequests(NextControllerState pendingState) {
+    pendingState.belongTo(tenureId, trustsDisk);
     ClusterMetadata metadata = pendingState.metadata();
     pendingState.audit().date(calendar.instant());
     if (metadata.upgradedMillis() == 0) {

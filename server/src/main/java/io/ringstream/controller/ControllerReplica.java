@@ -1,7 +1,5 @@
 package io.ringstream.controller;
 
-import static java.util.Objects.requireNonNull;
-
 import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.job.HoldUpdater;
@@ -16,6 +14,7 @@ import io.ringstream.controller.protocol.ControllerMessages.GetJobs;
 import io.ringstream.controller.protocol.ControllerMessages.GetMetadata;
 import io.ringstream.controller.protocol.ControllerMessages.GetStatus;
 import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
+import io.ringstream.controller.protocol.ControllerMessages.HeartbeatResponse;
 import io.ringstream.controller.protocol.ControllerMessages.Incarnation;
 import io.ringstream.controller.protocol.ControllerMessages.IssueFence;
 import io.ringstream.controller.protocol.ControllerMessages.LiftHold;
@@ -94,6 +93,7 @@ public final class ControllerReplica {
   private final WatchEnvironment watches;
   private final RaftReplicaHandle<Boolean, ControllerStateMachine> replicaHandle;
   private final SoleMemberGuard soleMemberGuard;
+  private final WitnessCheck witnesses;
   private @Nullable ActiveController activeController;
   private volatile Supplier<List<String>> policyWarnings = List::of;
   private volatile BooleanSupplier isUnreachable = () -> false;
@@ -129,13 +129,21 @@ public final class ControllerReplica {
             maintenance,
             ControllerStateMachine::new);
     this.soleMemberGuard = new SoleMemberGuard(config, endpoint, metadataCache, replicaHandle);
+    this.witnesses = new WitnessCheck(config, endpoint, client.witness(), replicaHandle::taken);
+    client
+        .witness()
+        .start(new LoopRpc(endpoint.peers(), maintenance), config.scrubEvery().toMillis());
+    endpoint
+        .loop()
+        .execute(
+            () -> Optional.ofNullable(metadataCache.latest()).ifPresent(witnesses::callTheRoll));
     endpoint
         .peers()
         .serve(
             AskIncarnation.class,
             _ -> CompletableFuture.completedFuture(new Incarnation(incarnation)));
     endpoint.answer(GetMetadata.class, this::metadataResponse);
-    endpoint.serve(Heartbeat.class, request -> activeController().heartbeat(request));
+    endpoint.serve(Heartbeat.class, this::heartbeat);
     endpoint.serve(ReportShardProgress.class, request -> activeController().reached(request));
     endpoint.serve(PollWatermark.class, request -> activeController().poll(request));
     endpoint.serve(AddStage.class, request -> activeController().extend(request));
@@ -259,7 +267,16 @@ public final class ControllerReplica {
                 NodeReport.ReplicaStatus.of(ClusterMetadata.CONTROLLER_GROUP, taken.log(), true));
   }
 
+  private CompletableFuture<HeartbeatResponse> heartbeat(Heartbeat beat) {
+    witnesses.hear(beat.node().id(), beat.testimony());
+    ActiveController active = activeController();
+    return witnesses.admits(beat.testimony())
+        ? active.heartbeat(beat)
+        : witnesses.turnAway(beat.testimony());
+  }
+
   private void check() {
+    witnesses.review();
     ClusterMetadata metadata = metadataCache.latest();
     if (metadata == null) {
       lookForCluster();
@@ -366,19 +383,23 @@ public final class ControllerReplica {
             });
   }
 
-  /** Starts or stops the active controller when this replica gains or loses Raft leadership. */
+  /**
+   * Starts or stops the active controller when this replica gains or loses Raft leadership. It runs
+   * only while no witness objects.
+   */
   private void succeed() {
     var leading =
         replicaHandle
             .taken()
             .filter(taken -> taken.log().isLeader() && taken.machine().state() != null);
-    if (activeController != null && (leading.isEmpty() || activeController.hasEnded())) {
+    if (activeController != null
+        && (leading.isEmpty() || activeController.hasEnded() || witnesses.hasObjections())) {
       activeController.end();
       activeController = null;
     }
-    if (activeController == null && leading.isPresent()) {
-      soleMemberGuard.requireNothingLost(
-          requireNonNull(leading.get().machine().state()).metadata());
+    if (leading.isEmpty()) {
+      witnesses.notLeading();
+    } else if (activeController == null && witnesses.clears(leading.get())) {
       activeController =
           new ActiveController(
               endpoint,
@@ -395,6 +416,7 @@ public final class ControllerReplica {
   private ActiveController activeController() {
     succeed();
     if (activeController == null) {
+      witnesses.requireNotGoneBack();
       int leader = replicaHandle.taken().map(taken -> taken.log().leader()).orElse(client.leader());
       throw RpcException.notLeader(leader == config.id() ? RpcException.NOBODY : leader);
     }

@@ -13,6 +13,7 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataUpdate;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.raft.LogEntryId;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -89,11 +90,13 @@ final class Heartbeats {
     return !beat.isRemoved() && state.metadata().version() > beat.nodeReport().metadataVersion();
   }
 
-  HeartbeatResponse reply(Heartbeat beat, ControllerState state) {
+  /** {@code committed} is the newest entry of the log that is known to be committed. */
+  HeartbeatResponse reply(Heartbeat beat, ControllerState state, LogEntryId committed) {
     return new HeartbeatResponse(
         hasNews(beat, state)
             ? MetadataUpdate.pageFor(beat.node().id(), state.metadata(), beat.endedJobs())
             : null,
+        state.mark(committed),
         ready,
         // A node serves once it has the time, and must know by then when the oldest links arrived.
         state.metadata().upgradedMillis() == 0 ? null : time(state.metadata()).orElse(null),

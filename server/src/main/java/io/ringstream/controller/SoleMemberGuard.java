@@ -98,22 +98,6 @@ final class SoleMemberGuard {
   }
 
   /**
-   * Nodes copy only committed metadata, so a later version than a sole leader's proves that its log
-   * has lost entries. With other members, this leader may merely have been deposed.
-   */
-  void requireNothingLost(ClusterMetadata logged) {
-    ClusterMetadata copied = metadataCache.latest();
-    if (copied != null
-        && copied.version() > logged.version()
-        && replica.leadsAlone()
-        && !config.trustDisk()) {
-      throw FatalExit.refusing(
-          "The controller's log in %s has lost its latest changes, which may be holds, jobs or tokens. Restore a backup. To go on without them, delete the file plan there, and start once with trust-disk."
-              .formatted(config.data()));
-    }
-  }
-
-  /**
    * Only the log of a node that is joining a sole member can tell whether it has joined. That
    * member asks it once, as soon as all have answered. So the joiner answers only once its log is
    * open.

@@ -19,6 +19,7 @@ import io.ringstream.controller.protocol.ControllerMessages.ShardProgressRespons
 import io.ringstream.controller.protocol.DiskDemand;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.protocol.WatermarkRange;
+import io.ringstream.controller.protocol.WitnessMessages.Testimony;
 import io.ringstream.controller.state.ControllerStateMachine;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
@@ -292,7 +293,8 @@ class ActiveControllerTest {
         new ClockReading(clockMillis, clockMillis, true),
         0,
         0,
-        false);
+        false,
+        Testimony.NONE);
   }
 
   private void commitFor(long millis) {

@@ -11,6 +11,7 @@ import io.ringstream.controller.protocol.ControllerMessages.HeartbeatResponse;
 import io.ringstream.controller.protocol.ControllerMessages.Incarnation;
 import io.ringstream.controller.protocol.ControllerMessages.ProducerMemory;
 import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.protocol.WitnessMessages.Testimony;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
@@ -20,6 +21,7 @@ import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
+import io.ringstream.platform.raft.LogEntryId;
 import io.ringstream.platform.rpc.ManualRpc;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.watch.WatchState;
@@ -144,12 +146,20 @@ class HeartbeatsTest {
             incarnation, 9, disk, 4, purged, List.of(), List.of(), List.of(), Status.Delays.NONE);
     var beat =
         new Heartbeat(
-            node, 0, report, new ClockReading(0, 0, true), producerBytes, usedProducerBytes, false);
+            node,
+            0,
+            report,
+            new ClockReading(0, 0, true),
+            producerBytes,
+            usedProducerBytes,
+            false,
+            Testimony.NONE);
     heartbeats.heard(beat, metadata);
     heartbeats.reconcile(metadata);
     return heartbeats.reply(
         beat,
         new ControllerState(
-            1, metadata, ControllerState.Ledger.empty(2), List.of(), WatchState.EMPTY));
+            1, metadata, ControllerState.Ledger.empty(2), List.of(), WatchState.EMPTY),
+        LogEntryId.NONE);
   }
 }

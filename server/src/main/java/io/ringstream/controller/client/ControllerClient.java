@@ -45,6 +45,8 @@ public final class ControllerClient {
   private final LeaderClient search;
   private final PeerAddresses addresses;
   private final MetadataOffers offers;
+  private final Witness witness;
+  private final OlderDisksWarning olderDisks;
   private final long sinceMillis;
   private long confirmedVersion = UNCONFIRMED;
   private long producerBytes;
@@ -61,6 +63,8 @@ public final class ControllerClient {
     this.endpoint = endpoint;
     this.metadataCache = metadataCache;
     this.offers = new MetadataOffers(config.members().size() - 1);
+    this.witness = new Witness(config, metadataCache);
+    this.olderDisks = new OlderDisksWarning(endpoint);
     this.sinceMillis = endpoint.loop().nowMillis();
     this.search = new LeaderClient(endpoint, this::candidates);
     this.addresses = new PeerAddresses(endpoint, config.self(), config.members());
@@ -101,6 +105,10 @@ public final class ControllerClient {
     ClusterMetadata metadata = metadataCache.latest();
     if (isRemoved()) {
       return metadataCache.metadata().whyOutside(config.id());
+    }
+    Optional<String> objection = olderDisks.sentence();
+    if (objection.isPresent()) {
+      return objection.get();
     }
     if (metadata != null && metadata.hasMoved(config.self())) {
       return "This node has a new address, and cannot reach the controller: start the other nodes, and if they have moved too, correct their entries in its members setting and restart it.";
@@ -172,6 +180,10 @@ public final class ControllerClient {
     return Math.min(producerBytes, config.budget().producerBytes());
   }
 
+  public Witness witness() {
+    return witness;
+  }
+
   public int leader() {
     return search.likely();
   }
@@ -185,7 +197,8 @@ public final class ControllerClient {
             clock.reading(),
             config.budget().producerBytes(),
             usedProducerBytes.getAsLong(),
-            isRemoved());
+            isRemoved(),
+            witness.testimony());
     long sentMillis = endpoint.loop().nowMillis();
 
     endpoint
@@ -200,6 +213,8 @@ public final class ControllerClient {
                 Optional.ofNullable(heartbeatResponse.time()).ifPresent(clock::adopt);
               }
               producerBytes = heartbeatResponse.producerMemory().orKnown(producerBytes);
+              witness.saw(heartbeatResponse.mark());
+              olderDisks.clear();
               metadataCache.noteReady(heartbeatResponse.ready());
               Optional.ofNullable(revision).ifPresent(metadataCache::adopt);
               if (revision == null || !revision.partial()) {
@@ -216,11 +231,24 @@ public final class ControllerClient {
                 throw FatalExit.refusing(String.valueOf(twin.getMessage()));
               }
               controllerReachable = false;
-              addresses.trySettings();
-              askAround();
-              tellOfLongSearch();
+              if (failure instanceof Refusal goneBack) {
+                // The other nodes may have metadata of the wrong history, so they are not asked.
+                olderDisks.raise(String.valueOf(goneBack.getMessage()));
+              } else {
+                searchFurther();
+              }
               endpoint.loop().after(RETRY_MILLIS, () -> beat(nodeReport, clock));
             });
+  }
+
+  private void searchFurther() {
+    addresses.trySettings();
+    askAround();
+    tellOfLongSearch();
+    ClusterMetadata metadata = metadataCache.latest();
+    if (metadata != null) {
+      olderDisks.ask(metadata.control().members());
+    }
   }
 
   /**

@@ -6,6 +6,7 @@ import io.ringstream.api.Policy;
 import io.ringstream.api.Roll;
 import io.ringstream.api.Status;
 import io.ringstream.api.Token;
+import io.ringstream.controller.protocol.WitnessMessages.Testimony;
 import io.ringstream.metadata.AccessTokens;
 import io.ringstream.metadata.ArchiveLog;
 import io.ringstream.metadata.JobAndAuditArchive;
@@ -53,12 +54,14 @@ public final class ControllerMessages {
 
   /**
    * Sent by every node. The reply is held briefly, unless the controller has newer metadata than
-   * the node. It is refused with a conflict if another process runs as the same member.
+   * the node. It is refused with a conflict if another process runs as the same member, or if the
+   * node has seen a history that was overruled.
    *
    * @param clock the time of day by the node's own clock
    * @param producerBytes the heap that the node has for remembering producers
    * @param usedProducerBytes what its replicas' producers may come to take of that
    * @param isRemoved the node knows that it has been removed, and so needs no more metadata
+   * @param testimony what the node has seen of the controller's history
    */
   public record Heartbeat(
       NodeAddress node,
@@ -67,12 +70,14 @@ public final class ControllerMessages {
       ClockReading clock,
       long producerBytes,
       long usedProducerBytes,
-      boolean isRemoved)
+      boolean isRemoved,
+      Testimony testimony)
       implements RpcRequest<HeartbeatResponse> {}
 
   /** {@code time} is null until a new leader has heard enough clocks. */
   public record HeartbeatResponse(
       @Nullable MetadataUpdate revision,
+      HistoryMark mark,
       Set<Integer> ready,
       @Nullable ClusterTime time,
       ProducerMemory producerMemory) {}

@@ -2,6 +2,7 @@ package io.ringstream.controller.state;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.ringstream.api.AuditEntry;
+import io.ringstream.controller.protocol.HistoryMark;
 import io.ringstream.controller.protocol.WatermarkRange;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param audit the newest entries, oldest first. It is no part of the metadata.
  * @param auditArchived the nodes have the entries up to this one in their archives
  * @param watches with their alerts. They are no part of the metadata either.
+ * @param history which active controller committed which of those rounds
  */
 public record ControllerState(
     long round,
@@ -30,10 +32,12 @@ public record ControllerState(
     Ledger ledger,
     List<AuditEntry> audit,
     WatchState watches,
-    long auditArchived) {
-  /** A snapshot of version 0.1 has no watches. */
+    long auditArchived,
+    ControllerHistory history) {
+  /** A snapshot of version 0.1 has no watches, and one from before 0.3 has no history. */
   public ControllerState {
     watches = Objects.requireNonNullElse(watches, WatchState.EMPTY);
+    history = Objects.requireNonNullElse(history, ControllerHistory.FOUNDING);
   }
 
   public ControllerState(
@@ -42,7 +46,7 @@ public record ControllerState(
       Ledger ledger,
       List<AuditEntry> audit,
       WatchState watches) {
-    this(round, metadata, ledger, audit, watches, 0);
+    this(round, metadata, ledger, audit, watches, 0, ControllerHistory.FOUNDING);
   }
 
   /**
@@ -112,6 +116,18 @@ public record ControllerState(
     public long saved() {
       return LongStream.of(positions).sum();
     }
+  }
+
+  /** Names this state for its witnesses, together with a committed entry of the log. */
+  public HistoryMark mark(LogEntryId committed) {
+    boolean hasGrown = metadata.control().members().size() > 1;
+    return new HistoryMark(
+        history.tenures().getLast().id(), round, committed, history.vouches(), hasGrown);
+  }
+
+  /** Whether this is the state that the mark names, or has followed from it. */
+  public boolean includes(HistoryMark mark) {
+    return mark.round() <= round && history.attributes(mark.round(), mark.tenure());
   }
 
   public RingCheckpoint checkpoint(ForestGeneration generation) {

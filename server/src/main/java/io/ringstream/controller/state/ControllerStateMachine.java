@@ -3,6 +3,7 @@ package io.ringstream.controller.state;
 import static java.util.Objects.requireNonNull;
 
 import io.ringstream.api.AuditEntry;
+import io.ringstream.controller.state.ControllerHistory.Tenure;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataChange;
 import io.ringstream.metadata.MetadataChanges;
@@ -21,6 +22,12 @@ import org.jspecify.annotations.Nullable;
  * the outcome, so followers cannot diverge from it.
  */
 public final class ControllerStateMachine implements ReplicatedStateMachine<Boolean> {
+  /**
+   * What the metadata's version gains when an operator vouches for the disks. Nodes adopt only
+   * higher versions, so it must overtake every copy from a history that was lost.
+   */
+  private static final long VERSIONS_PER_VOUCH = 1L << 32;
+
   private volatile @Nullable ControllerState state;
 
   /**
@@ -29,6 +36,7 @@ public final class ControllerStateMachine implements ReplicatedStateMachine<Bool
    *
    * @param revision the whole metadata. A cluster's first round has it, as do the rounds in which
    *     versions before 0.3 changed the metadata.
+   * @param newTenure only in the first round of an active controller
    */
   @StoredFormat
   public record Round(
@@ -38,7 +46,8 @@ public final class ControllerStateMachine implements ReplicatedStateMachine<Bool
       ControllerState.Ledger ledger,
       List<AuditEntry> recorded,
       List<WatchLogRecord> watchChanges,
-      long auditArchived) {
+      long auditArchived,
+      @Nullable Tenure newTenure) {
     /** An entry of version 0.1 has no changes to watches. */
     public Round {
       watchChanges = Objects.requireNonNullElse(watchChanges, List.of());
@@ -53,7 +62,8 @@ public final class ControllerStateMachine implements ReplicatedStateMachine<Bool
           ControllerState.Ledger.empty(metadata.shards().size()),
           List.of(),
           List.of(),
-          0);
+          0,
+          null);
     }
   }
 
@@ -77,17 +87,26 @@ public final class ControllerStateMachine implements ReplicatedStateMachine<Bool
     for (WatchLogRecord change : next.watchChanges()) {
       watches = watches.apply(change);
     }
+    ClusterMetadata revised =
+        revision == null
+            ? MetadataChanges.apply(next.metadataChanges(), requireNonNull(metadata))
+            : revision.applyTo(metadata == null ? List.of() : metadata.jobs()).orElseThrow();
+    ControllerHistory history = before == null ? ControllerHistory.FOUNDING : before.history();
+    Tenure tenure = next.newTenure();
+    if (tenure != null && tenure.vouched()) {
+      revised = revised.withVersion(revised.version() + VERSIONS_PER_VOUCH);
+    }
+
     state =
         new ControllerState(
             next.round(),
-            revision == null
-                ? MetadataChanges.apply(next.metadataChanges(), requireNonNull(metadata))
-                : revision.applyTo(metadata == null ? List.of() : metadata.jobs()).orElseThrow(),
+            revised,
             next.ledger(),
             AuditEntryBuilder.extended(
                 before == null ? List.of() : before.audit(), next.recorded(), next.auditArchived()),
             watches,
-            next.auditArchived());
+            next.auditArchived(),
+            tenure == null ? history : history.with(tenure));
     return true;
   }
 

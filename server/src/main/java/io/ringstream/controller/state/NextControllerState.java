@@ -3,6 +3,7 @@ package io.ringstream.controller.state;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.protocol.WatermarkRange;
+import io.ringstream.controller.state.ControllerHistory.Tenure;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.MetadataChanges;
@@ -35,6 +36,7 @@ public final class NextControllerState {
   private long emptyBatches;
   private @Nullable RingFreeze freeze;
   private long auditArchived;
+  private @Nullable Tenure newTenure;
   private boolean changed;
   private @Nullable Refusal refusalOfChanges;
 
@@ -51,6 +53,14 @@ public final class NextControllerState {
     this.unloggedWatermarks = new ArrayList<>(before.ledger().stamps());
     this.acknowledged = new ArrayList<>(before.ledger().acknowledged());
     this.checkpoints = new TreeMap<>(before.ledger().checkpoints());
+  }
+
+  /** Notes which active controller makes this round. Only a vouch justifies a round by itself. */
+  public void belongTo(long tenureId, boolean vouched) {
+    if (before.history().tenures().getLast().id() != tenureId) {
+      newTenure = new Tenure(tenureId, before.round() + 1, vouched);
+      changed |= vouched;
+    }
   }
 
   public ClusterMetadata metadata() {
@@ -230,7 +240,8 @@ public final class NextControllerState {
         ledger(),
         audit.entries(),
         watchChanges,
-        auditArchived);
+        auditArchived,
+        newTenure);
   }
 
   private ControllerState.Ledger ledger() {

@@ -1,0 +1,83 @@
+package io.ringstream.controller.client;
+
+import io.ringstream.controller.protocol.WitnessMessages.AskWhoKnowsMore;
+import io.ringstream.platform.loop.LoopRpc;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds out, for a node whose heartbeats fail, whether witnesses are holding the controller back.
+ * The node's status and its log then tell the operator. Only the main loop may change it.
+ */
+final class OlderDisksWarning {
+  private static final Logger LOG = LoggerFactory.getLogger(OlderDisksWarning.class);
+  private static final long ASK_MILLIS = 1_000;
+
+  private final LoopRpc endpoint;
+  private final Set<Integer> asking = new HashSet<>();
+  private final Map<Integer, List<Integer>> witnessesByMember = new TreeMap<>();
+  private volatile Optional<String> sentence = Optional.empty();
+
+  OlderDisksWarning(LoopRpc endpoint) {
+    this.endpoint = endpoint;
+  }
+
+  /** Any thread may call. */
+  Optional<String> sentence() {
+    return sentence;
+  }
+
+  /** A controller has answered. */
+  void clear() {
+    witnessesByMember.clear();
+    sentence = Optional.empty();
+  }
+
+  void raise(String warning) {
+    if (!sentence.equals(Optional.of(warning))) {
+      LOG.warn(warning);
+    }
+    sentence = Optional.of(warning);
+  }
+
+  /** No leader was found, so this asks the controller's members, each once a second at most. */
+  void ask(List<Integer> members) {
+    for (int member : members) {
+      if (asking.add(member)) {
+        endpoint.loop().after(ASK_MILLIS, () -> asking.remove(member));
+        endpoint
+            .loop()
+            .when(
+                endpoint.call(member, new AskWhoKnowsMore(), ASK_MILLIS),
+                ahead -> heard(members, member, ahead.nodes()),
+                _ -> heard(members, member, List.of()));
+      }
+    }
+  }
+
+  /** A minority of the members may simply lag, but a majority had every committed entry. */
+  private void heard(List<Integer> members, int member, List<Integer> witnesses) {
+    witnessesByMember.put(member, witnesses);
+    witnessesByMember.values().removeIf(List::isEmpty);
+    if (2 * witnessesByMember.size() <= members.size()) {
+      sentence = Optional.empty();
+      return;
+    }
+    raise(
+        "The controller elects no leader, because its logs on nodes %s lack changes that nodes %s have seen. Some of those disks are older ones: start all of nodes %s, each with its latest disk. If those are gone for good, see the trust-disk setting."
+            .formatted(
+                witnessesByMember.keySet(),
+                witnessesByMember.values().stream()
+                    .flatMap(List::stream)
+                    .distinct()
+                    .sorted()
+                    .toList(),
+                members.stream().sorted().toList()));
+  }
+}
