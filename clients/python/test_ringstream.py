@@ -345,7 +345,9 @@ class ClientTest(unittest.TestCase):
         relay = self.relay()
         relay.own_replies = [(200, b'{"status":"maintenance"}'), (409, b"<html>"), (422, b"{}")]
 
-        Client(f"http://127.0.0.1:{relay.server_port}").send_body(f"{self.hub},b", "csv")
+        Client(f"http://127.0.0.1:{relay.server_port}").send_body(
+            f"b;{self.hub}", "csv", columns="dst,src", separator="semicolon"
+        )
 
         self.assertEqual(len(list(self.client.links(self.hub))), 1)
 

@@ -36,7 +36,8 @@ class CommandsIT {
 
   @Test
   void whatIsSentCanBeAskedAbout() throws IOException {
-    assertThat(ok("printf 'a1 a2\\na2 a3\\n' | ringstream send --tag t --sensor tap"))
+    assertThat(
+            ok("printf 'a1 a2\\na2 a3\\n' | ringstream send --format edges --tag t --sensor tap"))
         .contains("Saved 2 links");
     assertThat(ok("ringstream connected a1 a3")).startsWith("Connected.");
     assertThat(shell("ringstream connected a1 nobody").exitCode()).isEqualTo(1);
@@ -128,6 +129,21 @@ class CommandsIT {
   }
 
   @Test
+  void tableOfUnknownTitlesIsRefusedUntilItsColumnsAreStated() throws IOException {
+    Files.writeString(
+        dir.resolve("table"), "Connexions\nSite;Poste;Compte\nlyon;t1;t2\nlyon;t3;t4\n");
+
+    Command refused = shell("ringstream send --format csv table");
+    assertThat(refused.output()).contains("--columns");
+    assertThat(refused.exitCode()).isEqualTo(2);
+
+    assertThat(ok("ringstream send --columns src=Compte,dst=Poste table"))
+        .contains("Saved 2 links", "table:1: this line comes before the header");
+    assertThat(ok("ringstream members t1 2>/dev/null").lines())
+        .containsExactlyInAnyOrder("t1", "t2");
+  }
+
+  @Test
   void badLinkIsReportedAtItsLineInTheFile() throws IOException {
     String good = lines(50_000, "{\"src\":\"b1\",\"dst\":\"b2\"}");
     Files.writeString(dir.resolve("links"), good + "{\"src\":\"b1\"}\n");
@@ -145,6 +161,7 @@ class CommandsIT {
             output,
             "send",
             "--follow",
+            "--columns=src,dst",
             log,
             "--state",
             dir.resolve("state"),
@@ -165,7 +182,7 @@ class CommandsIT {
 
   @Test
   void cutAsksFirstAndSparesWhatWasTagged() throws IOException {
-    ok("printf 'd1 d2 1000\\nd2 d3 1000\\n' | ringstream send --sensor old");
+    ok("printf 'd1 d2 1000\\nd2 d3 1000\\n' | ringstream send --format edges --sensor old");
     ok("ringstream tag evidence --entity d3");
     String cut =
         "ringstream cut --id old --older-than 30d --where 'sensor == \"old\"' --except-tag evidence";
@@ -181,7 +198,8 @@ class CommandsIT {
 
   @Test
   void holdSavesLinksFromASlipAndTheCutCarriesALimit() throws IOException {
-    ok("printf 'h1 h2\\nh2 h3 1000\\n' | ringstream send --sensor slip");
+    ok("echo h1 h2 | ringstream send --format edges --sensor slip");
+    ok("echo h2 h3 1000 | ringstream send --format edges --sensor slip");
     assertThat(
             ok(
                 "ringstream hold set recent --where 'sensor == \"slip\" && time > now - duration(\"720h\")'"))
@@ -207,7 +225,7 @@ class CommandsIT {
 
   @Test
   void taggingThatMatchesNothingWarns() {
-    ok("echo host:10.7.7.7 e2 | ringstream send");
+    ok("echo host:10.7.7.7 e2 | ringstream send --format edges");
     assertThat(ok("ringstream tag ev1 --entity 10.7.7.7"))
         .contains("Warning: it matched no stored link");
     assertThat(ok("ringstream tag ev1 --entity host:10.7.7.7"))
@@ -224,7 +242,7 @@ class CommandsIT {
 
   @Test
   void muteSplitsAGroupUntilItIsLifted() {
-    ok("printf 'e1 hub\\ne2 hub\\ne1 e1\\ne2 e2\\n' | ringstream send");
+    ok("printf 'e1 hub\\ne2 hub\\ne1 e1\\ne2 e2\\n' | ringstream send --format edges");
     ok("ringstream mute --id hub --entity hub");
     assertThat(shell("ringstream connected e1 e2").output())
         .contains("Not connected", "muted: hub");

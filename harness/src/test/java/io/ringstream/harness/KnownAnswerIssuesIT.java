@@ -4,6 +4,7 @@ import static io.ringstream.harness.Handmade.line;
 import static io.ringstream.harness.Handmade.lines;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.api.Secrets;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Client;
@@ -14,7 +15,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Those of the README's known issues that are about answers, and need a real node to show. */
 class KnownAnswerIssuesIT {
@@ -32,7 +32,6 @@ class KnownAnswerIssuesIT {
   }
 
   @Test
-  @ExpectedToFail("A tagging may give a link more tags than a sender may")
   void aLinkOfATreeLoadsAgainAfterATaggingHasGivenItASeventeenthTag() {
     Client client = clusters.start(ClusterSpec.ofNodes(1)).client();
     String[] sixteen = IntStream.range(0, 16).mapToObj(i -> "t" + i).toArray(String[]::new);
@@ -47,6 +46,31 @@ class KnownAnswerIssuesIT {
             .toString();
 
     assertThat(client.send(Request.links(exported))).matches(Reply::isSuccess);
+  }
+
+  @Test
+  void onlyAnAdminsExportMayHaveAsManyTagsAsTaggingsGive() {
+    var cluster = clusters.start(ClusterSpec.ofNodes(1));
+    Client admin = cluster.client();
+    String secret = Secrets.generate();
+    admin.send(
+        Request.put("/v1/tokens/tap", Map.of("role", "sensor", "sha256", Secrets.sha256(secret))));
+    String tags = IntStream.range(0, 516).mapToObj("\"%0128d\""::formatted).toList().toString();
+    String plain = "{\"src\":\"a\",\"dst\":\"b\",\"tags\":" + tags + "}";
+    String exported = plain.replace("}", ",\"received\":\"2026-01-01T00:00:00Z\"}");
+    String csv =
+        "src,dst,time,sensor,tags,kind,sender,received\nb,c,1767225600,,\"%s\",,,"
+            .formatted(tags.replace("\"", "\"\""));
+
+    assertThat(admin.send(Request.links(plain)).status()).isEqualTo(422);
+    assertThat(cluster.endpoint(0).bearing(secret).send(Request.links(exported)).status())
+        .isEqualTo(422);
+    assertThat(admin.send(Request.links(exported))).matches(Reply::isSuccess);
+    assertThat(admin.send(Request.links(csv).with("format", "csv"))).matches(Reply::isSuccess);
+
+    assertThat(admin.send(Request.get("/v1/tree").with("entity", "a")).json().get("links"))
+        .extracting(link -> link.get("tags").size())
+        .containsExactly(516, 516);
   }
 
   @Test

@@ -93,7 +93,8 @@ final class MessageValidator {
             0,
             "in use",
             limits,
-            reading.declared()));
+            reading.declared(),
+            false));
   }
 
   private void bisect(List<Message> messages, List<Message> readable, List<DeadLetter> dead) {

@@ -176,7 +176,8 @@ public final class IngestEndpoint implements AutoCloseable {
         cluster.nowMillis(),
         call.caller(),
         call.limits(),
-        Declarations.from(query::optional));
+        Declarations.from(query::optional),
+        call.isFromAdmin());
   }
 
   /**

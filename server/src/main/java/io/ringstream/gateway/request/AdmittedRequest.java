@@ -126,6 +126,10 @@ public final class AdmittedRequest {
         caller.name(), producer != null ? producer : request.remoteAddress().hostAddress());
   }
 
+  public boolean isFromAdmin() {
+    return caller.isAdmin();
+  }
+
   /** The name of the request's token. */
   public String caller() {
     return caller.name();

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param secretSha256 of the secret that it showed, or null on a route that needs none
  */
-public record Caller(String name, @Nullable String secretSha256, Token.Limits limits) {
+public record Caller(
+    String name, @Nullable String secretSha256, Token.Limits limits, boolean isAdmin) {
   /** The caller of a route that needs no token. No token can have this name. */
-  static final Caller ANYONE = new Caller("(anyone)", null, Token.Limits.NONE);
+  static final Caller ANYONE = new Caller("(anyone)", null, Token.Limits.NONE, false);
 }

@@ -50,7 +50,7 @@ record EdgeLine(List<String> words, boolean hasTabs, boolean hasSpaces, boolean 
   /** Whether the line has two names and perhaps a time, and cannot be a title or a header. */
   boolean isSurelyALink() {
     return switch (words.size()) {
-      case 2 -> hasSureNames();
+      case 2 -> hasSureNames() || (hasEmptyCell && CellText.looksLikeTime(words.getLast()));
       case 3 -> hasSureNames() || CellText.looksLikeTime(words.getLast());
       default -> false;
     };

@@ -68,12 +68,15 @@ final class EdgeListFormat implements LineSplitter.Reader {
       rows.add(NAMES_AND_TIME, cells);
       noteShape(line, true);
     } else if (NAMES.fits(cells)) {
+      if (line.hasTabs() && text.endsWith("\t")) {
+        throw doubt("the cell for the time is empty");
+      }
       requireTwoNames(line);
       rows.add(NAMES, cells);
       noteShape(line, false);
     } else {
       throw new BadRecordException(
-          "expected two names, and perhaps a time: for other columns, "
+          "expected two names, and perhaps a time, between spaces or tabs: use the format csv for other separators, or "
               + Columns.advice("a list such as src,dst,-,time"));
     }
   }

@@ -22,6 +22,8 @@ final class JsonLinksFormat implements JsonObjectParser.Reader {
     SENSOR,
     TAGS,
     KIND,
+    /** Its value is ignored, but it shows that the link was exported. */
+    RECEIVED,
     UNKNOWN
   }
 
@@ -55,12 +57,13 @@ final class JsonLinksFormat implements JsonObjectParser.Reader {
         case SENSOR -> ownSensor = isNull ? null : text(json, sensor);
         case TAGS -> tags = isNull ? List.of() : tags(json);
         case KIND -> ownKind = isNull ? null : text(json, kind);
-        case UNKNOWN -> json.skipChildren();
+        case RECEIVED, UNKNOWN -> json.skipChildren();
       }
     }
     if (!keys.has(Field.SRC) || !keys.has(Field.DST)) {
       throw new BadRecordException(keys.has(Field.SRC) ? "dst is missing" : "src is missing");
     }
+    packer.requireFewTags(tags, keys.has(Field.RECEIVED));
     packer.link(src, dst, timeMillis, ownSensor, tags, ownKind);
   }
 
@@ -91,7 +94,7 @@ final class JsonLinksFormat implements JsonObjectParser.Reader {
     }
     var tags = new ArrayList<String>();
     while (json.nextToken() != JsonToken.END_ARRAY) {
-      if (tags.size() == Link.MAX_TAGS) {
+      if (tags.size() == Link.MAX_TAGS_AFTER_TAGGINGS) {
         throw ParsedBodyBuilder.tooManyTags();
       }
       text(json, tag);
@@ -114,6 +117,7 @@ final class JsonLinksFormat implements JsonObjectParser.Reader {
             case "sensor" -> Field.SENSOR;
             case "tags" -> Field.TAGS;
             case "kind" -> Field.KIND;
+            case "received" -> Field.RECEIVED;
             default -> Field.UNKNOWN;
           };
       if (field == Field.UNKNOWN) {

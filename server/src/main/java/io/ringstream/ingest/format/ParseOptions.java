@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param sender the name of the token that sent the body
  * @param limits those of that token
  * @param declared what the sender states about the body
+ * @param isFromAdmin whether the token is an admin's, which could add tags by taggings anyway
  */
 public record ParseOptions(
     BodyFormat format,
@@ -34,7 +35,8 @@ public record ParseOptions(
     long nowMillis,
     String sender,
     Token.Limits limits,
-    Declarations declared) {
+    Declarations declared,
+    boolean isFromAdmin) {
 
   public ParseOptions {
     tags = List.copyOf(new LinkedHashSet<>(tags));
@@ -59,7 +61,7 @@ public record ParseOptions(
     this(format, skipErrors, defaultSensor, sensor, tags, extras, nowMillis, "", Token.Limits.NONE);
   }
 
-  /** For a body about which nothing is declared. */
+  /** For a sensor's body about which nothing is declared. */
   public ParseOptions(
       BodyFormat format,
       boolean skipErrors,
@@ -80,12 +82,23 @@ public record ParseOptions(
         nowMillis,
         sender,
         limits,
-        Declarations.NONE);
+        Declarations.NONE,
+        false);
   }
 
   public ParseOptions with(Declarations stated) {
     return new ParseOptions(
-        format, skipErrors, defaultSensor, sensor, tags, extras, nowMillis, sender, limits, stated);
+        format,
+        skipErrors,
+        defaultSensor,
+        sensor,
+        tags,
+        extras,
+        nowMillis,
+        sender,
+        limits,
+        stated,
+        isFromAdmin);
   }
 
   private static void requireFits(String what, String text, int maxBytes) {

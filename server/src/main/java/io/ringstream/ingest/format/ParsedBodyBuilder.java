@@ -165,8 +165,21 @@ final class ParsedBodyBuilder {
     }
   }
 
+  /**
+   * Taggings can give a stored link more tags than a sender may, and its export must load again. A
+   * sensor cannot load one, because a link that has no room for another tag makes taggings fail.
+   */
+  void requireFewTags(List<String> ownTags, boolean isExported) throws BadRecordException {
+    boolean mayHaveMore = isExported && reading.isFromAdmin();
+    if (ownTags.size() > (mayHaveMore ? Link.MAX_TAGS_AFTER_TAGGINGS : Link.MAX_TAGS)) {
+      throw tooManyTags();
+    }
+  }
+
   static BadRecordException tooManyTags() {
-    return new BadRecordException("a link may have " + Link.MAX_TAGS + " tags");
+    return new BadRecordException(
+        "a link may have %d tags, or %d in an export that an admin loads"
+            .formatted(Link.MAX_TAGS, Link.MAX_TAGS_AFTER_TAGGINGS));
   }
 
   static Refusal refusal(String preface, Problem problem) {
@@ -206,9 +219,8 @@ final class ParsedBodyBuilder {
         }
       }
     }
-    if (tags.size() > Link.MAX_TAGS) {
-      throw tooManyTags();
-    }
+    // Only an exported link comes this far with more tags of its own than a sender may give.
+    requireFewTags(tags, ownTags.size() > Link.MAX_TAGS);
     return List.copyOf(tags);
   }
 

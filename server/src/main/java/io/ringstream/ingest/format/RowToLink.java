@@ -1,6 +1,5 @@
 package io.ringstream.ingest.format;
 
-import io.ringstream.api.Link;
 import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.field.LinkFieldBuffer;
 import io.ringstream.ingest.format.field.LinkKinds;
@@ -45,6 +44,7 @@ final class RowToLink {
     String tagsCell = layout.text(row, Field.TAGS);
     List<String> exportedTags = TagsCell.asJsonList(ExportedCell.restore(tagsCell));
     List<String> tags = exportedTags == null ? TagsCell.separated(tagsCell) : exportedTags;
+    packer.requireFewTags(tags, layout.origin() == TableLayout.Origin.EXPORT);
     if (exportedTags != null || layout.origin() == TableLayout.Origin.EXPORT) {
       List<String> restored = row.texts().stream().map(ExportedCell::restore).toList();
       link(layout, new Cells(restored, row.quoted()), tags);
@@ -138,13 +138,17 @@ final class RowToLink {
     String protocol = layout.text(row, Field.PROTOCOL);
     return !own.isEmpty() || protocol.isEmpty()
         ? own
-        : LinkKinds.connection(protocol.strip(), layout.text(row, Field.PORT).strip());
+        : LinkKinds.connection(
+            withoutFraction(protocol), withoutFraction(layout.text(row, Field.PORT)));
+  }
+
+  /** In a column of numbers that has an empty cell, pandas writes 22 as 22.0. */
+  private static String withoutFraction(String cell) {
+    String text = cell.strip();
+    return text.endsWith(".0") ? text.substring(0, text.length() - ".0".length()) : text;
   }
 
   private List<String> checked(List<String> tags) throws BadRecordException {
-    if (tags.size() > Link.MAX_TAGS) {
-      throw ParsedBodyBuilder.tooManyTags();
-    }
     for (String one : tags) {
       tag.set(one);
     }

@@ -25,8 +25,10 @@ final class TagsCell {
     if (cell.startsWith("['") && cell.endsWith("']") && cell.length() > "['']".length()) {
       // pandas writes a list as Python prints it, and an array without the commas.
       var tags =
-          List.of(BETWEEN_TAGS.split(cell.substring(2, cell.length() - 2), Link.MAX_TAGS + 1));
-      if (tags.size() > Link.MAX_TAGS
+          List.of(
+              BETWEEN_TAGS.split(
+                  cell.substring(2, cell.length() - 2), Link.MAX_TAGS_AFTER_TAGGINGS + 1));
+      if (tags.size() > Link.MAX_TAGS_AFTER_TAGGINGS
           || tags.stream().noneMatch(it -> it.contains("'") || it.contains("\\"))) {
         return tags;
       }
@@ -35,7 +37,7 @@ final class TagsCell {
       throw new BadRecordException(
           "tags looks like a list of another kind: separate them by semicolons, or list them in JSON");
     }
-    return List.of(cell.split(";", Link.MAX_TAGS + 1));
+    return List.of(cell.split(";", Link.MAX_TAGS_AFTER_TAGGINGS + 1));
   }
 
   /** An export writes tags so, because a tag may hold any separator. Null for any other cell. */
@@ -48,7 +50,7 @@ final class TagsCell {
       json.nextToken();
       while (json.nextToken() == JsonToken.VALUE_STRING) {
         tags.add(json.getText());
-        if (tags.size() > Link.MAX_TAGS) {
+        if (tags.size() > Link.MAX_TAGS_AFTER_TAGGINGS) {
           return tags;
         }
       }

@@ -271,6 +271,13 @@ class CsvFormatTest {
   }
 
   @Test
+  void aPortThatPandasWroteAsAFractionGivesItsKind() {
+    assertThat(links(read(as(BodyFormat.CSV), "src,dst,proto,dest_port\na,b,6.0,22.0\n")))
+        .extracting(Link::kind)
+        .containsExactly("tcp/22");
+  }
+
+  @Test
   void utf16IsNamedAsTheCause() {
     assertThat(refusal(as(BodyFormat.CSV), "src,dst\na,b\n".getBytes(UTF_16)))
         .hasMessageContaining("UTF-16");

@@ -67,6 +67,13 @@ class EdgeListFormatTest {
   }
 
   @Test
+  void anEmptyCellInTheFirstLineCostsNoOther() {
+    for (String first : List.of("c\td\t", "c\t\t1767225600")) {
+      assertThat(pairs(edges(first + "\na\tb\t1767225600\n"))).containsExactly("a b");
+    }
+  }
+
+  @Test
   void headersTotalsAndCellsOfCsvAreNoLinks() {
     for (String line :
         List.of(
@@ -99,7 +106,8 @@ class EdgeListFormatTest {
     for (String first : List.of("Utilisateur Poste", "Host1\tHost2", "Logon report 2026")) {
       assertThat(recognise(first + "\n1 2\n")).isNotEqualTo(Optional.of(BodyFormat.EDGES));
     }
-    for (String first : List.of("1 2", "host:a\t10.0.0.1", "ann pc 1767225600")) {
+    for (String first :
+        List.of("1 2", "host:a\t10.0.0.1", "ann pc 1767225600", "ann\t\t1767225600")) {
       assertThat(recognise(first + "\n")).contains(BodyFormat.EDGES);
     }
   }

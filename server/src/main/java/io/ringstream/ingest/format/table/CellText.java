@@ -94,9 +94,10 @@ public final class CellText {
   }
 
   public static long timeMillis(String text) throws BadRecordException {
-    if (text.isEmpty()) {
+    if (text.isEmpty() || meansNoValue(text)) {
       throw new BadRecordException(
-          "time is empty: fill it in, or send such rows without a column of times");
+          "time is missing, as its cell is %s: fill it in, or send such rows without a column of times"
+              .formatted(shown(text)));
     }
     if ((text.startsWith("19") || text.startsWith("20"))
         && DATE_WITHOUT_SEPARATORS.matcher(text).matches()) {
