@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -211,8 +212,11 @@ public final class ProducerDedupTable {
   private List<ProducerRecord> takeLongestIdle(long keptBytes) {
     var leaving = new ArrayList<ProducerRecord>();
     long fileBytes = 0;
-    for (RememberedProducer producer :
-        byName.values().stream().sorted(RememberedProducer.LONGEST_IDLE_FIRST).toList()) {
+    // Few of them leave, so a heap takes less time than a sort.
+    var longestIdle = new PriorityQueue<>(RememberedProducer.LONGEST_IDLE_FIRST);
+    longestIdle.addAll(byName.values());
+    while (!longestIdle.isEmpty()) {
+      RememberedProducer producer = longestIdle.remove();
       if (heapBytes <= keptBytes && clockMillis - producer.lastSeenMillis() < IDLE_MILLIS) {
         break;
       }
