@@ -5,6 +5,16 @@ evaluation_interval: 1m
 tests:
   - interval: 1m
     input_series:
+      - {series: 'ringstream_producer_fill_ratio{job="ringstream",instance="a"}', values: '0.4x20 0.6x30'}
+    alert_rule_test:
+      - {eval_time: 30m, alertname: RingstreamProducersFilling}
+      - eval_time: 32m
+        alertname: RingstreamProducersFilling
+        exp_alerts:
+          - exp_labels: {job: ringstream, severity: warning}
+            exp_annotations: {summary: "Senders have used half of the producer names that a shard accepts."}
+  - interval: 1m
+    input_series:
       - {series: 'up{job="ringstream",instance="a"}', values: '1x5 0x20'}
     alert_rule_test:
       - {eval_time: 7m, alertname: RingstreamNodeUnreachable}

@@ -92,6 +92,11 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "Sensors keep sending records that cannot be read."}
+      - alert: RingstreamProducersFilling
+        expr: max by (job) (ringstream_producer_fill_ratio) >= 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Senders have used half of the producer names that a shard accepts."}
       - alert: RingstreamCutFailed
         expr: max by (job) (delta(ringstream_cuts{state="failed"}[1h])) > 0
         labels: {severity: warning}

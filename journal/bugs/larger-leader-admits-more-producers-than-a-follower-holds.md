@@ -1,5 +1,7 @@
 # A leader with more memory admits more producers than its followers can hold
 
+**The fix below is superseded** by [producers on disk](../producers-on-disk.md): every node now goes by the memory of the smallest possible one.
+
 **Found by** an independent test of the operator's tools, by reading.
 
 **How it showed.** It was not seen on a cluster. A leader of 9 GB or more allows 256 MB of producers, and a follower of 1 GB has 93 MB for them, in a heap of 421 MB.

@@ -1,5 +1,7 @@
 # One sensor's producers could fill the heaps of a cluster that had shrunk
 
+**The fix below is superseded** by [producers on disk](../producers-on-disk.md): a table that is too large for its share of the heap now spills.
+
 **Found by:** an independent test of access control.
 
 **How it showed:** On a cluster founded with ten nodes and shrunk to three, 786,000 producers with long names left 400
