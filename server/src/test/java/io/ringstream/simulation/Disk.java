@@ -2,12 +2,14 @@ package io.ringstream.simulation;
 
 import com.google.common.collect.Maps;
 import io.ringstream.api.Link;
+import io.ringstream.controller.client.Witness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.disk.ChecksummedFile;
 import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.raft.LogEntryId;
 import io.ringstream.shard.index.IndexRunFile;
 import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.SegmentInfo;
@@ -69,6 +71,32 @@ final class Disk {
   void rollBack() {
     copy(home.resolve("backup"), data);
     logs = copyOf(backedUpLogs);
+  }
+
+  /** The shards stay as they are, because no shard outlives the loss of two replicas. */
+  void rollBackController() {
+    for (String name : List.of("plan", Witness.FILE)) {
+      Path older = home.resolve("backup").resolve(name);
+      DurableFiles.deleteTree(data.resolve(name));
+      if (Files.exists(older)) {
+        write(data.resolve(name), read(older));
+      }
+    }
+    int group = ClusterMetadata.CONTROLLER_GROUP;
+    logs.put(group, backedUpLogs.get(group).backUp());
+  }
+
+  LogEntryId lastOfController() {
+    return logs.get(ClusterMetadata.CONTROLLER_GROUP).last();
+  }
+
+  /** The entry of the controller's log that the node would still know of after a power cut. */
+  LogEntryId witnessed() {
+    try {
+      return Witness.read(data.resolve(Witness.FILE)).entry();
+    } catch (CorruptFileException | UncheckedIOException _) {
+      return LogEntryId.NONE;
+    }
   }
 
   /** Journals lose their tails, which is worse than losing only what was not synced. */

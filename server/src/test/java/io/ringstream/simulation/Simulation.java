@@ -107,6 +107,9 @@ final class Simulation {
     if (fleet.shape().nodes() >= ClusterMetadata.REPLICAS && world.chance(0.5)) {
       goOnWithout(world.oneOf(fleet.hosts()));
     }
+    if (fleet.shape().nodes() >= ControllerRollBack.LEAST_NODES) {
+      rollBackTheController();
+    }
     demandEveryKindOfAnswer(Freshness.FRESH);
 
     demand("no disk has files of a former generation", this::reviewGenerations);
@@ -166,6 +169,17 @@ final class Simulation {
     learnHolds();
     demandAFreshAnswer();
     lost.start();
+    settle();
+  }
+
+  /**
+   * The cluster may refuse while the fifth member is away, and must have lost nothing afterwards.
+   */
+  private void rollBackTheController() {
+    new ControllerRollBack(world, fleet)
+        .strike(() -> IntStream.range(0, 5).forEach(_ -> sensors.sendNext()));
+    world.runFor(world.between(SECOND, 15 * SECOND));
+    fleet.hosts().forEach(Host::start);
     settle();
   }
 

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 /** The search for a shortest chain has its time, however long the forest took over its own. */
 class SlowChainTest {
   private static final int LINKS = 300;
+  private static final int STEP = 10;
   private static final Shape SHAPE =
       new Shape(3, 3, 4, 100, 100, Duration.ofMinutes(2), Duration.ofHours(1), 2_100, 0);
 
@@ -43,7 +44,9 @@ class SlowChainTest {
       for (int at = 0; at < LINKS; at++) {
         links.add(new Link("n" + at, "n" + (at + 1), Sensors.EPOCH, "", List.of()));
       }
-      links.add(new Link("n0", "n" + LINKS, Sensors.EPOCH, "", List.of()));
+      for (int end = STEP; end <= LINKS; end += STEP) {
+        links.add(new Link("n0", "n" + end, Sensors.EPOCH, "", List.of()));
+      }
       var client = new ClientKey("", "");
       var batch =
           new Batch(new Batch.Origin("chain", 0, 0), client, List.of(PackedChunk.of(links.take())));
@@ -51,11 +54,19 @@ class SlowChainTest {
       world.runFor(60 * SECOND);
       var options = new Options(LinkFilter.NONE, 1_000, Freshness.FRESH, client);
 
-      long start = world.nowMicros();
-      Answer.Path path = ask(node -> node.linkQueries().path("n0", "n" + LINKS, options));
-      assertThat(world.nowMicros() - start).as("the time that it took").isGreaterThan(2 * SECOND);
-      assertThat(path.shortest()).isTrue();
-      assertThat(path.links()).hasSize(1);
+      // The forest's time depends on where its stages happen to lie, so the chain grows until it is
+      // slow.
+      long tookMicros = 0;
+      for (int end = STEP; end <= LINKS && tookMicros <= 2 * SECOND; end += STEP) {
+        String far = "n" + end;
+        long start = world.nowMicros();
+        Answer.Path path = ask(node -> node.linkQueries().path("n0", far, options));
+        tookMicros = world.nowMicros() - start;
+
+        assertThat(path.shortest()).isTrue();
+        assertThat(path.links()).hasSize(1);
+      }
+      assertThat(tookMicros).as("the time that it took").isGreaterThan(2 * SECOND);
     }
   }
 

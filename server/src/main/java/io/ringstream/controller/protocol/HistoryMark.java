@@ -20,9 +20,10 @@ public record HistoryMark(
 
   /**
    * Whether this mark's history stands even if it lacks the other mark. That is so if an operator
-   * has vouched for it since, or if the other comes from a disk from before the cluster grew.
+   * has vouched for it since, or if the other comes from a disk from before the cluster grew. A
+   * node without a mark may still have newer metadata, so nothing overrules it.
    */
   public boolean overrules(HistoryMark other) {
-    return hasGrown == other.hasGrown ? vouches > other.vouches : hasGrown;
+    return !other.equals(NONE) && (hasGrown == other.hasGrown ? vouches > other.vouches : hasGrown);
   }
 }

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Each time that the log is opened, the witness is asked for the last entry that it has acted
  * on, the floor. Until it has answered, the member neither votes nor follows. So whatever the disk
  * has forgotten, the member knows a bound that every later leader must reach.
+ *
+ * <p>The controller's own group waits for nobody. Its floor is the newest entry that any node
+ * reports to have seen, and it has none until one does.
  */
 public final class FloorCheck {
   private volatile @Nullable LogEntryId floor;
