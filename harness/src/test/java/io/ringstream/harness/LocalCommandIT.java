@@ -46,6 +46,23 @@ class LocalCommandIT {
   }
 
   @Test
+  void aNodeWhoseLaunchWasNeverRecordedIsEndedByTheNextRestart() throws IOException {
+    local("start", "--nodes", 1, "--base-port", ports.first()).requireSuccess();
+    byte[] beforeLaunch = Files.readAllBytes(dir.resolve("cluster.json"));
+    local("restart", "--node", 0).requireSuccess();
+    ProcessHandle unrecorded = ProcessHandle.of(pids().getFirst()).orElseThrow();
+    Files.write(dir.resolve("cluster.json"), beforeLaunch);
+    try {
+      local("restart", "--node", 0).requireSuccess();
+
+      assertThat(Script.runs(unrecorded.pid())).isFalse();
+      assertThat(pids()).allMatch(Script::runs);
+    } finally {
+      unrecorded.destroyForcibly();
+    }
+  }
+
+  @Test
   void strangerThatHasANodesOldPidIsLeftAlone() throws IOException {
     Process stranger = new ProcessBuilder("sleep", "60").start();
     try {

@@ -290,17 +290,24 @@ public final class LocalCluster {
   }
 
   /** Asks first, then kills: a paused process cannot hear the asking. */
+  /** A command that was killed just after a launch has left a node that the manifest lacks. */
   private int end(List<Manifest.Node> nodes) throws InterruptedException {
-    List<ProcessHandle> processes = running(nodes);
+    List<ProcessHandle> processes =
+        ProcessHandle.allProcesses().filter(process -> isOneOf(nodes, process.info())).toList();
     processes.forEach(ProcessHandle::destroy);
-    if (!Deadline.after(STOP_GRACE).await(() -> running(nodes).isEmpty())) {
-      running(nodes).forEach(ProcessHandle::destroyForcibly);
+    if (!Deadline.after(STOP_GRACE)
+        .await(() -> processes.stream().allMatch(LocalCluster::isOver))) {
+      processes.forEach(ProcessHandle::destroyForcibly);
     }
     if (!Deadline.after(EXIT_LIMIT)
         .await(() -> processes.stream().allMatch(LocalCluster::isOver))) {
       throw new StartupException("A node outlived being killed: see whether its disk hangs.");
     }
     return processes.size();
+  }
+
+  private boolean isOneOf(List<Manifest.Node> nodes, ProcessHandle.Info process) {
+    return nodes.stream().anyMatch(node -> node(node.id()).isRunBy(process));
   }
 
   /** A zombie counts as alive until it is reaped, but holds nothing once it has one thread left. */

@@ -49,9 +49,11 @@ record LocalNode(Path dir, int id) {
    * from a stranger that was given the id later, and from a zombie, which has none.
    */
   Optional<ProcessHandle> process(long pid) {
-    String ending = NodeJvm.MAIN_CLASS + " " + configFile();
-    return ProcessHandle.of(pid)
-        .filter(process -> process.info().commandLine().orElse("").endsWith(ending));
+    return ProcessHandle.of(pid).filter(process -> isRunBy(process.info()));
+  }
+
+  boolean isRunBy(ProcessHandle.Info process) {
+    return process.commandLine().orElse("").endsWith(NodeJvm.MAIN_CLASS + " " + configFile());
   }
 
   /** A process that was just killed may hold its ports for a moment longer. */
