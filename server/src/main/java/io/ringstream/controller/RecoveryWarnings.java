@@ -55,7 +55,9 @@ record RecoveryWarnings(ControllerState state, NodeLiveness liveness, DiskRoom r
 
   /** Whether every shard takes links now, or will as soon as a usual election has ended. */
   boolean takesLinks() {
-    return !isAShardStuck() && shards().noneMatch(room::isFull);
+    return !isAShardStuck()
+        && shards().noneMatch(room::isFull)
+        && metadata().memberIds().stream().noneMatch(room::isAllPromised);
   }
 
   boolean isAShardStuck() {

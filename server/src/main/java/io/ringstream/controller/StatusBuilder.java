@@ -6,9 +6,9 @@ import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.reconcile.SlowNodeDetector;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.DiskRoom;
-import io.ringstream.controller.state.ForestRoom;
 import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.controller.state.PausedForests;
 import io.ringstream.forest.ForestTotals;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
@@ -209,7 +209,7 @@ record StatusBuilder(
               + saving
               + " Answers are back sooner if the nodes that are down return.");
     }
-    if (new ForestRoom(liveness, state.metadata()).isUsedUp()) {
+    if (new PausedForests(liveness).isServingStuck(state.metadata())) {
       warnings.add(
           "The forest does not fit on the disks, so fresh answers wait: give the disks more room, or order a cut that keeps far fewer entities.");
     } else if (ring.state() == Status.RingState.RECOVERING) {

@@ -17,6 +17,7 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.EventLoops;
@@ -51,6 +52,7 @@ public final class DirectoryServer {
   private final long filterBytes;
   private final Duration scrubEvery;
   private final Supplier<NodeReport.Disk> disk;
+  private final DiskLedger ledger;
   private final Map<Long, LocalPartitions> stores = new ConcurrentHashMap<>();
   private final Map<ReplicaId, PartitionReplica> replicas = new LinkedHashMap<>();
   private volatile List<NodeReport.Partition> report = List.of();
@@ -66,13 +68,15 @@ public final class DirectoryServer {
       EventLoops loops,
       MetadataCache metadataCache,
       ForestMemoryLimits limits,
-      Supplier<NodeReport.Disk> disk) {
+      Supplier<NodeReport.Disk> disk,
+      DiskLedger ledger) {
     this.endpoint = new LoopRpc(peers, loops.directory());
     this.metadataCache = metadataCache;
     this.folders = new ForestFolders(config.data());
     this.filterBytes = limits.filterCacheBytes();
     this.scrubEvery = config.scrubEvery();
     this.disk = disk;
+    this.ledger = ledger;
     DurableFiles.createDirectories(folders.forest());
     peers.serve(
         LookUp.class, request -> queue(request, request.live() ? loops.feed() : loops.scan()));
@@ -153,7 +157,9 @@ public final class DirectoryServer {
 
   private boolean isAboutToFetch(LocalPartitions store, ForestFileId file) {
     int stages = store.get(file.partition(), PartitionStore::completeStages);
-    return mayGrow(file.generation())
+    PartitionReplica replica = replicas.get(new ReplicaId(file.generation(), file.partition()));
+    return replica != null
+        && !replica.isPaused()
         && metadataCache
             .metadata()
             .generation(file.generation())
@@ -250,21 +256,11 @@ public final class DirectoryServer {
         partition,
         scrubEvery,
         () -> mayGrow(generation.id()),
-        () -> mustStop(generation.id()));
+        ledger);
   }
 
   /** The last of a disk's room is kept for the generation that a cut builds. */
   private boolean mayGrow(long generation) {
-    return generation == metadataCache.metadata().serving().id()
-        ? !disk.get().hasOnlyItsReserve()
-        : !mustStop(generation);
-  }
-
-  /** A build can write more between two measurements than is left, so this asks the disk. */
-  private boolean mustStop(long generation) {
-    NodeReport.Disk measured = disk.get();
-    return generation != metadataCache.metadata().serving().id()
-        && (measured.hasOnlyItsReserve() || measured.lastBytes() > 0)
-        && measured.isNearItsLastByte(folders.forest().toFile().getUsableSpace());
+    return generation != metadataCache.metadata().serving().id() || !disk.get().hasOnlyItsReserve();
   }
 }

@@ -10,6 +10,9 @@ import io.ringstream.forest.file.PagedFile;
 import io.ringstream.forest.file.PagedFileWriter;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.RingEpochId;
+import io.ringstream.platform.disk.DiskLedger;
+import io.ringstream.platform.disk.DiskLedger.Priority;
+import io.ringstream.platform.disk.DiskLedger.Reservation;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.os.PageCache;
 import java.nio.file.Path;
@@ -57,15 +60,15 @@ final class PartitionReplica {
   private final int partition;
   private final long scrubEveryMillis;
   private final BooleanSupplier mayGrow;
-
-  /** Whether there is no room even to finish a merge. */
-  private final BooleanSupplier mustStop;
-
+  private final DiskLedger ledger;
   private final Deque<ForestFileId> unscrubbed = new ArrayDeque<>();
   private ForestGeneration generation;
   private @Nullable Fetch fetch;
-  private @Nullable DirectoryRunMerger merge;
+  private @Nullable Merge merge;
   private int failedFetches;
+
+  /** The size of the file that the ledger last refused, or 0 if it has not refused the last. */
+  private long refusedBytes;
 
   /** Falls after a reply that came too late, and rises after quick ones, to suit a slow link. */
   private int pagesInTime = MAX_FETCH_PAGES;
@@ -77,6 +80,20 @@ final class PartitionReplica {
   /** A replica, or the host that exported the stage in that ring epoch. */
   private record Source(int node, @Nullable RingEpochId export) {}
 
+  /** A file that is being written, and the room that is reserved for the rest of it. */
+  private record Output(PagedFileWriter writer, Reservation room) {
+    void noteProgress() {
+      room.noteWritten(writer.writtenBytes());
+    }
+  }
+
+  private record Merge(DirectoryRunMerger merger, ForestFileId file, Output output) {
+    void close() {
+      merger.close();
+      output.room().close();
+    }
+  }
+
   PartitionReplica(
       LabelLookupClient directory,
       LocalPartitions store,
@@ -84,7 +101,7 @@ final class PartitionReplica {
       int partition,
       Duration scrubEvery,
       BooleanSupplier mayGrow,
-      BooleanSupplier mustStop) {
+      DiskLedger ledger) {
     this.endpoint = directory.endpoint();
     this.directory = directory;
     this.store = store;
@@ -92,7 +109,7 @@ final class PartitionReplica {
     this.partition = partition;
     this.scrubEveryMillis = scrubEvery.toMillis();
     this.mayGrow = mayGrow;
-    this.mustStop = mustStop;
+    this.ledger = ledger;
     this.nextScrubMillis = endpoint.loop().nowMillis() + scrubEveryMillis;
     store.open(partition);
     endpoint.loop().execute(this::tick);
@@ -103,16 +120,22 @@ final class PartitionReplica {
     startFetch();
   }
 
+  /** Whether it fetches no new stage for lack of room. A merge soon gives its room back. */
+  boolean isPaused() {
+    return !mayGrow.getAsBoolean() || (merge == null && lacksRoom());
+  }
+
+  private boolean lacksRoom() {
+    return refusedBytes > 0 && refusedBytes > ledger.availableBytes(Priority.FOREST);
+  }
+
   NodeReport.Partition report() {
+    boolean isPaused = isPaused();
     return store.get(
         partition,
         files ->
             new NodeReport.Partition(
-                generation.id(),
-                partition,
-                files.completeStages(),
-                files.bytes(),
-                !mayGrow.getAsBoolean()));
+                generation.id(), partition, files.completeStages(), files.bytes(), isPaused));
   }
 
   void close() {
@@ -140,9 +163,7 @@ final class PartitionReplica {
       return;
     }
     ForestFileId wanted = store.get(partition, PartitionStore::firstMissing);
-    // A file that replaces a damaged one takes the room that the damaged one had.
-    if (!mayGrow.getAsBoolean()
-        && !store.get(partition, files -> files.hasReached(wanted.from()))) {
+    if ((!mayGrow.getAsBoolean() || lacksRoom()) && !replacesDamage(wanted)) {
       return;
     }
     List<Source> sources =
@@ -151,6 +172,11 @@ final class PartitionReplica {
       fetch = new Fetch(sources.get(failedFetches % sources.size()), wanted);
       fetch.request();
     }
+  }
+
+  /** A file that replaces a damaged one takes the room that the damaged one had. */
+  private boolean replacesDamage(ForestFileId file) {
+    return store.get(partition, files -> files.hasReached(file.from()));
   }
 
   /**
@@ -176,32 +202,43 @@ final class PartitionReplica {
         merge == null && mayGrow.getAsBoolean() && !postponesMerges()
             ? store.beginMerge(partition)
             : Optional.empty();
-    if (next.isPresent()) {
-      var inputs = new ArrayList<PagedFile>();
-      try {
-        for (ForestFileId run : next.get().inputs()) {
-          inputs.add(new PagedFile(path(run), run));
-        }
-        merge = new DirectoryRunMerger(inputs, writer(next.get().output(), "merge"));
-        continueMerge(merge, next.get().output());
-      } catch (CorruptPageException damage) {
-        inputs.forEach(PagedFile::close);
-        store.discard(damage);
-        store.endMerge(partition);
+    if (next.isEmpty()) {
+      return;
+    }
+    ForestFileId file = next.get().output();
+    long bytes = store.get(partition, files -> files.bytes(next.get().inputs()));
+    Optional<Reservation> room = ledger.tryReserve(Priority.FOREST, bytes);
+    if (room.isEmpty()) {
+      store.endMerge(partition);
+      return;
+    }
+    var inputs = new ArrayList<PagedFile>();
+    try {
+      for (ForestFileId run : next.get().inputs()) {
+        inputs.add(new PagedFile(path(run), run));
       }
+      var output = new Output(writer(file, "merge"), room.get());
+      merge = new Merge(new DirectoryRunMerger(inputs, output.writer()), file, output);
+      continueMerge(merge);
+    } catch (CorruptPageException damage) {
+      room.get().close();
+      inputs.forEach(PagedFile::close);
+      store.discard(damage);
+      store.endMerge(partition);
     }
   }
 
-  private void continueMerge(DirectoryRunMerger running, ForestFileId output) {
+  private void continueMerge(Merge running) {
     if (closed) {
       return;
     }
     try {
-      if (mustStop.getAsBoolean() || !running.step()) {
-        endpoint.loop().after(mergePauseMillis(), () -> continueMerge(running, output));
+      if (!running.merger().step()) {
+        running.output().noteProgress();
+        endpoint.loop().after(mergePauseMillis(), () -> continueMerge(running));
         return;
       }
-      store.add(output);
+      store.add(running.file());
     } catch (CorruptPageException damage) {
       store.discard(damage);
     }
@@ -264,7 +301,7 @@ final class PartitionReplica {
   private final class Fetch {
     private final Source source;
     private ForestFileId file;
-    private @Nullable PagedFileWriter writer;
+    private @Nullable Output output;
     private long pages;
     private long length;
 
@@ -296,8 +333,9 @@ final class PartitionReplica {
     }
 
     void close() {
-      if (writer != null) {
-        writer.close();
+      if (output != null) {
+        output.writer().close();
+        output.room().close();
       }
       fetch = null;
     }
@@ -317,18 +355,31 @@ final class PartitionReplica {
       }
       file = reply.file();
       length = reply.length();
-      writer = writer == null ? writer(file, "fetch") : writer;
-      writer.writePages(pages, reply.bytes(), reply.bytes().length);
+      output = output == null ? openIfItFits().orElse(null) : output;
+      if (output == null) {
+        close();
+        return;
+      }
+      output.writer().writePages(pages, reply.bytes(), reply.bytes().length);
+      output.noteProgress();
       pages += reply.bytes().length / PagedFile.PAGE_BYTES;
       if (pages < length) {
         request();
         return;
       }
-      writer.commit();
+      output.writer().commit();
       store.add(file);
       failedFetches = file.from() >= generation.directory().retired() ? 0 : failedFetches;
       close();
       startFetch();
+    }
+
+    private Optional<Output> openIfItFits() {
+      long bytes = length * PagedFile.PAGE_BYTES;
+      Optional<Reservation> room =
+          ledger.tryReserve(replacesDamage(file) ? Priority.JOURNAL : Priority.FOREST, bytes);
+      refusedBytes = room.isEmpty() ? bytes : 0;
+      return room.map(reserved -> new Output(writer(file, "fetch"), reserved));
     }
 
     private void adaptTo(long askedMillis, boolean replied) {

@@ -78,6 +78,10 @@ final class PartitionStore {
     return sizes.values().stream().mapToLong(Long::longValue).sum();
   }
 
+  long bytes(List<ForestFileId> files) {
+    return files.stream().mapToLong(file -> sizes.getOrDefault(file, 0L)).sum();
+  }
+
   int runCount() {
     return runs.size();
   }

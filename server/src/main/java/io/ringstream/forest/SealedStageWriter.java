@@ -37,6 +37,7 @@ public final class SealedStageWriter implements AutoCloseable {
   private final Deque<Runnable> steps = new ArrayDeque<>();
 
   private @Nullable PagedFileWriter file;
+  private long earlierFilesBytes;
 
   SealedStageWriter(
       long generation,
@@ -71,6 +72,10 @@ public final class SealedStageWriter implements AutoCloseable {
     return steps.isEmpty();
   }
 
+  public long writtenBytes() {
+    return earlierFilesBytes + (file == null ? 0 : file.writtenBytes());
+  }
+
   @Override
   public void close() {
     if (file != null) {
@@ -80,6 +85,7 @@ public final class SealedStageWriter implements AutoCloseable {
 
   private PagedFileWriter open(int partition, ForestFileId.Kind kind) {
     var id = ForestFileId.ofStage(generation, partition, kind, stage);
+    earlierFilesBytes = writtenBytes();
     file =
         new PagedFileWriter(
             folder.resolve(id.exportName()), id, "export", PagedFileWriter.Durability.TRANSIENT);

@@ -13,6 +13,7 @@ import io.ringstream.platform.rpc.RpcException;
  * @param jobsThrough it is the graph after that many jobs
  * @param ringEpoch grows whenever the ring has to start again from {@code base}
  * @param floor it answers at no watermark below this, since earlier rings may have answered there
+ * @param earlierLinks the links that had been saved when it began, all of which it must take in
  */
 @JsonIgnoreProperties({"posts", "fullAt"})
 public record ForestGeneration(
@@ -22,7 +23,8 @@ public record ForestGeneration(
     RingAssignment ring,
     DirectoryAssignment directory,
     RingCheckpoint base,
-    long floor) {
+    long floor,
+    long earlierLinks) {
 
   public ForestGeneration {
     ring = requireNonNullElse(ring, RingAssignment.NONE);
@@ -38,6 +40,7 @@ public record ForestGeneration(
         RingAssignment.NONE,
         DirectoryAssignment.NONE,
         RingCheckpoint.empty(shards),
+        0,
         0);
   }
 
@@ -67,21 +70,29 @@ public record ForestGeneration(
   }
 
   public ForestGeneration with(RingAssignment next) {
-    return new ForestGeneration(id, jobsThrough, ringEpoch, next, directory, base, floor);
+    return new ForestGeneration(
+        id, jobsThrough, ringEpoch, next, directory, base, floor, earlierLinks);
   }
 
   public ForestGeneration with(DirectoryAssignment next) {
-    return new ForestGeneration(id, jobsThrough, ringEpoch, ring, next, base, floor);
+    return new ForestGeneration(id, jobsThrough, ringEpoch, ring, next, base, floor, earlierLinks);
   }
 
   public ForestGeneration withFloor(long watermark) {
-    return new ForestGeneration(id, jobsThrough, ringEpoch, ring, directory, base, watermark);
+    return new ForestGeneration(
+        id, jobsThrough, ringEpoch, ring, directory, base, watermark, earlierLinks);
+  }
+
+  public ForestGeneration begunAt(long savedLinks) {
+    return new ForestGeneration(
+        id, jobsThrough, ringEpoch, ring, directory, base, floor, savedLinks);
   }
 
   /** The next ring epoch. It has the stages of the checkpoint that are not yet retired. */
   public ForestGeneration restartedFrom(RingCheckpoint checkpoint) {
     RingCheckpoint start = checkpoint.startingAt(directory.retired());
     RingAssignment open = ring.only(start.firstStage(), Math.max(1, start.endStage()));
-    return new ForestGeneration(id, jobsThrough, ringEpoch + 1, open, directory, start, floor);
+    return new ForestGeneration(
+        id, jobsThrough, ringEpoch + 1, open, directory, start, floor, earlierLinks);
   }
 }

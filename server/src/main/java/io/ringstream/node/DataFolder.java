@@ -6,7 +6,10 @@ import io.ringstream.platform.config.MemoryBudget;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.config.StartupException;
 import io.ringstream.platform.disk.CorruptFileException;
+import io.ringstream.platform.disk.DiskLedger;
+import io.ringstream.platform.disk.DiskLedger.Priority;
 import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.disk.FolderSize;
 import io.ringstream.platform.disk.NewerFormatException;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.FatalExit;
@@ -41,15 +44,26 @@ final class DataFolder {
   private static final NodeReport.Disk UNMEASURED = new NodeReport.Disk(0, false);
 
   private final NodeConfig config;
+  private final File folder;
 
   // Only held: the lock lasts as long as the channel is reachable.
   @SuppressWarnings("UnusedVariable")
   private final FileLock lock;
 
+  private final BallastFile ballast;
+  private final DiskLedger ledger;
   private volatile NodeReport.Disk disk = UNMEASURED;
 
   DataFolder(NodeConfig config, EventLoop maintenance) {
+    this(config, config.data().toFile(), maintenance);
+  }
+
+  /** Unlike a FileStore, a File needs no table of mounts, which a chroot lacks. */
+  DataFolder(NodeConfig config, File folder, EventLoop maintenance) {
     this.config = config;
+    this.folder = folder;
+    this.ballast = new BallastFile(config.data());
+    this.ledger = new DiskLedger(() -> askAgainIfZero(folder::getUsableSpace), ballast);
     Path data = config.data();
     try {
       DurableFiles.createDirectories(data);
@@ -63,6 +77,10 @@ final class DataFolder {
             "Another node is using " + data + ": stop it, or give this one a folder of its own.");
       }
       lock = taken;
+      ledger.measure(this::measureLimits);
+      if (ledger.availableBytes(Priority.JOURNAL) <= 0) {
+        ballast.release();
+      }
       claim(data.resolve("identity"));
       syncNames(data);
     } catch (NewerFormatException newer) {
@@ -78,7 +96,12 @@ final class DataFolder {
               + failure.getMessage()
               + "): fix that, and start the node again.");
     }
-    maintenance.every(MEASURE_EVERY_MILLIS, () -> disk = measure(data.toFile(), config));
+    maintenance.every(
+        MEASURE_EVERY_MILLIS,
+        () -> {
+          ledger.measure(this::measureLimits);
+          resizeBallast();
+        });
   }
 
   /** A stage's memory, lowered on a small disk until the margin holds the stages' files. */
@@ -92,6 +115,10 @@ final class DataFolder {
 
   NodeReport.Disk disk() {
     return disk;
+  }
+
+  DiskLedger ledger() {
+    return ledger;
   }
 
   /** Overwrites one byte of a file that holds no data, and syncs it. Blocks. */
@@ -152,9 +179,12 @@ final class DataFolder {
    * A cut needs room for a second forest, which counts as used. A disk is full a margin before that
    * room is all that is left: the margin is for stages that are retiring, and a segment or two. It
    * is at most a tenth of the disk, so that the warning and aging come first on a small disk too.
-   * Unlike a FileStore, a File needs no table of mounts, which a chroot lacks.
    */
   static NodeReport.Disk measure(File folder, NodeConfig config) {
+    return measure(folder, config, forestSize(config));
+  }
+
+  private static NodeReport.Disk measure(File folder, NodeConfig config, ForestSize forest) {
     long size = askAgainIfZero(folder::getTotalSpace);
     if (size == 0) {
       requireWorkingDisk(config.data());
@@ -168,9 +198,8 @@ final class DataFolder {
     long total = Math.max(1, size - unallocated + free);
     if (config.diskLimitBytes() < total) {
       total = config.diskLimitBytes();
-      free = Math.min(free, total - usedBytes(folder));
+      free = Math.min(free, total - FolderSize.upTo(folder, Long.MAX_VALUE));
     }
-    ForestSize forest = ForestSize.of(new ForestFolders(config.data()).forest().toFile());
     double highestFill = hasRoomForBacklog(free, forest) ? Math.nextDown(1.0) : 1;
     free -= forest.reserve();
     long margin =
@@ -183,8 +212,37 @@ final class DataFolder {
         free,
         margin,
         unused,
-        Math.min(margin, forest.lasting()),
+        0,
         List.of());
+  }
+
+  private static ForestSize forestSize(NodeConfig config) {
+    return ForestSize.of(new ForestFolders(config.data()).forest().toFile());
+  }
+
+  private DiskLedger.Limits measureLimits() {
+    ForestSize forest = forestSize(config);
+    NodeReport.Disk measured = measure(folder, config, forest);
+    disk = measured.withLedger(ledger.backgroundBytes(), ballast.isReleased());
+    return measured.equals(UNMEASURED)
+        ? DiskLedger.Limits.NONE
+        : new DiskLedger.Limits(measured.freeBytes(), measured.marginBytes(), forest.lasting());
+  }
+
+  private void resizeBallast() {
+    long folderBytes = FolderSize.upTo(folder, BallastFile.LARGE_FOLDER_BYTES);
+    long wanted = ballast.wantedBytes(folderBytes, disk.marginBytes());
+    long more = wanted - ballast.bytes();
+    if (more != 0) {
+      ledger
+          .tryReserveForBallast(Math.max(0, more))
+          .ifPresent(
+              room -> {
+                try (room) {
+                  ballast.resize(wanted);
+                }
+              });
+    }
   }
 
   /**
@@ -208,13 +266,5 @@ final class DataFolder {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-  }
-
-  /** Files come and go meanwhile, which this older interface tolerates. */
-  private static long usedBytes(File file) {
-    File[] children = file.listFiles();
-    return children == null
-        ? file.length()
-        : Stream.of(children).mapToLong(DataFolder::usedBytes).sum();
   }
 }

@@ -63,7 +63,8 @@ public final class Main {
     EventLoopWatchdog.watchForDeadlocks(watchdog);
     var folder = new DataFolder(config, loops.maintenance());
     var peers = new TcpRpc(config, tls);
-    var logs = new RatisLogFactory(new LoopRpc(peers, loops.main()), config.trustDisk());
+    var logs =
+        new RatisLogFactory(new LoopRpc(peers, loops.main()), config.trustDisk(), folder.ledger());
     var clock = new ClusterClock(InstantSource.system(), loops.main()::nowMillis);
     loops
         .maintenance()
@@ -76,6 +77,7 @@ public final class Main {
             new SecureRandom(),
             clock,
             folder::disk,
+            folder.ledger(),
             new HttpWebhookSender(),
             machine(folder),
             peers.counters(),

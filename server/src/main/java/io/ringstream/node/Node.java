@@ -115,13 +115,20 @@ public final class Node implements ClusterApi {
             controller,
             world.forest(),
             world.dedup(),
-            world.disk());
+            world.disk(),
+            world.ledger());
     world.counters().gauge(Metric.INDEX_LAG_LINKS, shards::unindexedLinks);
     world.counters().gauge(Metric.PRODUCER_FILL_RATIO, shards::producerFill);
     world.counters().gauge(Metric.PRODUCER_DISK_BYTES, shards::producerFileBytes);
     this.directory =
         new DirectoryServer(
-            config, world.peers(), loops, metadataCache, world.forest(), world.disk());
+            config,
+            world.peers(),
+            loops,
+            metadataCache,
+            world.forest(),
+            world.disk(),
+            world.ledger());
     this.ring =
         new RingNode(
             config,
@@ -132,6 +139,7 @@ public final class Node implements ClusterApi {
             metadataCache,
             controller,
             directory,
+            world.ledger(),
             world.counters());
     this.dispatch = new BatchRouter(main, metadataCache, new SplittableRandom(random.nextLong()));
     this.groupQueries =

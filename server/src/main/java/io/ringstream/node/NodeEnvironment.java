@@ -3,6 +3,7 @@ package io.ringstream.node;
 import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.forest.ForestMemoryLimits;
+import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.metrics.Counters;
 import io.ringstream.platform.raft.ReplicatedLog;
@@ -25,6 +26,7 @@ public record NodeEnvironment(
     RandomGenerator random,
     ClusterClock calendar,
     Supplier<NodeReport.Disk> disk,
+    DiskLedger ledger,
     WebhookSender webhooks,
     LatencyProbes.Machine machine,
     Counters counters,

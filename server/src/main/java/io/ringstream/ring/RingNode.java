@@ -13,6 +13,7 @@ import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.metadata.StageAssignment;
 import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.loop.LoopRpc;
@@ -80,6 +81,7 @@ public final class RingNode {
       MetadataCache metadataCache,
       ControllerClient controller,
       DirectoryServer directory,
+      DiskLedger ledger,
       Counters counters) {
     // A node that has never run a head exports this counter too.
     counters.add(Metric.LINKS_ENTERED_TOTAL, 0);
@@ -93,6 +95,7 @@ public final class RingNode {
             controller,
             counters,
             folders,
+            ledger,
             stageCapacity);
     this.incarnation = incarnation;
     this.scrubEvery = config.scrubEvery();

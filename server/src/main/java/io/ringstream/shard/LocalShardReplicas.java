@@ -9,6 +9,7 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.ReplicaPlacement;
 import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.loop.LoopRpc;
@@ -67,7 +68,8 @@ public final class LocalShardReplicas {
   private final ControllerClient controller;
   private final AppendQueue.MemoryPool memoryPool;
   private final DedupSettings dedup;
-  private final LocalDiskRoom diskRoom;
+  private final DiskLedger ledger;
+  private final DiskReporter diskReporter;
   private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
   private long arrangedVersion;
   private long openings;
@@ -97,8 +99,10 @@ public final class LocalShardReplicas {
       ControllerClient controller,
       ForestMemoryLimits forest,
       DedupSettings dedup,
-      Supplier<NodeReport.Disk> disk) {
-    this.diskRoom = new LocalDiskRoom(disk);
+      Supplier<NodeReport.Disk> disk,
+      DiskLedger ledger) {
+    this.ledger = ledger;
+    this.diskReporter = new DiskReporter(disk);
     this.config = config;
     this.incarnation = incarnation;
     this.main = new LoopRpc(peers, loops.main());
@@ -142,7 +146,7 @@ public final class LocalShardReplicas {
   }
 
   public NodeReport.Disk diskReport() {
-    return diskRoom.report(
+    return diskReporter.report(
         () ->
             replicas.values().stream()
                 .map(replica -> replica.maintenance)
@@ -210,7 +214,7 @@ public final class LocalShardReplicas {
             metadataCache::metadata,
             dedup,
             config.scrubEvery(),
-            this::takeRoom,
+            bytes -> bytes <= ledger.availableBytes(DiskLedger.Priority.BACKGROUND),
             logs::trustsDisk),
         new ProducerMaintenance.Replica(
             shard,
@@ -314,7 +318,7 @@ public final class LocalShardReplicas {
                         replica.replicaHandle,
                         taken,
                         config.scrubEvery(),
-                        this::takeRoom);
+                        ledger);
                 replica.producerMaintenance = maintainProducers(shard, replica, taken);
                 new Indexer(
                     indexLoop,
@@ -323,15 +327,10 @@ public final class LocalShardReplicas {
                     Indexer.Settings.of(
                         WatermarkLinkReader.seedOf(metadataCache.metadata()),
                         config.budget().indexBytes()),
-                    this::takeRoom);
+                    ledger);
               }
             });
     shardLeader(shard, replica).ifPresent(ShardLeader::tick);
-  }
-
-  /** Logs that catch up take room between two measurements. Any thread may call. */
-  private boolean takeRoom(long bytes) {
-    return logs.leavesRoomFor(config.data(), bytes) && diskRoom.tryTake(bytes);
   }
 
   /** A sole member elects itself, so it must be sure that its group has not grown since. */

@@ -4,6 +4,8 @@ import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.MetadataCache;
+import io.ringstream.platform.disk.DiskLedger;
+import io.ringstream.platform.disk.DiskLedger.Priority;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.raft.RaftReplicaHandle;
 import io.ringstream.platform.raft.ReplicatedLog;
@@ -25,7 +27,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,7 @@ import org.slf4j.LoggerFactory;
 final class ReplicaMaintenance {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaMaintenance.class);
   private static final long IDLE_MILLIS = 300;
+  private static final long NO_ROOM_MILLIS = 1_000;
   private static final long FETCH_RANGE_MILLIS = 20_000;
   private static final long RANGE_BYTES = 2 << 20;
   private static final long REINDEX_MILLIS = 3_000;
@@ -54,7 +56,7 @@ final class ReplicaMaintenance {
   private final SetAsideLinks setAside;
   private final long scrubEveryMillis;
   private final BooleanSupplier isCurrent;
-  private final LongPredicate takeRoom;
+  private final StepReservation room;
   private final AtomicLong purgeSteps = new AtomicLong();
   private @Nullable Purge purge;
   private long scrubbedTo = Long.MAX_VALUE;
@@ -84,8 +86,8 @@ final class ReplicaMaintenance {
       RaftReplicaHandle<List<AppendResult>, ShardStateMachine> replicaHandle,
       RaftReplicaHandle.Open<List<AppendResult>, ShardStateMachine> taken,
       Duration scrubEvery,
-      LongPredicate takeRoom) {
-    this.takeRoom = takeRoom;
+      DiskLedger ledger) {
+    this.room = new StepReservation(ledger);
     this.shard = shard;
     this.maintenance = maintenance;
     this.metadataCache = metadataCache;
@@ -107,6 +109,7 @@ final class ReplicaMaintenance {
 
   /** Starts the most urgent piece of work, and comes back when that is done. */
   private void step() {
+    room.release();
     if (!isCurrent.getAsBoolean()) {
       return;
     }
@@ -122,7 +125,7 @@ final class ReplicaMaintenance {
         others.isEmpty()
             ? gaps.stream().filter(gap -> !readOwnCopy(gap).isEmpty()).findFirst()
             : Optional.empty();
-    if (restorable.isPresent()) {
+    if (restorable.isPresent() && room.tryTake(Priority.PURGE, RANGE_BYTES)) {
       restore(restorable.get());
     } else if (!gaps.isEmpty() && !others.isEmpty() && takeRoomForRange()) {
       // Each failure moves on to the next source, of which the last is this replica's own disk.
@@ -141,7 +144,7 @@ final class ReplicaMaintenance {
         rest();
       }
     } else {
-      if (!store.compactOnce()) {
+      if (!room.tryTake(Priority.FOREST, store.bytesToCompact()) || !store.compactOnce()) {
         scrub();
       }
       store.discardDamaged();
@@ -155,7 +158,7 @@ final class ReplicaMaintenance {
    * their copies in {@code aside/}, and those of a damaged file soon take the room of that.
    */
   private boolean takeRoomForRange() {
-    if (takeRoom.test(RANGE_BYTES)) {
+    if (room.tryTake(Priority.BACKGROUND, RANGE_BYTES)) {
       return true;
     }
     setAside.deleteReplaced(store, machine.history());
@@ -163,7 +166,7 @@ final class ReplicaMaintenance {
     if (damagedBytes == 0) {
       replacedDamagedBytes = 0;
     }
-    return replacedDamagedBytes < damagedBytes;
+    return replacedDamagedBytes < damagedBytes && room.tryTake(Priority.PURGE, RANGE_BYTES);
   }
 
   private int epoch() {
@@ -171,6 +174,7 @@ final class ReplicaMaintenance {
   }
 
   private void rest() {
+    room.release();
     maintenance.loop().after(IDLE_MILLIS, this::step);
   }
 
@@ -263,10 +267,15 @@ final class ReplicaMaintenance {
                 step();
               },
               _ -> rest());
-    } else if (purgeNextSegment(now, end)) {
-      purgeSteps.incrementAndGet();
-      maintenance.loop().execute(this::step);
-    } else if (!purgeIndex(now)) {
+    } else {
+      nextToPurge(now)
+          .ifPresentOrElse(segment -> purgeSegment(now, segment), () -> finishPurge(now, metadata));
+    }
+  }
+
+  private void finishPurge(Purge now, ClusterMetadata metadata) {
+    long end = now.rules.end();
+    if (!purgeIndex(now)) {
       purgeSteps.incrementAndGet();
       rest();
     } else if (end > 0 && !store.discardDamaged()) {
@@ -297,29 +306,31 @@ final class ReplicaMaintenance {
     }
   }
 
-  /** Purges the next segment. Returns false once none is left. */
-  private boolean purgeNextSegment(Purge now, long end) {
-    Optional<SegmentInfo> next =
-        store.segments().stream()
-            .filter(
-                segment ->
-                    segment.span().to() > now.purgedTo
-                        && segment.span().from() < end
-                        && now.rules.mayChange(segment))
-            .findFirst();
-    next.ifPresent(
-        segment -> {
-          try {
-            store.replaceChunks(segment, now.rules::purged);
-            now.purgedTo = segment.span().to();
-          } catch (MissingLinksException _) {
-            LOG.warn(
-                "Shard {} has a damaged segment at {}, which another replica will replace",
-                shard,
-                segment.span());
-          }
-        });
-    return next.isPresent();
+  private Optional<SegmentInfo> nextToPurge(Purge now) {
+    long end = now.rules.end();
+    return store.segments().stream()
+        .filter(segment -> segment.span().to() > now.purgedTo && segment.span().from() < end)
+        .filter(now.rules::mayChange)
+        .findFirst();
+  }
+
+  private void purgeSegment(Purge now, SegmentInfo segment) {
+    try {
+      if (!room.tryTakeForPurge(store, segment, now.rules)) {
+        maintenance.loop().after(NO_ROOM_MILLIS, this::step);
+        return;
+      }
+      store.replaceChunks(segment, now.rules::purged);
+      now.purgedTo = segment.span().to();
+    } catch (MissingLinksException _) {
+      LOG.warn(
+          "Shard {} has a damaged segment at {}, which another replica will replace",
+          shard,
+          segment.span());
+    }
+    room.release();
+    purgeSteps.incrementAndGet();
+    maintenance.loop().execute(this::step);
   }
 
   /**

@@ -94,6 +94,30 @@ class DiskRoomTest {
   }
 
   @Test
+  void aForestThatIsBuiltAgainIsChargedOnlyForTheLinksThatCameSince() {
+    var directory = new DirectoryAssignment(List.of(List.of(0, 1, 2)), 0, 0);
+    savedLinks = 30_000_000;
+    metadata = metadata.with(metadata.serving().with(directory).begunAt(savedLinks));
+    beat(200 * MB, 0, 1, 2, 3);
+    assertThat(room().credit(0, DiskCredit.NONE).covers(0, 50_000)).isTrue();
+
+    savedLinks += 500_000;
+
+    assertThat(room().credit(0, DiskCredit.NONE).covers(0, 1)).isFalse();
+  }
+
+  @Test
+  void anEmptyDiskWithRoomForItsReplicasStopsNoShard() {
+    beat(9_000 * MB, 0, 1, 2);
+    shardsOf(3)
+        .forEach(it -> liveness.noteSize(new NodeReport.ShardSize(it, 100 * MB, 1_000 * MB, 0)));
+
+    returnNode3Empty(3_100 * MB);
+
+    assertThat(shardsOf(3)).allMatch(it -> room().credit(it, DiskCredit.NONE).covers(MB, 1_000));
+  }
+
+  @Test
   void aBatchBeyondItsShardsShareGetsRoomOneAtATimeAndARefusalIsShown() {
     metadata =
         metadata.with(
@@ -127,16 +151,18 @@ class DiskRoomTest {
         metadata.with(
             metadata.serving().with(new DirectoryAssignment(List.of(List.of(1, 2, 3)), 0, 0)));
     beat(9_000 * MB, 0, 1, 2);
-    var emptyAndSmall = new NodeReport.Disk(0, false, 500 * MB, 100 * MB, List.of());
-    liveness.heard(
-        3,
-        new NodeReport(
-            3, 1, emptyAndSmall, 1, 0, List.of(), List.of(), List.of(), Status.Delays.NONE));
+    returnNode3Empty(500 * MB);
 
     for (int shard = 0; shard < 4; shard++) {
       assertThat(room().credit(shard, DiskCredit.NONE).covers(MB, 1_000))
           .isEqualTo(!shardsOf(3).contains(shard));
     }
+  }
+
+  private void returnNode3Empty(long freeBytes) {
+    var disk = new NodeReport.Disk(0, false, freeBytes, 100 * MB, List.of());
+    liveness.heard(
+        3, new NodeReport(3, 1, disk, 1, 0, List.of(), List.of(), List.of(), Status.Delays.NONE));
   }
 
   private void loseNode3(long freeBytes) {

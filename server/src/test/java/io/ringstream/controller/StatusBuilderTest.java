@@ -77,7 +77,8 @@ class StatusBuilderTest {
               CAPACITY,
               0,
               healthy.copies(),
-              List.of(new NodeReport.JournalStatus(serving.ringEpochId(), 1, Long.MAX_VALUE)),
+              List.of(
+                  new NodeReport.JournalStatus(serving.ringEpochId(), 1, Long.MAX_VALUE, false)),
               List.of(new NodeReport.Partition(serving.id(), 0, stages, 500, false)),
               Status.Delays.NONE));
 
@@ -173,7 +174,9 @@ class StatusBuilderTest {
         founded().groups().stream()
             .map(group -> new NodeReport.ReplicaStatus(group, true, true, Set.of(0), null))
             .toList(),
-        List.of(new NodeReport.JournalStatus(founded().serving().ringEpochId(), 0, Long.MAX_VALUE)),
+        List.of(
+            new NodeReport.JournalStatus(
+                founded().serving().ringEpochId(), 0, Long.MAX_VALUE, false)),
         List.of(),
         Status.Delays.NONE);
   }

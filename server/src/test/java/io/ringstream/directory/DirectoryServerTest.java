@@ -9,6 +9,7 @@ import io.ringstream.forest.StageLookupRange;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.config.Configs;
+import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.loop.ManualEventLoop;
@@ -54,7 +55,8 @@ class DirectoryServerTest {
             EventLoops.named(_ -> new BusyLoop(clock)),
             TestMetadata.metadataCache(data, metadata),
             new ForestMemoryLimits(10, 0, 0, 10),
-            () -> new NodeReport.Disk(0, false));
+            () -> new NodeReport.Disk(0, false),
+            DiskLedger.unlimited());
     clock.runFor(QUEUE_MILLIS);
   }
 

@@ -14,6 +14,9 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.TestMetadata;
+import io.ringstream.platform.disk.DiskLedger;
+import io.ringstream.platform.disk.DiskLedger.Priority;
+import io.ringstream.platform.disk.TestLedgers;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.ManualRpc;
@@ -36,6 +39,33 @@ class PartitionReplicaTest {
   private final ManualRpc peers = new ManualRpc();
   @TempDir private Path folder;
   private boolean mayGrow = true;
+  private long unusedBytes = 1L << 40;
+  private final DiskLedger ledger = TestLedgers.of(() -> unusedBytes);
+
+  @Test
+  void aFileThatDoesNotFitPausesTheReplicaUntilItDoes() throws IOException {
+    ClusterMetadata metadata = TestMetadata.laidOut(2, 1);
+    ForestGeneration generation =
+        metadata.serving().with(new DirectoryAssignment(List.of(List.of(0, 1)), 4, 4));
+    export(generation.id(), 4);
+    var store = new LocalPartitions(generation.id(), ONE_PARTITION, folder.resolve("forest"), 0);
+    unusedBytes = 0;
+    PartitionReplica replica = open(metadata, generation, store);
+    serveFetches();
+    assertThat(replica.report().paused()).isTrue();
+    assertThat(folder.resolve("forest/0")).isEmptyDirectory();
+
+    unusedBytes = 1L << 40;
+    long available = ledger.availableBytes(Priority.FOREST);
+    serveFetches();
+    loop.runFor(500);
+
+    assertThat(replica.report().stages()).isEqualTo(4);
+    assertThat(store.get(0, PartitionStore::runCount)).isEqualTo(1);
+    assertThat(ledger.availableBytes(Priority.FOREST)).isEqualTo(available);
+    replica.close();
+    store.close();
+  }
 
   @Test
   void aDiskAtItsReserveReplacesADamagedFileButTakesNoNewStage() throws IOException {
@@ -110,7 +140,7 @@ class PartitionReplicaTest {
         new LabelLookupClient(
             new LoopRpc(peers, loop), TestMetadata.metadataCache(folder, metadata), true);
     return new PartitionReplica(
-        lookups, store, generation, 0, Duration.ofSeconds(1), () -> mayGrow, () -> false);
+        lookups, store, generation, 0, Duration.ofSeconds(1), () -> mayGrow, ledger);
   }
 
   private void export(long generation, int stages) throws IOException {

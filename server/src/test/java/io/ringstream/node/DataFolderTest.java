@@ -1,9 +1,7 @@
 package io.ringstream.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.metadata.TestMetadata;
@@ -11,7 +9,9 @@ import io.ringstream.platform.config.Configs;
 import io.ringstream.platform.config.MemoryBudget;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.config.SecurityConfig;
+import io.ringstream.platform.disk.DiskLedger.Priority;
 import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.disk.FolderSize;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.raft.Syncs;
 import java.io.File;
@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DataFolderTest {
   @Test
@@ -51,17 +50,43 @@ class DataFolderTest {
         .contains("", "forest", "forest/1", "forest/1/0");
   }
 
-  /** Every write to that device fails as on a disk without a free byte. */
   @Test
-  @ExpectedToFail("A node that has filled its disk cannot start, and so cannot purge")
-  void aFolderOpensWithoutAFreeByte(@TempDir Path data) throws Exception {
-    Path full = Path.of("/dev/full");
-    assumeTrue(Files.isWritable(full));
-    var config = Configs.of("c", 0, TestMetadata.members(1), data, Duration.ZERO, Duration.ZERO);
-    new DataFolderIdentity("c", 0).write(data.resolve("identity"));
-    Files.createSymbolicLink(data.resolve("identity" + DurableFiles.TEMPORARY_SUFFIX), full);
+  void aStartWithoutAFreeByteDeletesTheBallastAndOnlyPurgesUntilItFitsAgain(@TempDir Path data)
+      throws Exception {
+    Path ballast = Files.write(data.resolve("disk-ballast"), new byte[4 << 20]);
+    Files.write(data.resolve("links"), new byte[16 << 20]);
+    var disk = new SmallDisk(data);
+    disk.foreignBytes = 80 << 20;
+    var loop = new ManualEventLoop();
 
-    assertThatNoException().isThrownBy(() -> new DataFolder(config, new ManualEventLoop()));
+    var folder = new DataFolder(limitedTo(Long.MAX_VALUE, data), disk, loop);
+    loop.runFor(2_000);
+
+    assertThat(ballast).doesNotExist();
+    assertThat(folder.disk().full()).isTrue();
+    assertThat(folder.ledger().tryReserve(Priority.JOURNAL, 1)).isEmpty();
+    assertThat(folder.ledger().availableBytes(Priority.PURGE)).isGreaterThan(3 << 20);
+
+    disk.foreignBytes = 0;
+    loop.runFor(2_000);
+
+    assertThat(ballast).hasSize(4 << 20);
+    assertThat(folder.disk().full()).isFalse();
+    assertThat(folder.ledger().tryReserve(Priority.JOURNAL, 1)).isPresent();
+  }
+
+  @Test
+  void theBallastStartsSmallAndGrowsWithTheDataToATwentiethOfTheDisk(@TempDir Path data)
+      throws Exception {
+    var loop = new ManualEventLoop();
+    new DataFolder(limitedTo(Long.MAX_VALUE, data), new SmallDisk(data), loop);
+    loop.runFor(1_000);
+    assertThat(data.resolve("disk-ballast")).hasSize(1 << 20);
+
+    Files.write(data.resolve("links"), new byte[30 << 20]);
+    loop.runFor(1_000);
+
+    assertThat(data.resolve("disk-ballast")).hasSize(5 << 20);
   }
 
   @ParameterizedTest
@@ -104,18 +129,6 @@ class DataFolderTest {
     assertThat(DataFolder.measure(data.toFile(), config).freeBytes())
         .isEqualTo(atRest)
         .isEqualTo(11 << 20);
-  }
-
-  @Test
-  void aJobThatOutgrowsTheReserveStillLeavesTheLastBytes(@TempDir Path data) throws Exception {
-    Path partition = Files.createDirectories(data.resolve("forest/1/0"));
-    Files.write(partition.resolve("0-4.run"), new byte[1 << 20]);
-    Files.write(partition.resolve("0-16.run.merge.tmp"), new byte[3 << 20]);
-
-    NodeReport.Disk disk = DataFolder.measure(data.toFile(), limitedTo(20 << 20, data));
-
-    assertThat(disk.isNearItsLastByte(1 << 20)).isFalse();
-    assertThat(disk.isNearItsLastByte(1 << 19)).isTrue();
   }
 
   /** A stage's journal and export take three times its memory, and nothing counts them ahead. */
@@ -164,6 +177,31 @@ class DataFolderTest {
         bytes,
         false,
         new SecurityConfig(null, null, false));
+  }
+
+  /** A disk of 100 MiB, which holds that folder and another program's files. */
+  @SuppressWarnings("serial")
+  private static final class SmallDisk extends File {
+    long foreignBytes;
+
+    SmallDisk(Path data) {
+      super(data.toString());
+    }
+
+    @Override
+    public long getTotalSpace() {
+      return 100 << 20;
+    }
+
+    @Override
+    public long getFreeSpace() {
+      return Math.max(0, getTotalSpace() - foreignBytes - FolderSize.upTo(this, Long.MAX_VALUE));
+    }
+
+    @Override
+    public long getUsableSpace() {
+      return getFreeSpace();
+    }
   }
 
   @SuppressWarnings("serial")

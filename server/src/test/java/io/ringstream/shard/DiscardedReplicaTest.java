@@ -11,6 +11,7 @@ import io.ringstream.metadata.ReplicaPlacement;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.model.Chunks;
 import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.disk.TestLedgers;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.raft.ManualLog;
@@ -355,7 +356,7 @@ class DiscardedReplicaTest {
         handle,
         handle.taken().orElseThrow(),
         Duration.ofDays(1),
-        _ -> hasRoom);
+        TestLedgers.of(() -> hasRoom ? 1L << 40 : 0));
     for (int round = 0; round < 20; round++) {
       loop.runFor(500);
       for (FetchRange fetch : peers.waiting(FetchRange.class)) {

@@ -16,6 +16,7 @@ import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.config.Configs;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.disk.ChecksummedFile;
+import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
@@ -63,7 +64,8 @@ class LocalShardReplicasTest {
         control,
         new ForestMemoryLimits(4, 0, 0, 1_000),
         DedupSettings.standard(loop::nowMillis),
-        () -> new NodeReport.Disk(0, false));
+        () -> new NodeReport.Disk(0, false),
+        DiskLedger.unlimited());
 
     loop.runFor(500);
     assertThat(replica).as("before control has answered").exists();
@@ -149,7 +151,8 @@ class LocalShardReplicasTest {
         new ControllerClient(config, new LoopRpc(peers, loop), metadataCache),
         new ForestMemoryLimits(4, 0, 0, 1_000),
         DedupSettings.standard(loop::nowMillis),
-        () -> new NodeReport.Disk(0, false));
+        () -> new NodeReport.Disk(0, false),
+        DiskLedger.unlimited());
 
     assertThatThrownBy(() -> loop.runFor(500)).hasMessageContaining("opening");
 

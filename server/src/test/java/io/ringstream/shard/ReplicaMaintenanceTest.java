@@ -17,6 +17,8 @@ import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.model.Chunk;
 import io.ringstream.model.Chunks;
+import io.ringstream.platform.disk.DiskLedger;
+import io.ringstream.platform.disk.TestLedgers;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.raft.LogEntryId;
@@ -56,6 +58,7 @@ class ReplicaMaintenanceTest {
   private static final long FED_LINKS = 100;
 
   private final ManualEventLoop loop = new ManualEventLoop();
+  private DiskLedger ledger = DiskLedger.unlimited();
   @TempDir private Path folder;
   private RaftReplicaHandle<List<AppendResult>, ShardStateMachine> replicaHandle;
   private ShardStateMachine machine;
@@ -157,6 +160,28 @@ class ReplicaMaintenanceTest {
     assertThat(Path.of(segment + ".damaged")).exists();
   }
 
+  @Test
+  void aPurgeWaitsForRoomForTheLinksThatStay() {
+    var unusedBytes = new AtomicInteger();
+    ledger = TestLedgers.of(unusedBytes::get);
+    Stores.save(machine.store(), 3, 1);
+
+    careAfter(Job.Kind.TAGGING, machine.store().end());
+    assertThat(machine.purgedThrough()).isZero();
+
+    unusedBytes.set(1 << 20);
+    loop.runFor(2_000);
+    assertThat(machine.purgedThrough()).isEqualTo(1);
+  }
+
+  @Test
+  void aPurgeThatKeepsNothingNeedsNoRoom() {
+    ledger = TestLedgers.of(() -> 0);
+    Stores.save(machine.store(), 3, 1);
+
+    purgeAfter(Job.Kind.CUT, machine.store().end());
+  }
+
   private Path saveDamagedSegment() throws IOException {
     Stores.save(machine.store(), 3, 1);
     machine.store().closeSegment();
@@ -230,7 +255,7 @@ class ReplicaMaintenanceTest {
         replicaHandle,
         replicaHandle.taken().orElseThrow(),
         Duration.ofDays(1),
-        _ -> true);
+        ledger);
     loop.runFor(1_000);
   }
 

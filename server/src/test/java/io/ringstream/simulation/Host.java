@@ -12,6 +12,7 @@ import io.ringstream.node.NodeEnvironment;
 import io.ringstream.platform.config.Configs;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.metrics.Counters;
 import io.ringstream.platform.raft.RecoveryEpoch;
@@ -117,6 +118,7 @@ final class Host implements ReplicatedLog.Factory {
                     world.nowMicros() < diskFullUntilMicros
                         ? new NodeReport.Disk(0.99, true)
                         : new NodeReport.Disk(0.1, false),
+                DiskLedger.unlimited(),
                 fleet.webhooks(),
                 new LatencyProbes.Machine(life.newLoop("probes", () -> 0), () -> 0, this::sync),
                 new Counters(),

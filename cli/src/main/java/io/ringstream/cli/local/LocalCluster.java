@@ -289,8 +289,11 @@ public final class LocalCluster {
     }
   }
 
-  /** Asks first, then kills: a paused process cannot hear the asking. */
-  /** A command that was killed just after a launch has left a node that the manifest lacks. */
+  /**
+   * Asks first, then kills: a paused process cannot hear the asking. Nodes are found by their
+   * arguments, because a command that was killed just after a launch has left one that the manifest
+   * lacks.
+   */
   private int end(List<Manifest.Node> nodes) throws InterruptedException {
     List<ProcessHandle> processes =
         ProcessHandle.allProcesses().filter(process -> isOneOf(nodes, process.info())).toList();

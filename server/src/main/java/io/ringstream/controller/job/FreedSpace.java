@@ -66,7 +66,9 @@ final class FreedSpace {
         counted.links() + saved - counted.fed(),
         // A merge's inputs outlive it for a moment, which is no reason to delete links.
         Collections.min(recentFills.values()),
-        disks(metadata).stream().anyMatch(NodeReport.Disk::full),
+        disks(metadata).stream().anyMatch(NodeReport.Disk::full)
+            // A disk that refuses a batch is full too, unless a cut has made room since.
+            || liveness.largeBatches().hasRefusedSince(lastUnpurgedMillis + MEASURED_WITHIN_MILLIS),
         nowMillis.getAsLong() - lastUnpurgedMillis < MEASURED_WITHIN_MILLIS);
   }
 

@@ -8,10 +8,10 @@ import io.ringstream.api.Token;
 import io.ringstream.controller.protocol.ControllerMessages;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.ControllerState;
-import io.ringstream.controller.state.ForestRoom;
 import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.controller.state.PausedForests;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobAndAuditArchive;
@@ -46,8 +46,6 @@ public final class JobScheduler {
 
   private static final long MAX_LIST_BYTES = 4 << 20;
 
-  private static final String NO_ROOM_TO_BUILD =
-      "The disks have no room for this job's forest. Nothing was changed: free some space, or order a cut that keeps far fewer entities.";
   private static final String NO_CAPACITY =
       "It would make the forest too large for the disks. Nothing was changed: order a cut or free some space, and try again.";
 
@@ -182,6 +180,8 @@ public final class JobScheduler {
     JobRecord next = metadata.currentJob().orElse(null);
     if (next != null) {
       ForestGeneration building = metadata.building();
+      Optional<Integer> nodeWithoutRoom =
+          Optional.ofNullable(building).flatMap(new PausedForests(liveness)::blockingNode);
       if (building == null) {
         start(pendingState, next);
       } else if (metadata.isReplacingForest()) {
@@ -192,8 +192,8 @@ public final class JobScheduler {
         }
       } else if (outgrowsTheDisks(pendingState, next, building)) {
         end(pendingState, next, new Failed(NO_CAPACITY));
-      } else if (new ForestRoom(liveness, metadata).leavesNoneFor(building)) {
-        end(pendingState, next, new Failed(NO_ROOM_TO_BUILD));
+      } else if (nodeWithoutRoom.isPresent()) {
+        end(pendingState, next, noRoomOn(nodeWithoutRoom.get()));
       } else if (exceedsItsLimit(next, pendingState.checkpoint(building).counts())) {
         failOverLimit(pendingState, next);
       } else if (metadata.leavesGroupsAlone(next)) {
@@ -319,6 +319,18 @@ public final class JobScheduler {
         && pendingState.metadata().workers().stream()
             .flatMap(node -> liveness.nodeReport(node).stream())
             .anyMatch(nodeReport -> nodeReport.disk().hasOnlyItsReserve());
+  }
+
+  /** Names the room that would restore the node's reserve and margin, which hold any cut. */
+  private Failed noRoomOn(int node) {
+    NodeReport.Disk disk = liveness.lastNodeReport(node).orElseThrow().disk();
+    long mebibytes = Math.max(1, Math.ceilDiv(disk.marginBytes() - disk.freeBytes(), 1 << 20));
+    return new Failed(
+        String.format(
+            Locale.ROOT,
+            "The disk of node %d has no room for this job's forest. Nothing was changed: free at least %,d MiB there, or order a cut that keeps far fewer entities.",
+            node,
+            mebibytes));
   }
 
   private static boolean exceedsItsLimit(JobRecord job, JobMatchCounts counts) {

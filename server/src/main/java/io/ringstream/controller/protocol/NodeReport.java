@@ -33,7 +33,8 @@ public record NodeReport(
    *
    * @param full it takes no more links; this comes a margin before {@code fill} reaches 1
    * @param unusedBytes what the file system has free, whatever the reserve and the limit
-   * @param lastBytes a job leaves this many unused, even if it has written more than the reserve
+   * @param reservedBytes the part of {@code freeBytes} that its ledger has given to writes under
+   *     way
    * @param shards what the replicas held at least, when the disk was measured
    */
   public record Disk(
@@ -42,7 +43,7 @@ public record NodeReport(
       long freeBytes,
       long marginBytes,
       long unusedBytes,
-      long lastBytes,
+      long reservedBytes,
       List<ShardSize> shards) {
     private static final long UNKNOWN_BYTES = 1L << 60;
 
@@ -57,13 +58,9 @@ public record NodeReport(
       this(fill, full, freeBytes, marginBytes, freeBytes, 0, shards);
     }
 
-    /** The cluster alone never takes a disk this far, while its forest fits. */
-    public boolean isNearItsLastByte() {
-      return isNearItsLastByte(unusedBytes);
-    }
-
-    public boolean isNearItsLastByte(long unusedBytesNow) {
-      return unusedBytesNow < (hasOnlyItsReserve() ? marginBytes : lastBytes);
+    /** How far the file system is into its margin, whatever the reserve and the limit. */
+    public long marginUsedBytes() {
+      return Math.max(0, marginBytes - unusedBytes);
     }
 
     public boolean hasOnlyItsReserve() {
@@ -82,8 +79,13 @@ public record NodeReport(
           .orElse(ShardSize.empty(shard));
     }
 
+    public Disk withLedger(long reserved, boolean onlyPurges) {
+      return new Disk(
+          fill, full || onlyPurges, freeBytes, marginBytes, unusedBytes, reserved, shards);
+    }
+
     public Disk including(List<ShardSize> sizes) {
-      return new Disk(fill, full, freeBytes, marginBytes, unusedBytes, lastBytes, sizes);
+      return new Disk(fill, full, freeBytes, marginBytes, unusedBytes, reservedBytes, sizes);
     }
   }
 
@@ -156,8 +158,12 @@ public record NodeReport(
    */
   public record Producers(double fill, boolean lost) {}
 
-  /** A journal, of which that many bytes are synced and known to be those of that ring epoch. */
-  public record JournalStatus(RingEpochId ringEpoch, int stage, long bytes) {}
+  /**
+   * A journal, of which that many bytes are synced and known to be those of that ring epoch.
+   *
+   * @param paused the disk has no room for more of it, or for the files of its sealed stage
+   */
+  public record JournalStatus(RingEpochId ringEpoch, int stage, long bytes, boolean paused) {}
 
   public Optional<ReplicaStatus> replica(int group) {
     return copies.stream().filter(replica -> replica.group() == group).findFirst();

@@ -4,6 +4,7 @@ import io.ringstream.api.Refusal;
 import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.controller.state.PausedForests;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.RingAssignment;
@@ -15,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -60,7 +62,9 @@ public final class RingReconciler {
         if (liveness.hasHeardFromAll(metadata)
             && metadata.workers().stream().anyMatch(liveness::isUp)) {
           RingCheckpoint nothing = RingCheckpoint.empty(metadata.shards().size());
-          layOut(pendingState, generation.with(directory.initial(metadata)), nothing, null);
+          ForestGeneration begun =
+              generation.begunAt(LongStream.of(pendingState.positions()).sum());
+          layOut(pendingState, begun.with(directory.initial(metadata)), nothing, null);
         }
       } else if (!generation.ring().assignments().stream()
           .allMatch(assignment -> isManned(metadata, assignment))) {
@@ -213,7 +217,10 @@ public final class RingReconciler {
         .anyMatch(assignment -> !metadata.isSlow(assignment.host()));
   }
 
-  /** Saves a checkpoint. It waits for every holder of a journal that is neither down nor slow. */
+  /**
+   * Saves a checkpoint. It waits for every holder of a journal that is not down, slow or out of
+   * room.
+   */
   private void saveCheckpoint(NextControllerState pendingState, ForestGeneration generation) {
     RingCheckpoint candidate = ringProgress.awaitingReplication(generation).orElse(null);
     if (candidate == null) {
@@ -223,9 +230,10 @@ public final class RingReconciler {
     for (int stage = first; stage < candidate.endStage(); stage++) {
       StageAssignment assignment = generation.ring().assignment(stage);
       for (int holder : assignment.holders()) {
-        boolean isExcused =
-            liveness.isDown(holder)
-                || (pendingState.metadata().isSlow(holder) && holder != assignment.host());
+        boolean lags =
+            pendingState.metadata().isSlow(holder)
+                || new PausedForests(liveness).hasPausedJournal(holder, generation, stage);
+        boolean isExcused = liveness.isDown(holder) || (lags && holder != assignment.host());
         if (!isExcused
             && !liveness.keeps(holder, generation.ringEpochId(), stage, candidate.extent(stage))) {
           return;

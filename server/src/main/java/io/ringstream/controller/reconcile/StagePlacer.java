@@ -93,6 +93,8 @@ final class StagePlacer {
   private static Comparator<Integer> healthyFirst(ClusterMetadata metadata, NodeLiveness liveness) {
     return Comparator.<Integer, Boolean>comparing(liveness::isSuspect)
         .thenComparing(metadata::isSlow)
+        .thenComparingLong(
+            node -> liveness.nodeReport(node).map(it -> it.disk().marginUsedBytes()).orElse(0L))
         .thenComparingInt(liveness::recentSlowLinks);
   }
 

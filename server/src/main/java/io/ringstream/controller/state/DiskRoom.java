@@ -13,10 +13,9 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * The room on each running node's disk at one moment, less all that the cluster has already
- * promised to write there: what its replicas of shards and partitions lack, and the forest of the
- * links that are acknowledged and not yet in the directory. Batches and new replicas get only what
- * is left.
+ * Shares out among batches and new replicas the room that the nodes' ledgers have left. It first
+ * subtracts what only the controller knows to be coming: what a node's replicas of shards and
+ * partitions lack, and the forest of the links that are acknowledged and not yet in the directory.
  */
 public final class DiskRoom {
   /** One replica of an entity in the directory takes up to 100 bytes, and a cut twice that. */
@@ -28,7 +27,6 @@ public final class DiskRoom {
   private static final long LINK_BYTES = 2 * ENTITY_BYTES;
 
   private static final double SHARE_TOLERANCE = 1e-9;
-  private static final long INDEX_BYTES_PER_LINK = 12;
 
   /** About the most that a shard's log holds besides its segments. */
   private static final long LOG_BYTES = 32 << 20;
@@ -56,6 +54,7 @@ public final class DiskRoom {
 
     Account(NodeReport.Disk disk) {
       this.disk = disk;
+      this.promisedBytes = disk.reservedBytes();
     }
   }
 
@@ -91,7 +90,10 @@ public final class DiskRoom {
     int firstUnretired = Math.max(reached.firstStage(), metadata.serving().directory().retired());
     long sealedBlocks =
         IntStream.range(firstUnretired, reached.endStage() - 1).mapToLong(reached::blocks).sum();
-    long bytes = sealedBlocks * ENTITY_BYTES + Math.max(0, savedLinks - reached.fed()) * LINK_BYTES;
+    // A forest that is built again takes in a whole history, whose links share their entities. Only
+    // the links that were admitted since it began have been promised two entities each.
+    long firstPromised = Math.max(reached.fed(), metadata.serving().earlierLinks());
+    long bytes = sealedBlocks * ENTITY_BYTES + Math.max(0, savedLinks - firstPromised) * LINK_BYTES;
     accounts.values().forEach(it -> it.promisedBytes += (long) (bytes * it.forestShare));
   }
 
@@ -117,7 +119,7 @@ public final class DiskRoom {
   /** Whether the node could take a replica of that shard, and then still take links. */
   public boolean fitsShard(int node, int shard) {
     return metadata.placement(shard).holders().contains(node)
-        || fits(node, bytesToCopy(shardSizes[shard], ShardSize.empty(shard)));
+        || fits(node, withLog(shardSizes[shard].bytes()));
   }
 
   /**
@@ -231,17 +233,30 @@ public final class DiskRoom {
       }
     }
     shardSizes[shard] = size;
-    for (Account account : accountsOf(shard)) {
-      account.shards++;
-      account.promisedBytes += bytesToCopy(size, account.disk.sizeOf(shard));
+    for (int node : metadata.placement(shard).target()) {
+      Account account = accounts.get(node);
+      if (account != null) {
+        ShardSize held = account.disk.sizeOf(shard);
+        // Replicas purge and repack at different times, so one that lacks nothing may be smaller.
+        long lacking =
+            held.positions() >= size.positions() ? 0 : Math.max(0, size.bytes() - held.bytes());
+        account.shards++;
+        account.promisedBytes += isCatchingUp(node, shard) ? lacking : withLog(lacking);
+      }
     }
   }
 
-  /** Replicas purge and repack at different times, so one that lacks nothing may be smaller. */
-  private static long bytesToCopy(ShardSize whole, ShardSize held) {
-    long links = whole.positions() - held.positions();
-    long bytes = links <= 0 ? 0 : Math.max(0, whole.bytes() - held.bytes());
-    return bytes + Math.min(bytes, LOG_BYTES) + Math.clamp(links * INDEX_BYTES_PER_LINK, 0, bytes);
+  /** Such a replica fills its gaps without its log, and reserves room for any entries itself. */
+  private boolean isCatchingUp(int node, int shard) {
+    return liveness
+        .nodeReport(node)
+        .flatMap(report -> report.replica(shard))
+        .filter(NodeReport.ReplicaStatus::complete)
+        .isEmpty();
+  }
+
+  private static long withLog(long bytes) {
+    return bytes + Math.min(bytes, LOG_BYTES);
   }
 
   private void countPartitions(ForestGeneration generation) {

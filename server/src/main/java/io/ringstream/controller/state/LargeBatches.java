@@ -2,6 +2,7 @@ package io.ringstream.controller.state;
 
 import io.ringstream.controller.protocol.DiskCredit;
 import io.ringstream.controller.protocol.DiskDemand;
+import io.ringstream.platform.disk.DiskLedger.Reservation;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -61,6 +62,11 @@ public final class LargeBatches {
             (long) Math.ceil(granted * whole.bytes()), (long) Math.ceil(granted * whole.links()));
     reservations.put(shard, new Reservation(credit, end, now + RESERVED_MILLIS));
     return credit;
+  }
+
+  /** Whether a batch was lately refused for lack of room, and after that time. */
+  public boolean hasRefusedSince(long millis) {
+    return refusedMillis > millis && latelyRefused().isPresent();
   }
 
   /** The links of a batch that was lately refused because no disk's room could hold it. */

@@ -30,6 +30,7 @@ public final class PagedFileWriter implements AutoCloseable {
   private final Durability durability;
   private final FileChannel channel;
   private long pages = 1;
+  private long writtenBytes;
   private long unsyncedBytes;
 
   /** Whether the finished file must survive a power loss. */
@@ -57,11 +58,16 @@ public final class PagedFileWriter implements AutoCloseable {
     }
   }
 
+  public long writtenBytes() {
+    return writtenBytes;
+  }
+
   /** Writes pages that already have their checksums. */
   public void writePages(long first, byte[] bytes, int length) {
     try {
       FileIo.write(
           channel.position(first * PagedFile.PAGE_BYTES), ByteBuffer.wrap(bytes, 0, length));
+      writtenBytes += length;
       unsyncedBytes += length;
       if (durability == Durability.SYNCED && unsyncedBytes >= SYNC_EVERY_BYTES) {
         channel.force(false);

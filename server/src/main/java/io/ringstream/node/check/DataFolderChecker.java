@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * Verifies a node's data folder in one pass.
  *
  * <pre>
- * identity, cluster-id, plan, audit-mark, lock, probe
+ * identity, cluster-id, plan, audit-mark, lock, probe, disk-ballast
  * control/log/…                      a Raft log, its vote and its snapshot
  * history/orders/…, history/audit/…  settled jobs, and the audit log
  * shard-N/log/…, links/…, purged     the same, and the segments up to that snapshot

@@ -1,5 +1,6 @@
 package io.ringstream.platform.raft;
 
+import io.ringstream.platform.disk.DiskLedger.Reservation;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.raft.RaftMessages.AppendErasure;
 import io.ringstream.platform.raft.RaftMessages.AskHolds;
@@ -12,6 +13,7 @@ import io.ringstream.platform.raft.RaftMessages.TermConfirmed;
 import io.ringstream.platform.raft.RaftMessages.Vote;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -53,7 +55,7 @@ final class RaftRpcHandler {
   private final MembershipElections elections;
   private final Supplier<RaftServer.Division> division;
   private final LoopRpc endpoint;
-  private final CatchUpRoom room;
+  private final LogReservations room;
   private final Semaphore following = new Semaphore(1);
   private final AtomicBoolean askedForSnapshot = new AtomicBoolean();
   private boolean isShortOfRoom;
@@ -75,7 +77,7 @@ final class RaftRpcHandler {
       MembershipElections elections,
       Supplier<RaftServer.Division> division,
       LoopRpc endpoint,
-      CatchUpRoom room) {
+      LogReservations room) {
     this.room = room;
     this.group = group;
     this.server = server;
@@ -189,7 +191,7 @@ final class RaftRpcHandler {
               owedSinceMillis = endpoint.loop().nowMillis();
               owedIndex = request.getLeaderCommit();
             }
-            yield hasRoomFor(request) ? append(request) : appendNothing(request);
+            yield appendIfItFits(request);
           }
           case INSTALL_SNAPSHOT -> {
             var request = InstallSnapshotRequestProto.parseFrom(call.proto());
@@ -207,14 +209,28 @@ final class RaftRpcHandler {
     return new RaftReply(fence.own(), reply.toByteArray());
   }
 
-  /** The controller's log is small, and a member that lags in it would weaken the whole cluster. */
-  private boolean hasRoomFor(AppendEntriesRequestProto request) {
-    return group < 0
+  /**
+   * Entries that were committed without this member need room. New ones have credit from the
+   * controller. The controller's own log is small, and a member that lags in it would weaken the
+   * whole cluster.
+   */
+  private AppendEntriesReplyProto appendIfItFits(AppendEntriesRequestProto request)
+      throws IOException {
+    if (group < 0
         || request.getEntriesCount() == 0
-        || request.getEntries(0).getIndex() > request.getLeaderCommit()
-        || room.fitsEntries(
-            request.getSerializedSize(),
-            request.getEntriesList().getLast().getIndex() >= request.getLeaderCommit());
+        || request.getEntries(0).getIndex() > request.getLeaderCommit()) {
+      return append(request);
+    }
+    boolean areTheLast = request.getEntriesList().getLast().getIndex() >= request.getLeaderCommit();
+    Optional<Reservation> reserved = room.tryReserve(request.getSerializedSize(), areTheLast);
+    if (reserved.isEmpty()) {
+      return appendNothing(request);
+    }
+    try (var _ = reserved.get()) {
+      AppendEntriesReplyProto reply = append(request);
+      room.noteAppended(request.getSerializedSize());
+      return reply;
+    }
   }
 
   /**

@@ -82,7 +82,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
       ReplicatedStateMachine<R> machine,
       LoopRpc endpoint,
       Executor blocking,
-      CatchUpRoom room)
+      LogReservations room)
       throws IOException {
     this.group = group;
     this.endpoint = endpoint;

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.base.Throwables;
 import io.ringstream.platform.disk.CorruptFileException;
+import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.raft.RaftMessages.AppendErasure;
@@ -21,7 +22,6 @@ import io.ringstream.platform.raft.ReplicatedLog.Growth;
 import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -32,7 +32,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,11 +39,12 @@ import org.slf4j.LoggerFactory;
 public final class RatisLogFactory implements ReplicatedLog.Factory {
   private static final Logger LOG = LoggerFactory.getLogger(RatisLogFactory.class);
   private static final long ASK_MILLIS = 3_000;
+  private static final long RECOUNT_EVERY_MILLIS = 250;
   private static final long SWEEP_EVERY_MILLIS = 10_000;
 
   private final LoopRpc endpoint;
   private final boolean trustDisk;
-  private final ToLongFunction<File> freeBytes;
+  private final LogReservations room;
   private final Map<Integer, RatisLog<?>> logs = new ConcurrentHashMap<>();
 
   // Ratis blocks while it syncs. Threads are bounded: a peer has one call a group under way.
@@ -55,17 +55,18 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
     R on(RatisLog<?> log) throws IOException;
   }
 
-  public RatisLogFactory(LoopRpc endpoint, boolean trustDisk) {
-    this(endpoint, trustDisk, File::getUsableSpace);
+  RatisLogFactory(LoopRpc endpoint, boolean trustDisk) {
+    this(endpoint, trustDisk, DiskLedger.unlimited());
   }
 
-  RatisLogFactory(LoopRpc endpoint, boolean trustDisk, ToLongFunction<File> freeBytes) {
-    this.freeBytes = freeBytes;
+  public RatisLogFactory(LoopRpc endpoint, boolean trustDisk, DiskLedger ledger) {
+    this.room = new LogReservations(ledger, this::unappliedBytes);
     this.endpoint = endpoint;
     this.trustDisk = trustDisk;
     // A log that has left this node would otherwise retain its state machine, and with it a shard's
     // deduplication table.
     endpoint.loop().every(SWEEP_EVERY_MILLIS, () -> logs.values().removeIf(log -> !log.isAlive()));
+    recountLater();
     Rpc peers = endpoint.peers();
     peers.serve(RaftCall.class, call -> run(call.group(), log -> log.responder().handle(call)));
     peers.serve(AskVote.class, ask -> run(ask.group(), log -> log.responder().vote(ask)));
@@ -187,9 +188,20 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
     return its.membersIndex() >= 0 && its.electorates().stream().allMatch(all -> all.size() > 1);
   }
 
-  @Override
-  public boolean leavesRoomFor(Path folder, long bytes) {
-    return new CatchUpRoom(folder.toFile(), freeBytes, logs.values()).fits(bytes);
+  private long unappliedBytes() {
+    return logs.values().stream().mapToLong(log -> log.machine().unappliedBytes()).sum();
+  }
+
+  private void recountLater() {
+    Runnable recount =
+        () -> {
+          try {
+            room.recount();
+          } finally {
+            endpoint.loop().execute(this::recountLater);
+          }
+        };
+    endpoint.loop().after(RECOUNT_EVERY_MILLIS, () -> blocking.execute(recount));
   }
 
   @Override
@@ -227,7 +239,6 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
       recovery.carryOut(epoch);
     }
     RaftLogVerifier.dropOvertakenFiles(folder);
-    var room = new CatchUpRoom(folder.toFile(), freeBytes, logs.values());
     var log =
         new RatisLog<>(
             group, folder, members, epoch, copy, snapshotBytes, machine, endpoint, blocking, room);
@@ -238,6 +249,7 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
       throw failure;
     }
     logs.put(group, log);
+    room.recount();
     return log;
   }
 

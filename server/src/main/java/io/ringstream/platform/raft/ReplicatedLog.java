@@ -103,11 +103,6 @@ public interface ReplicatedLog<R> {
 
   /** Opens logs. */
   interface Factory {
-    /** Whether that folder's disk has those bytes now, beside what the logs have yet to apply. */
-    default boolean leavesRoomFor(Path folder, long bytes) {
-      return true;
-    }
-
     /**
      * Opens a log, and blocks while it reads the disk.
      *

@@ -3,9 +3,12 @@ package io.ringstream.ring.stage;
 import io.ringstream.forest.journal.JournalOffset;
 import io.ringstream.forest.journal.StageJournal;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.platform.disk.DiskLedger.Priority;
+import io.ringstream.platform.disk.DiskLedger.Reservation;
 import io.ringstream.ring.protocol.RingContext;
 import io.ringstream.ring.protocol.RingMessages.FetchJournal;
 import io.ringstream.ring.protocol.RingMessages.JournalChunk;
+import java.util.Optional;
 
 /** Replicates a stage's journal from its host, during one ring epoch. */
 final class JournalFollower {
@@ -19,6 +22,9 @@ final class JournalFollower {
   private final Runnable onCaughtUp;
   private State state = State.SCANNING;
   private boolean requesting;
+
+  /** The size of the frames that the disk last had no room for, or 0 if it took the last. */
+  private long refusedBytes;
 
   private enum State {
     /** The follower is finding the valid prefix of its local file. */
@@ -51,9 +57,14 @@ final class JournalFollower {
     return state == State.FOLLOWING || state == State.COMPLETE;
   }
 
+  /** Whether it waits for room on the disk. Checkpoints then do not wait for it. */
+  boolean isPaused() {
+    return refusedBytes > 0 && refusedBytes > context.ledger().availableBytes(Priority.JOURNAL);
+  }
+
   /** Asks the host for whatever is new, unless a request is under way. */
   void poll() {
-    if (requesting || (state != State.UNCONFIRMED && state != State.FOLLOWING)) {
+    if (requesting || (state != State.UNCONFIRMED && state != State.FOLLOWING) || isPaused()) {
       return;
     }
     requesting = true;
@@ -68,7 +79,7 @@ final class JournalFollower {
             copied -> {
               requesting = false;
               if (state != State.CLOSED && journal.end().equals(request.from())) {
-                append(copied);
+                appendIfItFits(copied);
               }
             },
             _ -> requesting = false);
@@ -95,6 +106,17 @@ final class JournalFollower {
     } else {
       truncate(sound);
       poll();
+    }
+  }
+
+  private void appendIfItFits(JournalChunk copied) {
+    long bytes = copied.frames() == null ? 0 : copied.frames().bytes().length;
+    Optional<Reservation> room = context.ledger().tryReserve(Priority.JOURNAL, bytes);
+    refusedBytes = room.isEmpty() ? bytes : 0;
+    if (room.isPresent()) {
+      try (var _ = room.get()) {
+        append(copied);
+      }
     }
   }
 

@@ -6,10 +6,12 @@ import io.ringstream.forest.SealedStageWriter;
 import io.ringstream.forest.Stage;
 import io.ringstream.forest.journal.CorruptJournalException;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.platform.disk.DiskLedger.Reservation;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.ring.protocol.RingContext;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,9 @@ final class StageExporter {
    */
   private static final int RING_MESSAGES_PER_STEP = 2;
 
+  private static final long MAX_BYTES_PER_BLOCK = 100;
+
+  private final RingContext context;
   private final EventLoop loop;
   private final long generation;
   private final DirectoryPartitioner partitioning;
@@ -33,7 +38,10 @@ final class StageExporter {
   private final Path folder;
   private final BooleanSupplier hasRingMessages;
   private final Consumer<String> onDamage;
-  private @Nullable SealedStageWriter running;
+  private @Nullable Export running;
+  private boolean lacksRoom;
+
+  private record Export(SealedStageWriter writer, Reservation room) {}
 
   StageExporter(
       RingContext context,
@@ -43,6 +51,7 @@ final class StageExporter {
       BooleanSupplier hasRingMessages,
       Consumer<String> onDamage) {
     this.hasRingMessages = hasRingMessages;
+    this.context = context;
     this.loop = context.loop();
     this.generation = generation.id();
     this.partitioning = generation.directory().partitioning();
@@ -54,10 +63,19 @@ final class StageExporter {
   /** A file that a replica found damaged has been deleted, and then all are written again. */
   void ensureExported() {
     if (running == null && !isComplete()) {
-      ForestFolders.create(folder);
-      running = stage.export(generation, partitioning, folder);
-      step(running, 0);
+      Optional<Reservation> room =
+          context.tryReserveAsHost(generation, stage.stats().blocks() * MAX_BYTES_PER_BLOCK);
+      lacksRoom = room.isEmpty();
+      if (room.isPresent()) {
+        ForestFolders.create(folder);
+        running = new Export(stage.export(generation, partitioning, folder), room.get());
+        step(running.writer(), 0);
+      }
     }
+  }
+
+  boolean lacksRoom() {
+    return lacksRoom;
   }
 
   /**
@@ -65,7 +83,8 @@ final class StageExporter {
    */
   void close() {
     if (running != null) {
-      running.close();
+      running.writer().close();
+      running.room().close();
       running = null;
     }
   }
@@ -76,7 +95,7 @@ final class StageExporter {
   }
 
   private void step(SealedStageWriter export, int turnsGiven) {
-    if (running != export) {
+    if (running == null || running.writer() != export) {
       return;
     }
     if (turnsGiven < RING_MESSAGES_PER_STEP && hasRingMessages.getAsBoolean()) {
@@ -87,6 +106,7 @@ final class StageExporter {
       if (export.step()) {
         close();
       } else {
+        running.room().noteWritten(export.writtenBytes());
         loop.execute(() -> step(export, 0));
       }
     } catch (CorruptJournalException damage) {

@@ -121,8 +121,16 @@ public final class StageReplica {
   }
 
   public Optional<NodeReport.JournalStatus> report() {
-    return isConfirmed()
-        ? Optional.of(new NodeReport.JournalStatus(generation.ringEpochId(), index, syncedBytes))
+    boolean isPaused =
+        switch (role) {
+          case Hosting(StageRunner runner) -> runner.isPaused();
+          case Following(JournalFollower follower) -> follower.isPaused();
+          case Idle _, Closed _ -> false;
+        };
+    long bytes = isConfirmed() ? syncedBytes : 0;
+    return isConfirmed() || isPaused
+        ? Optional.of(
+            new NodeReport.JournalStatus(generation.ringEpochId(), index, bytes, isPaused))
         : Optional.empty();
   }
 
@@ -195,7 +203,7 @@ public final class StageReplica {
       return;
     }
     switch (role) {
-      case Hosting(StageRunner runner) -> runner.export();
+      case Hosting(StageRunner runner) -> runner.tick();
       case Following(JournalFollower follower) -> follower.poll();
       case Idle _, Closed _ -> {}
     }

@@ -10,6 +10,7 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.RingAssignment;
 import io.ringstream.metadata.RingEpochId;
+import io.ringstream.platform.disk.DiskLedger.Reservation;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.ring.protocol.RingContext;
 import io.ringstream.ring.protocol.RingMessages.RingMessage;
@@ -34,6 +35,9 @@ import org.slf4j.LoggerFactory;
 public final class StageRunner {
   private static final Logger LOG = LoggerFactory.getLogger(StageRunner.class);
 
+  /** A label adds at most one block and one join to the journal, each of up to 26 bytes. */
+  private static final long MAX_JOURNAL_BYTES_PER_LABEL = 52;
+
   private final RingContext context;
   private final RingEpochId ringEpoch;
   private final int head;
@@ -50,6 +54,7 @@ public final class StageRunner {
   private long nextSequence = -1;
 
   private boolean workIsQueued;
+  private boolean journalLacksRoom;
   private boolean hasSentOn;
   private boolean hasAskedForSuccessor;
 
@@ -109,8 +114,16 @@ public final class StageRunner {
     }
   }
 
-  /** Exports a sealed stage's files, if necessary, for the replicas to fetch. */
-  void export() {
+  /** Whether the stage waits for room on the disk. */
+  boolean isPaused() {
+    return journalLacksRoom || exporter.lacksRoom();
+  }
+
+  /** Tries again what had no room, and exports a sealed stage's files for the replicas to fetch. */
+  void tick() {
+    if (journalLacksRoom) {
+      queueWork();
+    }
     if (state == State.RUNNING && stage.isSealed()) {
       exporter.ensureExported();
     }
@@ -149,11 +162,26 @@ public final class StageRunner {
 
   private void work() {
     workIsQueued = false;
-    RingMessage ringMessage = state == State.RUNNING ? inbox.remove(nextSequence) : null;
+    RingMessage ringMessage = state == State.RUNNING ? inbox.get(nextSequence) : null;
     if (ringMessage == null) {
       return;
     }
-    nextSequence++;
+    long labels =
+        stage.isSealed() ? 0 : ringMessage.bundles().stream().mapToLong(Bundle::labelsIn).sum();
+    Optional<Reservation> room =
+        context.tryReserveAsHost(
+            ringEpoch.generation(),
+            Math.min(labels, context.stageCapacity()) * MAX_JOURNAL_BYTES_PER_LABEL);
+    journalLacksRoom = room.isEmpty();
+    if (room.isPresent()) {
+      try (var _ = room.get()) {
+        inbox.remove(nextSequence++);
+        handle(ringMessage);
+      }
+    }
+  }
+
+  private void handle(RingMessage ringMessage) {
     List<byte[]> onward = pass(ringMessage.bundles());
     List<EntityLookup> entityLookups =
         ringMessage.entityLookups().stream().map(stage::pass).toList();

@@ -44,6 +44,10 @@ final class IndexRunMerger implements AutoCloseable {
                 inputs.stream().mapToLong(IndexRun::latestMillis).max().orElseThrow()));
   }
 
+  long writtenBytes() {
+    return writer.writtenBytes();
+  }
+
   /** Whether a purge has made this merge obsolete. */
   boolean isObsolete() {
     return index.isObsolete(writer.run());

@@ -59,6 +59,10 @@ final class IndexRunWriter implements AutoCloseable {
     this.channel = channel;
   }
 
+  long writtenBytes() {
+    return flushedBytes;
+  }
+
   IndexRun run() {
     return run;
   }

@@ -1,5 +1,8 @@
 package io.ringstream.shard.index;
 
+import io.ringstream.platform.disk.DiskLedger;
+import io.ringstream.platform.disk.DiskLedger.Priority;
+import io.ringstream.platform.disk.DiskLedger.Reservation;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.MissingLinksException;
@@ -9,7 +12,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,17 +28,16 @@ public final class Indexer {
   private static final int READ_LINKS = 8192;
   private static final int MAX_BYTES_PER_LINK = 64;
 
-  /** Room that the index leaves on the disk, so that it never takes the log's last bytes. */
-  private static final long RESERVE_BYTES = 64 << 20;
-
   private final EventLoop loop;
   private final LinkStore store;
   private final LinkIndex index;
   private final Settings settings;
-  private final LongPredicate takeRoom;
+  private final DiskLedger ledger;
 
-  private @Nullable IndexRunMerger merge;
+  private @Nullable Merge merge;
   private long tailSinceMillis;
+
+  private record Merge(IndexRunMerger merger, Reservation room) {}
 
   /**
    * When new links are indexed, and how.
@@ -54,10 +55,10 @@ public final class Indexer {
     }
   }
 
-  /** Works on {@code loop} until the index is closed. It waits while {@code takeRoom} refuses. */
+  /** Works on {@code loop} until the index is closed. It waits while the disk has no room. */
   public Indexer(
-      EventLoop loop, LinkStore store, LinkIndex index, Settings settings, LongPredicate takeRoom) {
-    this.takeRoom = takeRoom;
+      EventLoop loop, LinkStore store, LinkIndex index, Settings settings, DiskLedger ledger) {
+    this.ledger = ledger;
     this.loop = loop;
     this.store = store;
     this.index = index;
@@ -75,7 +76,7 @@ public final class Indexer {
       }
       // A purge waits for an obsolete merge's temporary file, so that must be deleted even if
       // building fails.
-      if (merge != null && merge.isObsolete()) {
+      if (merge != null && merge.merger().isObsolete()) {
         endMerge();
       }
       boolean built = build();
@@ -99,7 +100,13 @@ public final class Indexer {
     if (span == null) {
       return false;
     }
-    requireDisk(Math.min(settings.builderBytes(), span.length() * MAX_BYTES_PER_LINK));
+    try (var _ = reserve(Math.min(settings.builderBytes(), span.length() * MAX_BYTES_PER_LINK))) {
+      writeRun(span, purgedThrough);
+    }
+    return true;
+  }
+
+  private void writeRun(PositionRange span, int purgedThrough) throws IOException {
     var builder =
         new IndexRunBuilder(settings.seed(), index.nextSerial(), span.from(), purgedThrough);
     for (long at = span.from(); at < span.to() && !isFull(builder); ) {
@@ -117,7 +124,6 @@ public final class Indexer {
     } finally {
       index.abandon(writer);
     }
-    return true;
   }
 
   private boolean isFull(IndexRunBuilder builder) {
@@ -171,12 +177,18 @@ public final class Indexer {
       for (IndexRun input : inputs) {
         bytes += index.fileBytes(input);
       }
-      requireDisk(bytes);
-      merge = new IndexRunMerger(index, inputs);
+      Reservation room = reserve(bytes);
+      try {
+        merge = new Merge(new IndexRunMerger(index, inputs), room);
+      } catch (IOException failure) {
+        room.close();
+        throw failure;
+      }
     }
     boolean ended = true;
     try {
-      ended = merge.step();
+      ended = merge.merger().step();
+      merge.room().noteWritten(merge.merger().writtenBytes());
     } finally {
       if (ended) {
         endMerge();
@@ -186,10 +198,11 @@ public final class Indexer {
   }
 
   private void endMerge() throws IOException {
-    IndexRunMerger ended = merge;
+    Merge ended = merge;
     merge = null;
     if (ended != null) {
-      ended.close();
+      ended.room().close();
+      ended.merger().close();
     }
   }
 
@@ -197,9 +210,9 @@ public final class Indexer {
     return runs.stream().filter(run -> !index.isObsolete(run)).toList();
   }
 
-  private void requireDisk(long bytes) throws IOException {
-    if (index.usableDiskBytes() < bytes + RESERVE_BYTES || !takeRoom.test(bytes)) {
-      throw new IOException("the disk is nearly full");
-    }
+  private Reservation reserve(long bytes) throws IOException {
+    return ledger
+        .tryReserve(Priority.BACKGROUND, bytes)
+        .orElseThrow(() -> new IOException("the disk is nearly full"));
   }
 }

@@ -250,10 +250,6 @@ public final class LinkIndex implements AutoCloseable {
     }
   }
 
-  long usableDiskBytes() throws IOException {
-    return Files.getFileStore(directory).getUsableSpace();
-  }
-
   long fileBytes(IndexRun run) throws IOException {
     return Files.size(fileOf(run));
   }

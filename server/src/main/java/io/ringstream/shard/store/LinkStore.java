@@ -209,6 +209,14 @@ public final class LinkStore implements AutoCloseable {
     return rewriter.rewrite(segment.span(), change);
   }
 
+  /** The size of the segments that {@link #compactOnce} would rewrite next. */
+  public long bytesToCompact() {
+    return CompactionPolicy.next(closed.segments()).stream()
+        .flatMap(due -> segments().stream().filter(segment -> segment.span().overlaps(due)))
+        .mapToLong(SegmentInfo::bytes)
+        .sum();
+  }
+
   /** Repacks one segment of small chunks, or merges a run of tiny ones. False if none is due. */
   public boolean compactOnce() {
     return rewriter.compactOnce();

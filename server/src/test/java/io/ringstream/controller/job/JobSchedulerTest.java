@@ -15,7 +15,6 @@ import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.forest.ForestTotals;
-import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobAndAuditArchive;
@@ -31,12 +30,10 @@ import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.StringExpr;
 import io.ringstream.service.Author;
 import io.ringstream.watch.WatchState;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobSchedulerTest {
   private final NodeLiveness liveness = new NodeLiveness(() -> 0);
@@ -99,28 +96,6 @@ class JobSchedulerTest {
   }
 
   @Test
-  void aCutFailsBeforeItFillsDisksThatTheServingForestDoesNotFit() {
-    placeLargeCut(1);
-    reconciler.reconcile(pendingState, _ -> true);
-    ClusterMetadata metadata = pendingState.metadata();
-    var host = new StageAssignment(0, 1, List.of());
-    var full = new RingAssignment(host, 0, Collections.nCopies(metadata.maxStages(), host));
-    var directory = new DirectoryAssignment(List.of(List.of(0)), 1, 0);
-    pendingState.revise(
-        metadata
-            .with(metadata.serving().with(full).with(directory))
-            .with(requireNonNull(metadata.building()).with(directory)));
-
-    reconcileWithUnused(100, metadata.serving(), true);
-    reconcileWithUnused(40, metadata.serving(), false);
-    assertThat(pendingState.metadata().building()).isNotNull();
-    reconcileWithUnused(40, metadata.serving(), true);
-
-    assertThat(pendingState.metadata().jobs().getLast().state())
-        .isInstanceOf(JobRecord.Failed.class);
-  }
-
-  @Test
   void aCutFailsIfNoReplicaHasRoomForItsForest() {
     placeLargeCut(1);
     reconciler.reconcile(pendingState, _ -> true);
@@ -137,14 +112,24 @@ class JobSchedulerTest {
   }
 
   @Test
-  @ExpectedToFail("A cut begins on a disk that has no room for its journals, and stops the node")
-  void aCutFailsIfADiskHasNoRoomForItsJournals() {
+  void aCutFailsIfADiskHasNoRoomForItsJournalsAndSaysWhatItNeeds() {
     placeLargeCut(1);
     reconciler.reconcile(pendingState, _ -> true);
+    var host = new StageAssignment(0, 1, List.of(1));
+    ForestGeneration building =
+        requireNonNull(pendingState.metadata().building())
+            .with(new RingAssignment(host, 0, List.of(host)));
+    pendingState.revise(pendingState.metadata().with(building));
 
-    reconcileWithUnused(1, requireNonNull(pendingState.metadata().building()), true);
+    reconcileWithPausedJournal(1, building);
+    assertThat(pendingState.metadata().building()).as("after a follower paused").isNotNull();
+    reconcileWithPausedJournal(0, building);
 
     assertThat(pendingState.metadata().building()).isNull();
+    assertThat(pendingState.metadata().jobs().getLast().state())
+        .isInstanceOfSatisfying(
+            JobRecord.Failed.class,
+            failed -> assertThat(failed.reason()).contains("node 0", "free at least 130 MiB"));
   }
 
   @Test
@@ -163,6 +148,16 @@ class JobSchedulerTest {
     assertThat(pendingState.metadata().building()).isNull();
     assertThat(pendingState.metadata().jobs().getLast().state())
         .isInstanceOf(JobRecord.Failed.class);
+  }
+
+  private void reconcileWithPausedJournal(int node, ForestGeneration forest) {
+    var disk = new NodeReport.Disk(1, true, -30 << 20, 100 << 20, List.of());
+    var journal = new NodeReport.JournalStatus(forest.ringEpochId(), 0, 0, true);
+    liveness.heard(
+        node,
+        new NodeReport(
+            1, 1, disk, 4, 0, List.of(), List.of(journal), List.of(), Status.Delays.NONE));
+    reconciler.reconcile(pendingState, _ -> true);
   }
 
   private void reconcileWithDiskAt(double fill) {

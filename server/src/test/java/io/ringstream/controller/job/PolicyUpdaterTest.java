@@ -9,7 +9,9 @@ import io.ringstream.api.Policy;
 import io.ringstream.api.Status;
 import io.ringstream.controller.protocol.ControllerMessages.PolicyDecision;
 import io.ringstream.controller.protocol.ControllerMessages.SetPolicy;
+import io.ringstream.controller.protocol.DiskDemand;
 import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.state.DiskRoom;
 import io.ringstream.forest.ForestTotals;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobMatchCounts;
@@ -116,6 +118,21 @@ class PolicyUpdaterTest extends JobQueueFixture {
         0, new NodeReport(1, 1, full, 4, 0, List.of(), List.of(), List.of(), Status.Delays.NONE));
 
     assertThat(scheduler.usage(state()).diskFill()).isEqualTo(0.95);
+  }
+
+  @Test
+  void aBatchThatIsRefusedForLackOfRoomCountsAsAFullDiskForAWhile() {
+    report(0, 0);
+    nowMillis += 60_000;
+    passTime(0);
+    assertThat(scheduler.usage(state()).diskFull()).isFalse();
+
+    var room = new DiskRoom(liveness, state().metadata());
+    liveness.largeBatches().credit(room, 0, 0, new DiskDemand(0, 0, 900_000));
+    assertThat(scheduler.usage(state()).diskFull()).isTrue();
+
+    nowMillis += 60_000;
+    assertThat(scheduler.usage(state()).diskFull()).isFalse();
   }
 
   /** Node 1 stays away. */

@@ -11,7 +11,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class CatchUpRoomTest {
@@ -67,27 +66,20 @@ class CatchUpRoomTest {
   }
 
   @Test
-  @ExpectedToFail("An erasure needs a majority, which needs the follower that has no room")
-  void aFollowerWithoutRoomCatchesUpThoughTheThirdIsDown(@TempDir Path folder) throws Exception {
+  void aFollowerWithoutRoomWaitsForSomeWhileTheThirdIsDown(@TempDir Path folder) throws Exception {
     try (var group = new InProcessGroup(folder, 0)) {
       group.found();
       int away = (group.leaderAmong(FOUNDERS) + 1) % 3;
-      int length = "first ".length() + missEntries(group, away).length();
+      String text = "first " + missEntries(group, away);
       int down = (away + 1) % 3;
       group.network = (from, to, _) -> from != down && to != down;
       Thread.sleep(4_000);
+      assertThat(group.text(away).length()).isLessThan(text.length());
 
-      assertThat(group.text(away).length()).isEqualTo(length);
+      group.fullDisk = folder;
+
+      group.awaitText(List.of(away), text);
     }
-  }
-
-  /** A write takes none of the free space until it has reached the file. */
-  @Test
-  @ExpectedToFail("A gap and a log are given the same room, so a returning node fills its disk")
-  void roomForAWriteThatIsUnderWayIsNotGivenAgain(@TempDir Path folder) {
-    var room = new CatchUpRoom(folder.toFile(), _ -> 100 << 20, List.of());
-
-    assertThat(List.of(room.fits(60 << 20), room.fits(60 << 20))).containsExactly(true, false);
   }
 
   private static String missEntries(InProcessGroup group, int away) throws InterruptedException {

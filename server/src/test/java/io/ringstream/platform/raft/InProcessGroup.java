@@ -3,6 +3,7 @@ package io.ringstream.platform.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.ringstream.platform.disk.TestLedgers;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.loop.ThreadEventLoop;
@@ -70,7 +71,9 @@ final class InProcessGroup implements AutoCloseable {
     logs.put(
         node,
         new RatisLogFactory(
-                endpoint, false, log -> log.toPath().equals(fullDisk) ? 1 << 20 : Long.MAX_VALUE)
+                endpoint,
+                false,
+                TestLedgers.of(() -> folderOf(node).equals(fullDisk) ? 1 << 20 : 1L << 40))
             .open(group, folderOf(node), members, epoch, Long.MAX_VALUE, machine));
     return log(node);
   }

@@ -17,6 +17,7 @@ import io.ringstream.metadata.TestMetadata;
 import io.ringstream.model.Label;
 import io.ringstream.platform.config.Configs;
 import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.metrics.Counters;
@@ -54,7 +55,14 @@ class RingHeadTest {
     var control = new ControllerClient(config, endpoint, metadataCache);
     var context =
         new RingContext(
-            endpoint, loop, metadataCache, control, new Counters(), new ForestFolders(data), 4);
+            endpoint,
+            loop,
+            metadataCache,
+            control,
+            new Counters(),
+            new ForestFolders(data),
+            DiskLedger.unlimited(),
+            4);
     head = new RingHead(context, metadata, metadata.serving());
   }
 

@@ -12,6 +12,7 @@ import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.config.Configs;
 import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.metrics.Counters;
@@ -43,7 +44,14 @@ class ShardFetcherTest {
     var control = new ControllerClient(config, endpoint, metadataCache);
     var context =
         new RingContext(
-            endpoint, loop, metadataCache, control, new Counters(), new ForestFolders(data), 4);
+            endpoint,
+            loop,
+            metadataCache,
+            control,
+            new Counters(),
+            new ForestFolders(data),
+            DiskLedger.unlimited(),
+            4);
     fetcher = new ShardFetcher(context, metadata.serving(), 1 << 20, () -> {});
     fetcher.aimAt(
         new WatermarkResponse(1, 1, new long[] {100}, new int[1], new int[1], Role.SERVING, 0, 1));

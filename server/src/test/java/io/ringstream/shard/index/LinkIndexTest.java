@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ringstream.api.Link;
 import io.ringstream.model.Chunks;
 import io.ringstream.platform.disk.CorruptFileException;
+import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.disk.FileIo;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.shard.store.LinkStore;
@@ -159,7 +160,7 @@ class LinkIndexTest {
       index.close();
     }
     index = new LinkIndex(folder.resolve("index"), end, 0);
-    new Indexer(loop, store, index, SMALL_RUNS, _ -> true);
+    new Indexer(loop, store, index, SMALL_RUNS, DiskLedger.unlimited());
   }
 
   private void append(int links, IntFunction<String> name) {

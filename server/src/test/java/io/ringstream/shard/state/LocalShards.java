@@ -3,6 +3,7 @@ package io.ringstream.shard.state;
 import io.ringstream.api.Link;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.model.Chunks;
+import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.shard.index.Indexer;
 import io.ringstream.shard.read.WatermarkLinkReader;
@@ -25,7 +26,11 @@ public final class LocalShards implements WatermarkLinkReader.Factory, AutoClose
     for (ShardStateMachine replica : replicas) {
       replica.open(null);
       new Indexer(
-          indexLoop, replica.store(), replica.index(), Indexer.Settings.of(1, 100_000), _ -> true);
+          indexLoop,
+          replica.store(),
+          replica.index(),
+          Indexer.Settings.of(1, 100_000),
+          DiskLedger.unlimited());
     }
   }
 

@@ -6,26 +6,17 @@ import io.ringstream.controller.protocol.NodeReport;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class LocalDiskRoomTest {
+class DiskReporterTest {
   private NodeReport.Disk disk = measured();
-  private final LocalDiskRoom room = new LocalDiskRoom(() -> disk);
-
-  @Test
-  void writesBetweenTwoMeasurementsShareTheRoomAndLeaveHalfTheMargin() {
-    assertThat(room.tryTake(60)).isTrue();
-    assertThat(room.tryTake(31)).isFalse();
-
-    disk = measured();
-    assertThat(room.tryTake(31)).isTrue();
-  }
+  private final DiskReporter reporter = new DiskReporter(() -> disk);
 
   @Test
   void aReportNamesNoLinksThatItsMeasurementMayHaveMissed() {
     var before = new NodeReport.ShardSize(0, 1, 10, 0);
-    room.report(() -> List.of(before));
+    reporter.report(() -> List.of(before));
     disk = measured();
 
-    assertThat(room.report(() -> List.of(new NodeReport.ShardSize(0, 2, 20, 0))).shards())
+    assertThat(reporter.report(() -> List.of(new NodeReport.ShardSize(0, 2, 20, 0))).shards())
         .containsExactly(before);
   }
 

@@ -5,34 +5,16 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The room on this node's disk between two measurements, for the writes that can wait: the filling
- * of gaps, and the index. Any thread may call it.
- */
-final class LocalDiskRoom {
+/** Adds the sizes of this node's replicas to the measurements of its disk, for heartbeats. */
+final class DiskReporter {
   private final Supplier<NodeReport.Disk> disk;
-  private NodeReport.@Nullable Disk spentFrom;
-  private long spentBytes;
   private NodeReport.@Nullable Disk reported;
   private List<NodeReport.ShardSize> beforeReported = List.of();
   private List<NodeReport.ShardSize> beforeNext = List.of();
 
   /** {@code disk} gives a new object after each measurement. */
-  LocalDiskRoom(Supplier<NodeReport.Disk> disk) {
+  DiskReporter(Supplier<NodeReport.Disk> disk) {
     this.disk = disk;
-  }
-
-  /** Takes room for a write, unless that would leave too little for a cut and for the logs. */
-  @SuppressWarnings("ReferenceEquality") // Two measurements may be equal.
-  synchronized boolean tryTake(long bytes) {
-    NodeReport.Disk measured = disk.get();
-    if (measured != spentFrom) {
-      spentFrom = measured;
-      spentBytes = 0;
-    }
-    boolean fits = spentBytes + bytes <= measured.usableBytes();
-    spentBytes += fits ? bytes : 0;
-    return fits;
   }
 
   /**
