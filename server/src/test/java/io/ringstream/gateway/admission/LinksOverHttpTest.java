@@ -127,7 +127,8 @@ class LinksOverHttpTest extends GatewayFixture {
 
   @Test
   void theDefaultSensorIsOnlyForLinksThatNameNone() throws IOException {
-    wire.call(POST + "?format=csv&default_sensor=flows.csv", "a,b\na,b,7,tap\n");
+    wire.call(
+        POST + "?format=csv&columns=src,dst,sensor&default_sensor=flows.csv", "a,b,\na,b,tap\n");
 
     assertThat(Chunks.linksOf(cluster.batches.getFirst().chunks().getFirst()))
         .extracting(Link::sensor)
