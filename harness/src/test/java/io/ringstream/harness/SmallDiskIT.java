@@ -99,13 +99,14 @@ class SmallDiskIT {
   @Test
   void aNodeThatMissedACutAndMoreLinksThanFitCatchesUp() {
     start(3, "150m");
-    sendUntil(0.7, "old");
+    long links = sendUntil(0.7, "old");
     cluster.kill(2);
-    long links = sendUntil(0.8, "new");
-    client.jobCut("old", "sensor == 'old'");
+    links += sendUntil(0.85, "old");
+    // Half of every segment stays, so the purge needs room too.
+    client.jobCut("old", "src.matches('[0-4]$')");
     assertThat(client.awaitCut("old", Client::hasEnded).state()).isEqualTo(Job.State.DONE);
-    Await.until("the others to purge", this::fill, fill -> fill < 0.4);
-    links += sendUntil(0.75, "new");
+    Await.until("the others to purge", this::fill, fill -> fill < 0.55);
+    links = links / 2 + sendUntil(0.85, "new");
 
     cluster.restart(2);
 

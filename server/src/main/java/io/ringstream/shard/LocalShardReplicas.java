@@ -214,7 +214,7 @@ public final class LocalShardReplicas {
             metadataCache::metadata,
             dedup,
             config.scrubEvery(),
-            bytes -> bytes <= ledger.availableBytes(DiskLedger.Priority.BACKGROUND),
+            ledger,
             logs::trustsDisk),
         new ProducerMaintenance.Replica(
             shard,

@@ -4,6 +4,9 @@ import io.ringstream.forest.file.CorruptPageException;
 import io.ringstream.forest.file.PagedFile;
 import io.ringstream.forest.file.PagedFileWriter;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.platform.disk.DiskLedger;
+import io.ringstream.platform.disk.DiskLedger.Priority;
+import io.ringstream.platform.disk.DiskLedger.Reservation;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.raft.ReplicatedLog;
@@ -15,7 +18,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,7 +58,7 @@ public final class ProducerMaintenance {
       Supplier<ClusterMetadata> metadata,
       DedupSettings settings,
       Duration scrubEvery,
-      LongPredicate takeRoom,
+      DiskLedger ledger,
       BooleanSupplier acceptsLoss) {}
 
   /**
@@ -113,7 +115,7 @@ public final class ProducerMaintenance {
               cover.runs().stream().filter(archive::survivesRestart).toList(),
               archive.spills().dayStarts())
           // While a file is missing, the inputs of a merge are not deleted.
-          .filter(inputs -> wantedSpill.isEmpty() && node.takeRoom().test(inputs.bytes()))
+          .filter(_ -> wantedSpill.isEmpty())
           .ifPresentOrElse(this::merge, () -> loop.after(IDLE_MILLIS, this::chooseTask));
     }
   }
@@ -143,17 +145,26 @@ public final class ProducerMaintenance {
   }
 
   private void merge(ProducerMerge.Inputs inputs) {
+    Optional<Reservation> room = node.ledger().tryReserve(Priority.BACKGROUND, inputs.bytes());
+    if (room.isEmpty()) {
+      loop.after(IDLE_MILLIS, this::chooseTask);
+      return;
+    }
     PagedFileWriter output = create(inputs.range());
     var merge = new ProducerMerge(inputs, output);
     inSteps(
         () -> {
           boolean isDone = merge.advance(ROWS_PER_STEP);
+          room.get().noteWritten(output.writtenBytes());
           if (isDone) {
             archive.admit(inputs.range());
           }
           return isDone;
         },
-        output::close);
+        () -> {
+          output.close();
+          room.get().close();
+        });
   }
 
   /** Repeats a step until it returns true, it meets damage, or the replica is closed. */
@@ -215,8 +226,7 @@ public final class ProducerMaintenance {
           } else if (replica.isOpen().getAsBoolean()
               && replica.log().isReadableIn(epoch)
               // The source may have merged the file into another meanwhile.
-              && (begun == null || begun.range().equals(part.file()))
-              && node.takeRoom().test(part.pages().length)) {
+              && (begun == null || begun.range().equals(part.file()))) {
             store(
                 from,
                 spill,
@@ -230,7 +240,14 @@ public final class ProducerMaintenance {
   }
 
   private void store(int from, int spill, FetchProducers.Part part, Download download) {
-    download.file().writePages(download.pages(), part.pages(), part.pages().length);
+    Optional<Reservation> room = node.ledger().tryReserve(Priority.BACKGROUND, part.pages().length);
+    if (room.isEmpty()) {
+      endFetch(download);
+      return;
+    }
+    try (var _ = room.get()) {
+      download.file().writePages(download.pages(), part.pages(), part.pages().length);
+    }
     long pages = download.pages() + part.pages().length / PagedFile.PAGE_BYTES;
     if (pages < part.filePages()) {
       fetch(from, spill, new Download(download.range(), download.file(), pages));

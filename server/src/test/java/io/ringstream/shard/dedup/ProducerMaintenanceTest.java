@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.TestMetadata;
+import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.raft.ManualLog;
@@ -119,7 +120,7 @@ class ProducerMaintenanceTest {
                 () -> metadata,
                 DedupSettings.standard(loop::nowMillis),
                 Duration.ofDays(1),
-                _ -> true,
+                DiskLedger.unlimited(),
                 () -> acceptsLoss),
             new ProducerMaintenance.Replica(0, 1, new ManualLog<>(null), archive, () -> true));
     loop.runFor(1_000);
