@@ -10,6 +10,7 @@ import io.ringstream.platform.raft.RecoveryEpoch;
 import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.ClusterApi;
+import io.ringstream.shard.dedup.DedupSettings;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,6 +50,10 @@ final class Fleet {
               member.id(),
               members.subList(0, Math.max(shape.founders(), member.id() + 1)),
               new Disk(world, root.resolve(member.host()))));
+    }
+    if (world.spillsEveryProducer()) {
+      var noHeap = new DedupSettings(0, DedupSettings.MAX_NAMES, () -> world.nowMicros() / MILLI);
+      hosts.forEach(host -> host.setDedup(noHeap));
     }
   }
 

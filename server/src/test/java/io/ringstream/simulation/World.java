@@ -17,6 +17,9 @@ final class World {
    */
   private static final long FIRST_SEED_WITH_RIGHT_CLOCKS = 1_000_001;
 
+  /** From this seed on, shards have no memory for producers, so retries are found on disk. */
+  private static final long FIRST_SEED_THAT_SPILLS = 2_000_001;
+
   private final long seed;
   private final SplittableRandom random;
   private final Consumer<String> narrator;
@@ -46,6 +49,10 @@ final class World {
 
   boolean hasMostClocksRight() {
     return seed >= FIRST_SEED_WITH_RIGHT_CLOCKS;
+  }
+
+  boolean spillsEveryProducer() {
+    return seed >= FIRST_SEED_THAT_SPILLS;
   }
 
   long nowMicros() {
