@@ -90,7 +90,10 @@ public final class CellText {
 
   /** This is only ever a reason to ask the sender, and never to read a cell as a time. */
   public static boolean looksLikeTime(String text) {
-    return LIKE_A_TIME.matcher(text.strip()).matches();
+    // The pattern costs more than the rest of a row, so short cells and addresses are spared it.
+    return text.length() >= "1/1/26".length()
+        && !(isNumber(text) && CharMatcher.is('.').countIn(text) > 2)
+        && LIKE_A_TIME.matcher(text.strip()).matches();
   }
 
   public static long timeMillis(String text) throws BadRecordException {
