@@ -77,6 +77,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 |---|---|---|
 | [A scanner finds each record before it is parsed](formats.md) | Yes | Measured |
 | [`send` splits files and does not parse them](sending-files.md) | Yes | Reasoned |
+| [A table's layout is stated, and never guessed](tables.md) | Yes | Measured |
 | [The Kafka consumer commits a batch before it sends it](shippers.md) | Yes | Tests |
 | [Our own code evaluates CEL predicates](predicates.md) | Yes | Rivals |
 | [Each cut carries the holds in force](holds.md) | Yes | Reasoned |

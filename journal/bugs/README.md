@@ -133,7 +133,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [The console listed and exported links after a cut had dropped them](console-shows-deleted-links-after-a-cut.md)
 - [Exact hubs miscounted names that collide under every key](exact-hubs-undercount-names-that-hash-alike.md)
 - [A listing that a cut overtook exited with 2 instead of 3](export-overtaken-by-a-cut-exits-with-2.md)
-- [An exported tree with a link of over 16 tags does not load again (open)](exported-tree-with-many-tags-does-not-load.md)
+- [An exported tree with a link of over 16 tags did not load again](exported-tree-with-many-tags-does-not-load.md)
 - [A watch that a feed kept lengthening raised no alert during a scan](growing-watch-never-alerts-during-a-scan.md)
 - [A search for an IPv6 network missed some spellings of its addresses](ipv6-search-misses-addresses-with-dotted-end.md)
 - [The libraries skipped dropped alerts without a word](libraries-skip-dropped-alerts-in-silence.md)

@@ -1,5 +1,7 @@
 # A comment with three commas made every row of four or five columns unreadable
 
+**Superseded:** [a table's layout is now stated](../tables.md), and that entry names the present tests.
+
 **Found by:** an independent test of the fix for unknown titles, which had caused it.
 
 **How it showed:** Under `# Offices in Berlin, Paris, Rome, and Madrid`, no row was saved. `send --follow` passed those of later files too.

@@ -1,5 +1,7 @@
 # A CSV header after a comment was ignored, and the rows were read by the default columns
 
+**Superseded:** [a table's layout is now stated](../tables.md), and that entry names the present tests.
+
 **Found by:** an independent test of the senders.
 
 **How it showed:** After `sep=,` or `# exported by ...`, a port was saved as a time in 1970, and a sensor joined

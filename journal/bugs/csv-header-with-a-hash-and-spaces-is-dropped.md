@@ -1,5 +1,7 @@
 # A CSV header with a hash and spaces passed for a remark
 
+**Superseded:** [a table's layout is now stated](../tables.md), and that entry names the present tests.
+
 **Found by:** An independent test of the clients.
 
 **How it showed:** Under `# id, source, target`, rows were read in the default order, which gave wrong links.

@@ -1,5 +1,7 @@
 # The text of a CSV cell that spans lines became links, and a file with CR line ends vanished
 
+**Superseded:** [a table's layout is now stated](../tables.md), and that entry names the present tests.
+
 **Found by:** an independent test of the clients.
 
 **How it showed:** An ignored `message` column had line breaks, and one of its lines was saved as a link. A file whose lines end with CR gave no link, and `send` exited with 0.

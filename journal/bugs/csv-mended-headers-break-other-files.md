@@ -1,5 +1,7 @@
 # A remark or a row passed for a CSV header, and a header of two titles for a link
 
+**Superseded:** [a table's layout is now stated](../tables.md), and that entry names the present tests.
+
 **Found by:** independent tests of the clients, before and after earlier fixes of CSV headers.
 
 **How it showed:** Under the remark `# src, dst, time`, rows of five columns were refused. Under `src,dst,note`, the row `client,server,static_ip` vanished. Under `src,dst`, the row `server,client` vanished and turned all later links round. `user,machine` was saved as a link, and under `# Src IP, Dst IP, Dst Port` a port became a time in 1970. `client,server,source_host,server_ip` joined every server to the collector.

@@ -1,5 +1,7 @@
 # One bad first row made every row of four or five columns unreadable
 
+**Superseded:** [a table's layout is now stated](../tables.md), and that entry names the present tests.
+
 **Found by:** an independent test of the fix for unknown titles, which had caused it.
 
 **How it showed:** `send --follow` skipped all 200 good rows after it, and those of later files too.

@@ -1,5 +1,7 @@
 # One bad first row made all of a CSV file without a header unreadable
 
+**Superseded:** [a table's layout is now stated](../tables.md), and that entry names the present tests.
+
 **Found by:** an independent test of the fixes to the senders.
 
 **How it showed:** After `alice,bob,NULL`, every good row was skipped.

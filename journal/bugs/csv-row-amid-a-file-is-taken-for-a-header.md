@@ -1,5 +1,7 @@
 # A row that began one of `send`'s batches was taken for a CSV header
 
+**Superseded:** [a table's layout is now stated](../tables.md), and that entry names the present tests.
+
 **Found by:** an independent test of the senders.
 
 **How it showed:** The row `client-host,server-host,...` was dropped, and the rest of its batch lost their times and

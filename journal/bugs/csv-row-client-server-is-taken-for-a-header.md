@@ -1,5 +1,7 @@
 # A CSV row `client,server` became the header, and later rows lost their times and tags
 
+**Superseded:** [a table's layout is now stated](../tables.md), and that entry names the present tests.
+
 **Found by:** an independent test of the fixes to the senders.
 
 **How it showed:** The row `client,server,,lab,incident` vanished in silence.

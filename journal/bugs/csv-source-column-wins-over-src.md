@@ -1,5 +1,7 @@
 # A CSV column `source` won over the column `src`
 
+**Superseded:** [a table's layout is now stated](../tables.md), and that entry names the present tests.
+
 **Found by:** an independent test of the senders.
 
 **How it showed:** Every link of a Splunk export was saved from the name of the log file.

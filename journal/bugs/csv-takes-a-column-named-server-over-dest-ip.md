@@ -1,5 +1,7 @@
 # A CSV column `server` won over `dest_ip`
 
+**Superseded:** [a table's layout is now stated](../tables.md), and that entry names the present tests.
+
 **Found by:** an independent test of the senders.
 
 **How it showed:** With `server,src_ip,dest_ip`, all rows joined the device that had logged them.

@@ -1,5 +1,7 @@
 # A CSV column `SourceName` or `source_host` won over `client_ip` and `server_ip`
 
+**Superseded:** [a table's layout is now stated](../tables.md), and that entry names the present tests.
+
 **Found by:** an independent test of the fixes to the senders.
 
 **How it showed:** All rows were joined to one name.

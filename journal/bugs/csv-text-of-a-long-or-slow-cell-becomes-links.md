@@ -1,5 +1,7 @@
 # The text of a long CSV cell, or of one in which its writer paused, became links
 
+**Superseded:** [a table's layout is now stated](../tables.md), and that entry names the present tests.
+
 **Found by:** the project's own record, and a review of `send --follow`.
 
 **How it showed:** A cell of 5,000 lines gave 5,000 links. So did the lines of a cell that was open for a minute, or when its file was rotated.

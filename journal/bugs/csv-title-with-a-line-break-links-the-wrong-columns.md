@@ -1,5 +1,7 @@
 # Under a CSV title with a line break the wrong columns were linked, and a commented file with CR line ends vanished
 
+**Superseded:** [a table's layout is now stated](../tables.md), and that entry names the present tests.
+
 **Found by:** an independent test of [the fix for line breaks](csv-line-breaks-invent-links-or-drop-a-file-in-silence.md).
 
 **How it showed:** An address was linked to a port, in 1970. A `csv` or `edges` file that began with `#` gave no link and no word.

@@ -1,5 +1,7 @@
 # Under an unknown CSV header with an umlaut, a bracket or an empty title, the wrong columns were linked
 
+**Superseded:** [a table's layout is now stated](../tables.md), and that entry names the present tests.
+
 **Found by:** an independent test of the last fixes of CSV.
 
 **How it showed:** Under `Quelle,Port,Größe,Ziel`, each address was linked to the port 443, which joined unrelated hosts.

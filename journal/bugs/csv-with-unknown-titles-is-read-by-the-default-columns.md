@@ -1,5 +1,7 @@
 # A CSV file with unknown titles was read by the default columns
 
+**Superseded:** [a table's layout is now stated](../tables.md), and that entry names the present tests.
+
 **Found by:** the project's own record.
 
 **How it showed:** Under `user,machine,port`, the port was saved as a time in 1970.

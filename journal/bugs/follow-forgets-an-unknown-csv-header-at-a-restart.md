@@ -1,5 +1,7 @@
 # Restarted between an unknown CSV header and its first row, `send --follow` links the wrong columns
 
+**Superseded:** [a table's layout is now stated](../tables.md), and that entry names the present tests.
+
 **Found by:** an independent test of the last fixes of CSV.
 
 **How it showed:** The log had only `Quelle,Port,Größe,Ziel` at the restart. Its later rows linked each address to a port.

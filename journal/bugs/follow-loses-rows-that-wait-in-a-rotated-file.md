@@ -1,5 +1,7 @@
 # `send --follow` lost the rows that waited after a stray quote in a rotated file
 
+**Superseded:** [a table's layout is now stated](../tables.md), and that entry names the present tests.
+
 **Found by:** an independent test of the fixes to `send --follow`. No release had this bug.
 
 **How it showed:** With `--skip-errors`, a stray quote came in a CSV log's first 4 KiB, and logrotate compressed the log. The command was restarted within a minute.
