@@ -149,9 +149,6 @@ final class GroupMember implements ConsumerRebalanceListener {
         openWorkers();
         workers.forEach(this::advance);
         commit(BROKER_LIMIT);
-        if (!stopped) {
-          positions.countPartitions();
-        }
       } catch (OffsetOutOfRangeException gap) {
         gap.partitions().forEach(partition -> passGap(partition, gap));
         openWorkers();
@@ -269,11 +266,7 @@ final class GroupMember implements ConsumerRebalanceListener {
     }
     Set<TopicPartition> overtaken = committer.commit(offsets, limit);
     if (overtaken.isEmpty()) {
-      workers.forEach(
-          (partition, worker) -> {
-            worker.toCommit().ifPresent(done -> positions.committed(partition, done));
-            worker.committed(delivery);
-          });
+      workers.values().forEach(worker -> worker.committed(delivery));
     } else {
       // They are opened again at the group's offsets, unless the next poll takes them away.
       onPartitionsLost(overtaken);

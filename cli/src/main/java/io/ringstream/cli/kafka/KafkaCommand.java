@@ -7,7 +7,6 @@ import io.ringstream.cli.send.Retries;
 import io.ringstream.cli.terminal.CtrlC;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
-import io.ringstream.cli.terminal.Home;
 import io.ringstream.client.BodyOptions;
 import io.ringstream.client.Ringstream;
 import io.ringstream.ingest.format.BodyFormat;
@@ -17,6 +16,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -28,6 +28,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,6 +39,7 @@ import picocli.CommandLine.Option;
     description = {
       "Send links or logs from Kafka, until it is stopped.",
       "Each message counts once, even if this is killed. Run several to share the partitions.%n",
+      "  ringstream kafka --bootstrap kafka-1:9092 --topic zeek --init earliest",
       "  ringstream kafka --bootstrap kafka-1:9092 --topic zeek --format zeek%n"
     })
 public final class KafkaCommand implements Callable<Integer> {
@@ -64,6 +66,13 @@ public final class KafkaCommand implements Callable<Integer> {
       description = "Where unreadable messages go. Default: ringstream-dead-letters.")
   private String deadLetterTopic = "ringstream-dead-letters";
 
+  @Option(
+      names = "--init",
+      paramLabel = "earliest|latest",
+      description =
+          "Set where a new group begins, and end without reading. Run this once, before the first start.")
+  private Positions.@Nullable Start init;
+
   @Option(names = Retries.OPTION, description = Retries.DESCRIPTION)
   private boolean resendOpenBatches;
 
@@ -83,8 +92,14 @@ public final class KafkaCommand implements Callable<Integer> {
           .note("Using group.protocol=classic: with any other, a pause can count messages twice.");
     }
     var totals = new Totals(remote.terminal());
-    try (Ringstream cluster = remote.locate(TIMEOUT).onRetry(totals::heldUp).connect()) {
-      consume(cluster, totals);
+    try {
+      if (init != null) {
+        init(init, totals);
+      } else {
+        try (Ringstream cluster = remote.locate(TIMEOUT).onRetry(totals::heldUp).connect()) {
+          consume(cluster, totals);
+        }
+      }
       return Exit.OK;
     } catch (TimeoutException silence) {
       remote.terminal().note("Kafka did not answer: check --bootstrap, and any TLS or SASL.");
@@ -92,6 +107,27 @@ public final class KafkaCommand implements Callable<Integer> {
     } catch (KafkaException refused) {
       throw new Failure("Kafka: " + Throwables.getRootCause(refused).getMessage());
     }
+  }
+
+  private void init(Positions.Start start, Totals totals) throws IOException {
+    Admin admin = kafka.admin();
+    try (var consumer = kafka.consumer()) {
+      topics.forEach(topic -> requireExists(topic, consumer));
+      List<String> begun = positions(consumer, admin, totals).init(topics, start);
+      remote.show(
+          Map.of("topics", begun),
+          terminal ->
+              terminal.print(
+                  "The group now has offsets in %s. Start this command without --init."
+                      .formatted(String.join(", ", begun))));
+    } finally {
+      admin.close(Duration.ZERO);
+    }
+  }
+
+  private static Positions positions(Consumer<?, ?> consumer, Admin admin, Totals totals) {
+    String prefix = clusterPrefix(admin);
+    return new Positions(consumer, name -> prefix + topicId(name, admin), totals);
   }
 
   private void consume(Ringstream cluster, Totals totals) throws IOException {
@@ -109,12 +145,9 @@ public final class KafkaCommand implements Callable<Integer> {
               validator,
               new DeadLetters(producer, deadLetterTopic),
               totals);
-      String prefix = clusterPrefix(admin);
-      var seen = new SeenOffsets(Home.folder().resolve("kafka"), kafka.group());
-      var positions =
-          new Positions(
-              consumer, name -> prefix + topicId(name, admin), kafka.reset(), seen, totals);
-      var member = new GroupMember(consumer, positions, workers::open, sender::deliver);
+      var member =
+          new GroupMember(
+              consumer, positions(consumer, admin, totals), workers::open, sender::deliver);
       try (var _ = CtrlC.calls(member::stop)) {
         member.consume(topics).forEach(this::warnOfOpenBatch);
         consumer.unsubscribe(); // Before the JVM may end, or the group would wait for this member.

@@ -73,15 +73,6 @@ final class KafkaOptions {
     return !CLASSIC.equalsIgnoreCase(properties().getProperty(PROTOCOL, CLASSIC).strip());
   }
 
-  /** Where to begin a partition for which the group has no offset. Empty unless the user says. */
-  String reset() throws IOException {
-    return properties().getProperty(RESET, "").strip();
-  }
-
-  String group() throws IOException {
-    return properties().getProperty("group.id", "");
-  }
-
   Admin admin() throws IOException {
     return Admin.create(properties());
   }
@@ -114,6 +105,10 @@ final class KafkaOptions {
     if (properties.put("enable.auto.commit", "false") instanceof String asked
         && Boolean.parseBoolean(asked.strip())) {
       throw new Failure("enable.auto.commit would lose links: remove it.");
+    }
+    if (!properties.getProperty(RESET, "none").strip().equals("none")) {
+      throw new Failure(
+          "auto.offset.reset would repeat or skip messages if Kafka forgot the group: remove it. To start a new group, run this command once with --init earliest or --init latest.");
     }
     return properties;
   }

@@ -2,16 +2,16 @@ package io.ringstream.cli.kafka;
 
 import io.ringstream.cli.terminal.Failure;
 import java.time.Duration;
-import java.util.Map;
-import java.util.Optional;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
-import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -21,34 +21,49 @@ import org.jspecify.annotations.Nullable;
  */
 final class Positions {
   static final Duration BROKER_LIMIT = Duration.ofSeconds(10);
-  private static final Duration OFFSETS_KEPT = Duration.ofDays(7);
-  private static final Duration COUNT_EVERY = Duration.ofHours(1);
-  private static final Duration COUNT_RETRY = Duration.ofSeconds(20);
-  private static final String BY_DURATION = "by_duration:";
 
   private final Consumer<?, ?> consumer;
   private final UnaryOperator<String> topicIds;
-  private final String reset;
-  private final SeenOffsets seen;
   private final Totals totals;
-  private long nextCountNanos = System.nanoTime();
 
-  /**
-   * @param topicIds asks Kafka for the id that a topic of some name has now
-   * @param reset the user's {@code auto.offset.reset}, if any, for a partition that has no offset
-   *     yet
-   */
-  Positions(
-      Consumer<?, ?> consumer,
-      UnaryOperator<String> topicIds,
-      String reset,
-      SeenOffsets seen,
-      Totals totals) {
+  /** Where a new group begins. */
+  enum Start {
+    EARLIEST,
+    LATEST
+  }
+
+  /** {@code topicIds} asks Kafka for the id that a topic of some name has now. */
+  Positions(Consumer<?, ?> consumer, UnaryOperator<String> topicIds, Totals totals) {
     this.consumer = consumer;
     this.topicIds = topicIds;
-    this.reset = reset;
-    this.seen = seen;
     this.totals = totals;
+  }
+
+  /** Commits the first offsets in the topics where the group has none, and returns those topics. */
+  List<String> init(List<String> topics, Start start) {
+    List<String> fresh = topics.stream().filter(topic -> !hasOffsetsIn(topic)).toList();
+    if (fresh.isEmpty()) {
+      throw new Failure(
+          "The group already has offsets in %s, so nothing was changed. Leave --init out."
+              .formatted(String.join(", ", topics)));
+    }
+    var offsets = new HashMap<TopicPartition, OffsetAndMetadata>();
+    for (String topic : fresh) {
+      String topicId = topicId(topic);
+      for (PartitionInfo info : consumer.partitionsFor(topic, BROKER_LIMIT)) {
+        var partition = new TopicPartition(topic, info.partition());
+        if (!hasOffset(partition)) {
+          long offset = start == Start.EARLIEST ? beginning(partition) : end(partition);
+          offsets.put(partition, Checkpoint.at(offset, topicId).toCommit());
+        }
+      }
+    }
+    try {
+      consumer.commitSync(offsets, BROKER_LIMIT);
+    } catch (CommitFailedException _) {
+      throw new Failure("The group has running members. Stop them before --init.");
+    }
+    return fresh;
   }
 
   String topicId(String topic) {
@@ -59,13 +74,15 @@ final class Positions {
   Checkpoint start(
       TopicPartition partition, String topicId, @Nullable OffsetAndMetadata committed) {
     if (committed == null) {
-      requireNotForgotten(partition.topic(), topicId);
-      long first =
-          firstOffset(partition, topicId); // It refuses if the group may have read this topic.
-      // Kafka deletes a group's offsets with their topic.
-      return seen.hadAnotherTopic(partition, topicId)
-          ? afterRecreation(partition, topicId)
-          : Checkpoint.at(first, topicId);
+      if (!hasOffsetsIn(partition.topic())) {
+        throw new Failure(
+            """
+            The group has no offsets in %s. If the group or the topic is new, run this command once with \
+            --init earliest or --init latest. If Kafka has forgotten the offsets, set them with \
+            kafka-consumer-groups: messages that are read again count twice."""
+                .formatted(partition.topic()));
+      }
+      return Checkpoint.at(beginning(partition), topicId); // The partition has been added since.
     }
     String then = Checkpoint.topicIdIn(committed);
     if (!ownPart(then).equals(ownPart(topicId)) && isOfAnotherCluster(then, topicId)) {
@@ -78,27 +95,6 @@ final class Positions {
             || left.topicId().equals(Checkpoint.UNKNOWN)
         ? left.withTopicId(topicId)
         : afterRecreation(partition, topicId);
-  }
-
-  /** Counts the topics' partitions now and then, to know those that are added later. */
-  void countPartitions() {
-    if (System.nanoTime() - nextCountNanos < 0) {
-      return;
-    }
-    try {
-      for (String topic : consumer.subscription()) {
-        String topicId = topicId(topic);
-        int count = consumer.partitionsFor(topic, BROKER_LIMIT).size();
-        seen.writeCount(topicId, count, System.currentTimeMillis());
-      }
-      nextCountNanos = System.nanoTime() + COUNT_EVERY.toNanos();
-    } catch (KafkaException _) {
-      nextCountNanos = System.nanoTime() + COUNT_RETRY.toNanos();
-    }
-  }
-
-  void committed(TopicPartition partition, Checkpoint checkpoint) {
-    seen.write(partition, checkpoint);
   }
 
   Checkpoint afterRecreation(TopicPartition partition, String topicId) {
@@ -146,56 +142,13 @@ final class Positions {
         && !now.startsWith(then.substring(0, then.lastIndexOf('/') + 1));
   }
 
-  /** A partition without an offset is new, unless one that had an offset has none either. */
-  private void requireNotForgotten(String topic, String topicId) {
-    Map<TopicPartition, String> had = seen.read(topic, topicId);
-    Map<TopicPartition, OffsetAndMetadata> kept =
-        had.isEmpty() ? Map.of() : consumer.committed(had.keySet(), BROKER_LIMIT);
-    had.forEach(
-        (partition, offset) -> {
-          if (kept.get(partition) == null) {
-            throw new Failure(
-                "Kafka has forgotten the group's offset for %s, which was %s when this machine last had it. Set the topic's offsets with kafka-consumer-groups; or delete %s to begin anew, which may repeat or skip messages."
-                    .formatted(name(partition), offset, seen.folderOf(topicId)));
-          }
-        });
+  /** Partitions can be added to a topic, but the first has always been there. */
+  private boolean hasOffsetsIn(String topic) {
+    return hasOffset(new TopicPartition(topic, 0));
   }
 
-  private long firstOffset(TopicPartition partition, String topicId) {
-    if (reset.startsWith(BY_DURATION)) {
-      long since =
-          System.currentTimeMillis()
-              - Duration.parse(reset.substring(BY_DURATION.length())).toMillis();
-      long end = end(partition);
-      var found = consumer.offsetsForTimes(Map.of(partition, Math.max(0, since)), BROKER_LIMIT);
-      return Optional.ofNullable(found.get(partition)).map(OffsetAndTimestamp::offset).orElse(end);
-    }
-    return switch (reset) {
-      case "" -> isYoung(partition, topicId) ? beginning(partition) : beginningUnlessOld(partition);
-      case "earliest" -> beginning(partition);
-      case "latest" -> end(partition);
-      default ->
-          throw new Failure(
-              "The group has no offset for %s, and auto.offset.reset is %s."
-                  .formatted(name(partition), reset));
-    };
-  }
-
-  /** Kafka cannot have forgotten the offset of a partition that was added within the week. */
-  private boolean isYoung(TopicPartition partition, String topicId) {
-    long ageMillis = System.currentTimeMillis() - seen.lastLackedMillis(partition, topicId);
-    return ageMillis >= 0 && ageMillis < OFFSETS_KEPT.minus(COUNT_EVERY).toMillis();
-  }
-
-  /** Kafka forgets a group a week after it last read, so it cannot have read a younger message. */
-  private long beginningUnlessOld(TopicPartition partition) {
-    var first = consumer.offsetsForTimes(Map.of(partition, 0L), BROKER_LIMIT).get(partition);
-    if (first != null && first.timestamp() < System.currentTimeMillis() - OFFSETS_KEPT.toMillis()) {
-      throw new Failure(
-          "The group has no offset for %s, which has messages of over a week ago, so it may be new, or Kafka may have forgotten what it read. If it is new, add -X auto.offset.reset=earliest for this one start. If not, set its offsets with kafka-consumer-groups."
-              .formatted(name(partition)));
-    }
-    return beginning(partition);
+  private boolean hasOffset(TopicPartition partition) {
+    return consumer.committed(Set.of(partition), BROKER_LIMIT).get(partition) != null;
   }
 
   private long beginning(TopicPartition partition) {

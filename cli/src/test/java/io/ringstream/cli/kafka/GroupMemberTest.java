@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.Maps;
 import io.ringstream.cli.Main;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Terminal;
@@ -13,7 +12,6 @@ import io.ringstream.ingest.format.ParseOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,15 +21,12 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
-import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.header.internals.RecordHeaders;
@@ -39,8 +34,6 @@ import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 @Timeout(60)
@@ -56,13 +49,10 @@ class GroupMemberTest {
   private String topicId = "first-id";
   private MockConsumer<byte[], byte[]> consumer;
   private GroupMember member;
-  private Duration firstMessageAge = Duration.ofDays(6);
-  private String reset = "";
-  private int partitions = 1;
-  @TempDir private Path home;
 
   @BeforeEach
   void join() {
+    commits.add(Checkpoint.at(0, topicId).toCommit());
     join("secret");
   }
 
@@ -87,19 +77,6 @@ class GroupMemberTest {
     join("secret");
 
     assertThat(consumer.position(PARTITION)).isZero();
-  }
-
-  @Test
-  void aTopicThatWasCreatedAgainWhileTheCommandWasStoppedIsReported() {
-    write(0, 0, "old a");
-    commits.clear();
-    topicId = "second-id";
-
-    join("secret");
-    member.turn();
-    join("secret");
-
-    assertThat(said.toString()).containsOnlyOnce("t/0 was deleted and created again");
   }
 
   @Test
@@ -240,57 +217,20 @@ class GroupMemberTest {
     write(0, 0, "a b", "c d");
     commits.clear();
 
-    assertThatThrownBy(() -> join("secret")).hasMessageContaining("t/0, which was 2");
-  }
-
-  @Test
-  void aGroupThatKafkaHasForgottenDoesNotBeginAgainOnAnotherMachine() {
-    write(0, 0, "a b", "c d");
-    commits.clear();
-    home = home.resolve("another");
-    firstMessageAge = Duration.ofDays(7).plusMinutes(1);
-
     assertThatThrownBy(() -> join("secret"))
         .isInstanceOf(Failure.class)
-        .hasMessageContaining("auto.offset.reset=earliest");
-
-    reset = "earliest";
-    join("secret");
-    assertThat(consumer.position(PARTITION)).isZero();
+        .hasMessageContainingAll("no offsets in t", "--init earliest", "kafka-consumer-groups");
   }
 
   @Test
-  @ExpectedToFail("On a new machine, a group that Kafka forgot within a week passes for a new one")
-  void aGroupThatKafkaForgotSoonerDoesNotBeginAgainOnAnotherMachine() {
-    write(0, 0, "a b", "c d");
-    commits.clear();
-    home = home.resolve("another");
-
-    assertThatThrownBy(() -> join("secret")).isInstanceOf(Failure.class);
+  void noPropertyMakesAForgottenGroupBeginAgain() throws IOException {
+    assertThatThrownBy(() -> withReset("earliest").ofConsumer()).hasMessageContaining("--init");
+    assertThat(withReset("none").ofConsumer()).containsEntry("auto.offset.reset", "none");
   }
 
   @Test
-  void aForgottenGroupAsksAboutAnOldPartitionThoughItHasBegunAYoungOne() {
-    home = home.resolve("another");
-    partitions = 2;
-    join("secret");
+  void aPartitionThatWasAddedIsReadFromItsBeginning() {
     write(0, 0, "a b");
-    firstMessageAge = Duration.ofDays(8);
-    var inherited = new TopicPartition("t", 1);
-    consumer.updateBeginningOffsets(Map.of(inherited, 0L));
-
-    assertThatThrownBy(
-            () -> {
-              consumer.rebalance(List.of(PARTITION, inherited));
-              member.turn();
-            })
-        .hasMessageContaining("no offset for t/1");
-  }
-
-  @Test
-  void aNewPartitionOfAGroupThatKafkaKnowsMayHaveOldMessages() {
-    write(0, 0, "a b");
-    firstMessageAge = Duration.ofDays(8);
     var added = new TopicPartition("t", 1);
     consumer.updateBeginningOffsets(Map.of(added, 0L));
 
@@ -298,33 +238,6 @@ class GroupMemberTest {
     member.turn();
 
     assertThat(consumer.position(added)).isZero();
-  }
-
-  @Test
-  void aPartitionThatWasAddedWhileTheCommandWasStoppedIsNewOnlyWithinAWeek() {
-    write(0, 0, "a b");
-    home = home.resolve("restarted");
-    firstMessageAge = Duration.ofDays(8);
-    partitions = 2;
-
-    takeSecondPartitionLackedFor(Duration.ofDays(6));
-    assertThat(consumer.position(new TopicPartition("t", 1))).isZero();
-
-    home = home.resolve("another");
-    assertThatThrownBy(() -> takeSecondPartitionLackedFor(Duration.ofDays(7)))
-        .hasMessageContaining("no offset for t/1");
-  }
-
-  @Test
-  void aForgottenGroupIsKnownThoughOtherMachinesReadAllOfThisPartition() {
-    member.turn();
-    assertThat(commits).isNotEmpty();
-    commits.clear();
-    assertThatThrownBy(() -> join("secret")).hasMessageContaining("t/0, which was 0");
-
-    home = home.resolve("another");
-    new SeenOffsets(home, "group").write(new TopicPartition("t", 1), Checkpoint.at(5, topicId));
-    assertThatThrownBy(() -> join("secret")).hasMessageContaining("t/1, which was 5");
   }
 
   @Test
@@ -362,14 +275,9 @@ class GroupMemberTest {
     assertThat(commits.getLast().offset()).isEqualTo(2);
   }
 
-  private void takeSecondPartitionLackedFor(Duration age) {
-    new SeenOffsets(home, "group")
-        .writeCount(topicId, 1, System.currentTimeMillis() - age.toMillis());
-    join("secret");
-    var second = new TopicPartition("t", 1);
-    consumer.updateBeginningOffsets(Map.of(second, 0L));
-    consumer.rebalance(List.of(PARTITION, second));
-    member.turn();
+  private static KafkaOptions withReset(String value) {
+    return CommandLine.populateCommand(
+        new KafkaOptions(), "--bootstrap=kafka:9092", "-Xauto.offset.reset=" + value);
   }
 
   /** A new process takes the partition over, at the group's last commit. */
@@ -379,13 +287,6 @@ class GroupMemberTest {
           @Override
           public void commitSync(Map<TopicPartition, OffsetAndMetadata> offsets, Duration limit) {
             commits.addAll(offsets.values());
-          }
-
-          @Override
-          public Map<TopicPartition, OffsetAndTimestamp> offsetsForTimes(
-              Map<TopicPartition, Long> times, Duration limit) {
-            long millis = System.currentTimeMillis() - firstMessageAge.toMillis();
-            return Maps.toMap(times.keySet(), _ -> new OffsetAndTimestamp(0, millis));
           }
 
           @Override
@@ -401,17 +302,12 @@ class GroupMemberTest {
           }
         };
     consumer.updateBeginningOffsets(Map.of(PARTITION, 0L));
-    consumer.updatePartitions(
-        "t",
-        IntStream.range(0, partitions)
-            .mapToObj(it -> new PartitionInfo("t", it, null, null, null))
-            .toList());
     var totals = new Totals(new Terminal(Main.commands().setErr(new PrintWriter(said))));
     var reading = new ParseOptions(BodyFormat.EDGES, false, "", null, List.of(), Set.of(), 0);
     member =
         new GroupMember(
             consumer,
-            new Positions(consumer, _ -> topicId, reset, new SeenOffsets(home, "group"), totals),
+            new Positions(consumer, _ -> topicId, totals),
             new Workers(new MessageValidator(reading), secret, false)::open,
             (intent, batch) -> {
               intents.add(intent);

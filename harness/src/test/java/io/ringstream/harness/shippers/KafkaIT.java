@@ -47,6 +47,7 @@ class KafkaIT {
 
   private final String topic = "topic-" + topics++;
   private final List<Background> members = new ArrayList<>();
+  private String group = topic;
   private Doorman doorman;
   private long linksBefore;
   private int written;
@@ -66,6 +67,7 @@ class KafkaIT {
   @BeforeEach
   void createTopic() throws IOException {
     broker.create(topic, PARTITIONS, Map.of());
+    assertThat(join("init", directly(), "--init=earliest").awaitExit()).isZero();
     doorman = new Doorman(cluster.endpoint(0).url(), Mood.LOSING_REPLIES);
     linksBefore = cluster.client().summary().links();
   }
@@ -92,6 +94,27 @@ class KafkaIT {
     heir.awaitExit();
     assertThat(heir.output()).contains("Read 82,000 messages: 82,000 links saved");
     Await.until("the group to be empty", () -> broker.shares(topic), Map::isEmpty);
+  }
+
+  @Test
+  void aNewGroupReadsNothingUntilInitSaysWhereItBegins() throws IOException {
+    group = topic + "-new";
+    broker.write(topic, 0, List.of(link("before")));
+    Background early = join("early", directly());
+    assertThat(early.awaitExit()).isEqualTo(2);
+    assertThat(early.output()).contains("--init latest");
+    assertThat(broker.offsets(group)).isEmpty();
+
+    assertThat(join("latest", directly(), "--init=latest").awaitExit()).isZero();
+    write(10);
+    assertThat(join("again", directly(), "--init=earliest").awaitExit()).isEqualTo(2);
+    join("reader", directly());
+    assertEachCountsOnce();
+
+    broker.create("further", 1, Map.of());
+    Background further = join("further", directly(), "--topic=further", "--init=earliest");
+    assertThat(further.awaitExit()).isEqualTo(2);
+    assertThat(further.output()).contains("Stop them before --init");
   }
 
   @Test
@@ -241,7 +264,7 @@ class KafkaIT {
   private Background join(String name, String url, String... options) throws IOException {
     var words = new ArrayList<>(List.of(cluster.spec().launcher().toString(), "kafka"));
     words.addAll(List.of("--url", url, "--bootstrap", broker.address(), "--topic", topic));
-    words.addAll(List.of("--group", topic, "-Xclient.id=" + name));
+    words.addAll(List.of("--group", group, "-Xclient.id=" + name));
     words.addAll(List.of(options));
     // Kafka's client takes these only with the classic protocol, which the command always uses.
     words.addAll(List.of("-Xsession.timeout.ms=6000", "-Xheartbeat.interval.ms=500"));
@@ -298,7 +321,7 @@ class KafkaIT {
     int messages = written + unreadable;
     Await.until(
         "all %d offsets, of partitions that end at %s".formatted(messages, broker.ends(topic)),
-        () -> broker.offsets(topic),
+        () -> broker.offsets(group),
         offsets -> Broker.sum(offsets) == messages);
     assertThat(cluster.client().group(topic).size()).isEqualTo(written + 1);
     assertThat(cluster.client().summary().links() - linksBefore).isEqualTo(written);
