@@ -4,7 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Bytes;
-import io.ringstream.cli.send.FollowState.Layout;
+import io.ringstream.cli.send.Place.Context;
+import io.ringstream.cli.send.Place.Layout;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.ingest.format.BodyFormat;
 import io.ringstream.ingest.format.table.Columns;
@@ -27,6 +28,7 @@ final class FileCursor {
   private static final Duration LONG_WAIT = Duration.ofMinutes(1);
   private static final String NO_END = "last line before a rotation has no end";
 
+  private final FollowedLog log;
   private final LogFile file;
   private final Columns columns;
   private final boolean skipsErrors;
@@ -35,11 +37,12 @@ final class FileCursor {
   private final List<Excerpt> excerpts = new ArrayList<>();
   private @Nullable Splitter splitter;
   private @Nullable Layout layout;
+  private String header;
   private boolean mayBeginMidLine;
   private boolean needsFormat;
 
   /** All of a file that has not shown how to read it. */
-  private LogFile.@Nullable Slice undecided;
+  private byte @Nullable [] undecided;
 
   private String reportedRest = "";
   private long openQuoteLine;
@@ -50,64 +53,59 @@ final class FileCursor {
   /** The end of the last whole line, which may still wait in the splitter. */
   private Fingerprint whole;
 
-  /** These three are as of the end of the last excerpt. */
-  private Fingerprint sent;
+  private boolean isLeft;
 
-  private long line = 1;
-  private String header;
-
-  /** What a file takes over from the one before it, as the writer may not know of a rotation. */
-  record Inheritance(@Nullable Layout layout, String header, boolean mayBeginMidLine) {}
-
+  /** Reads from the file's place. If nothing was sent, {@code context} is the previous file's. */
   FileCursor(
+      FollowedLog log,
       LogFile file,
-      Inheritance before,
+      Context context,
       Columns columns,
       boolean skipsErrors,
       Supplier<@Nullable BodyFormat> knownFormat,
       Consumer<String> onLoss) {
+    this.log = log;
     this.file = file;
     this.columns = columns;
     this.skipsErrors = skipsErrors;
-    this.layout = before.layout();
-    this.header = before.header();
-    this.mayBeginMidLine = before.mayBeginMidLine();
+    this.layout = context.layout();
+    this.header = context.header();
+    this.mayBeginMidLine = context.mayBeginMidLine();
     this.knownFormat = knownFormat;
     this.onLoss = onLoss;
-    this.sent = file.place();
-    this.whole = sent;
-  }
-
-  /** Goes on where an earlier run ended, to which the file has been moved. */
-  void resume(long atLine) {
-    if (layout != null && sent.offset() > 0) {
-      line = atLine;
+    this.whole = file.place().sent();
+    if (layout != null && file.place().hasSentAny()) {
       splitter = newSplitter(layout);
-      splitter.resume(sent.offset(), line, header, false);
+      splitter.resume(file.offset(), file.place().line(), header, false);
     }
   }
 
   /**
-   * Reads on, and returns false if there was nothing to take. While the sink has an excerpt, {@link
-   * #state} is at its end.
+   * Reads on, and returns false if there was nothing to take. While the sink has an excerpt, the
+   * file's place is at its end.
    */
   boolean read(Consumer<Excerpt> sink) throws IOException {
     undecided = null;
-    LogFile.Slice slice = file.peek(BATCH_BYTES).orElse(null);
-    if (slice == null) {
+    byte[] bytes = log.peek(file, BATCH_BYTES);
+    if (bytes.length == 0) {
       reportLongWait();
       return false;
     }
     if (splitter == null) {
-      return begin(slice);
+      return begin(bytes);
     }
-    byte[] bytes = slice.bytes();
-    file.take(slice, bytes.length);
     splitter.feed(bytes, bytes.length);
     splitter.requireLayout();
     splitter.flush();
-    handOver(slice, sink);
-    whole = splitter.endedOffset() > slice.offset() ? slice.at(splitter.endedOffset()) : whole;
+    long start = file.offset();
+    for (Excerpt excerpt : excerpts) {
+      takeWholeLines(bytes, start, excerpt.end().offset());
+      file.markSent(whole, excerpt.end().line(), new Context(layout, excerpt.header(), false));
+      sink.accept(excerpt);
+    }
+    excerpts.clear();
+    takeWholeLines(bytes, start, splitter.endedOffset());
+    file.take(bytes, (int) (file.offset() - start), bytes.length);
     if (splitter.openQuoteLine() != openQuoteLine) {
       openQuoteLine = splitter.openQuoteLine();
       openQuoteNanos = openQuoteLine == 0 ? null : System.nanoTime();
@@ -124,47 +122,50 @@ final class FileCursor {
     }
   }
 
-  boolean hasBegun() {
-    return splitter != null;
-  }
-
-  private void handOver(LogFile.@Nullable Slice slice, Consumer<Excerpt> sink) {
-    for (Excerpt excerpt : excerpts) {
-      long end = excerpt.end().offset();
-      sent = slice != null && end > slice.offset() ? slice.at(end) : whole;
-      line = excerpt.end().line();
-      header = excerpt.header();
-      mayBeginMidLine = false;
-      sink.accept(excerpt);
+  /** {@code start} is the offset of those bytes in the file. */
+  private void takeWholeLines(byte[] bytes, long start, long end) {
+    if (end > file.offset()) {
+      file.take(bytes, (int) (file.offset() - start), (int) (end - start));
     }
-    excerpts.clear();
+    if (end == file.offset()) {
+      whole = file.taken();
+    }
   }
 
-  /** Whether all that has been seen of the file is taken, or cannot be read as it is. */
-  boolean isAtEnd() {
-    return !file.hasUnreadBytes() || undecided != null;
+  /** Whether all that can be read is taken, and the end of no line is still expected. */
+  boolean isFinished() {
+    return (file.unreadBytes() == 0 || undecided != null)
+        && (!file.endsMidLine() || log.isQuiet(file));
   }
 
   /** A later file is read from now on, though lines may still come to this one. */
-  Inheritance leave() {
+  Context leave() {
+    isLeft = true;
     if (undecided != null) {
       if (needsFormat) {
         throw new Failure(Uploader.UNRECOGNISED);
       }
-      reportCut(NO_END, new String(undecided.bytes(), UTF_8));
-      file.take(undecided, undecided.bytes().length);
+      reportCut(NO_END, new String(undecided, UTF_8));
+      file.take(undecided, 0, undecided.length);
       undecided = null;
     }
     if (splitter == null) {
       mayBeginMidLine |= file.endsMidLine();
-      return new Inheritance(layout, header, mayBeginMidLine);
+      return new Context(layout, header, mayBeginMidLine);
     }
     reportRest();
     splitter.shrink();
-    return new Inheritance(layout, splitter.header(), file.endsMidLine());
+    return new Context(layout, splitter.header(), file.endsMidLine());
   }
 
-  void reportRest() {
+  /** The file is closed. Unless a copy takes its place, a line that came late stays unfinished. */
+  void reportLateRest() {
+    if (isLeft) {
+      reportRest();
+    }
+  }
+
+  private void reportRest() {
     if (splitter != null && !splitter.unfinished().equals(reportedRest)) {
       reportedRest = splitter.unfinished();
       if (splitter.openQuoteLine() == 0) {
@@ -177,23 +178,19 @@ final class FileCursor {
     }
   }
 
-  FollowState state() {
-    var place = Place.in(file, sent);
-    return new FollowState(
-        FollowState.VERSION, place, layout, header, line, mayBeginMidLine, List.of(), null);
-  }
-
   /** Whether lines are waiting only because they fit no format, or two. */
   boolean needsFormat() {
     return needsFormat && undecided != null;
   }
 
   /** Decides how the file is read, and from where. Returns false if that needs more of it. */
-  private boolean begin(LogFile.Slice slice) {
-    byte[] bytes = slice.bytes();
-    int zeros = Fingerprint.leadingZeros(bytes);
+  private boolean begin(byte[] bytes) {
+    int zeros = 0;
+    while (zeros < bytes.length && bytes[zeros] == 0) {
+      zeros++; // A writer that does not append leaves a hole in a file that was emptied.
+    }
     if (zeros > 0) {
-      file.take(slice, zeros);
+      file.take(bytes, 0, zeros);
       return true;
     }
     if (Input.isCompressed(bytes)) {
@@ -206,7 +203,7 @@ final class FileCursor {
       if (bytes.length >= (layout == null ? SHOWS_FORMAT_BYTES : BATCH_BYTES)) {
         throw new Failure(Uploader.UNRECOGNISED);
       }
-      undecided = slice;
+      undecided = bytes;
       return false;
     }
     String firstLine = new String(bytes, 0, firstLineBytes, UTF_8);
@@ -214,9 +211,9 @@ final class FileCursor {
     if (skipped > 0) {
       reportCut("first line may be the rest of one that a rotation cut", firstLine);
     }
-    file.take(slice, skipped);
+    file.take(bytes, 0, skipped);
     splitter = newSplitter(layout);
-    splitter.resume(slice.offset() + skipped, skipped > 0 ? 2 : 1, header, true);
+    splitter.resume(file.offset(), file.place().line() + (skipped > 0 ? 1 : 0), header, true);
     return true;
   }
 

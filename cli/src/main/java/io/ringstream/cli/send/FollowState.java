@@ -1,8 +1,6 @@
 package io.ringstream.cli.send;
 
-import io.ringstream.ingest.format.BodyFormat;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,30 +8,12 @@ import org.jspecify.annotations.Nullable;
  * the next run sends the same bytes under the same sequence, and the cluster knows them for a
  * retry.
  *
- * @param place just after the last batch of the file that is being read
- * @param layout null until the log has shown it
- * @param header the lines that describe the rows at that place
- * @param mayBeginMidLine whether that file, if it has given no batch yet, follows a cut line
- * @param rotated the places in earlier files, to which a program may still write
+ * @param places in the files that are open, oldest first
+ * @param resumedAt the {@code --resume-at} of the run that wrote this, or empty
  * @param open the last batch, until it is known to be saved
  */
-record FollowState(
-    int version,
-    Place place,
-    @Nullable Layout layout,
-    String header,
-    long line,
-    boolean mayBeginMidLine,
-    List<FollowState> rotated,
-    @Nullable OpenBatch open) {
-  static final int VERSION = 1;
-
-  FollowState {
-    rotated = Objects.requireNonNullElse(rotated, List.of());
-  }
-
-  /** A log keeps its format through rotations. Each of Zeek's files may be JSON or not. */
-  record Layout(BodyFormat format, boolean json) {}
+record FollowState(int version, List<Place> places, String resumedAt, @Nullable OpenBatch open) {
+  static final int VERSION = 2;
 
   /**
    * @param token a fingerprint of the secret that the batch is sent with
@@ -48,15 +28,11 @@ record FollowState(
     }
   }
 
-  static FollowState at(Place start) {
-    return new FollowState(VERSION, start, null, "", 1, false, List.of(), null);
+  static FollowState at(List<Place> places, String resumedAt) {
+    return new FollowState(VERSION, places, resumedAt, null);
   }
 
   FollowState with(@Nullable OpenBatch batch) {
-    return new FollowState(version, place, layout, header, line, mayBeginMidLine, rotated, batch);
-  }
-
-  FollowState withPlaces(Place current, List<FollowState> earlier) {
-    return new FollowState(version, current, layout, header, line, mayBeginMidLine, earlier, open);
+    return new FollowState(version, places, resumedAt, batch);
   }
 }

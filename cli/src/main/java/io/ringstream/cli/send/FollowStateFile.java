@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.ringstream.api.Json;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Home;
@@ -58,9 +59,13 @@ final class FollowStateFile implements AutoCloseable {
       return Optional.empty();
     }
     try {
-      FollowState state = Json.MAPPER.readValue(Files.readAllBytes(path), FollowState.class);
-      if (state != null && state.version() == FollowState.VERSION) {
-        return Optional.of(state);
+      JsonNode json = Json.MAPPER.readTree(Files.readAllBytes(path));
+      int version = json.path("version").asInt();
+      if (version == FollowState.VERSION) {
+        return Optional.of(Json.MAPPER.treeToValue(json, FollowState.class));
+      }
+      if (version == OldFollowState.VERSION) {
+        return Optional.of(Json.MAPPER.treeToValue(json, OldFollowState.class).convert());
       }
     } catch (JacksonException _) {
       // Refused below.

@@ -1,448 +1,240 @@
 package io.ringstream.cli.send;
 
-import static io.ringstream.cli.send.FileFinder.patiently;
-
-import io.ringstream.cli.send.LogFolder.RotatingException;
-import io.ringstream.cli.send.LogFolder.Sibling;
-import io.ringstream.cli.send.PassedFiles.End;
+import io.ringstream.cli.send.Rotations.Listed;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The files of a log that are still to be read, oldest first. It is polled whether or not the
- * cluster keeps up, so it holds each file open from the moment that it has the log's name. Files
- * that came and went unseen, and the copy of one that was emptied, it finds in the log's folder.
- * Files that have been read stay open too, for lines that come late.
+ * The open files of a followed log, oldest first. It is polled whether or not the cluster keeps up,
+ * so it holds each file from the moment that the file has the log's name. Whenever the listing
+ * changes or a file is emptied, nothing is read until a {@link FileMatcher} has matched them again.
  */
 final class FollowedLog implements AutoCloseable {
-  private static final int MAX_OPEN_FILES = 256;
+  /** This many files that were read to their end stay open, as a writer may reopen the log late. */
+  static final int MAX_FINISHED_FILES = 32;
 
-  /** A log that has not been looked at for this long may have been rotated more than once. */
-  private static final Duration LONG_GAP = Duration.ofSeconds(2);
+  /** An open file keeps its space on the disk after it is deleted. */
+  private static final int MAX_DELETED_FILES = 4;
 
-  private final LogFolder folder;
-  private final FileFinder finder;
-  private final long quietNanos;
-  private final Consumer<String> onLoss;
-  private final Deque<LogFile> files = new ArrayDeque<>();
-  private final FinishedFiles left;
-  private final PassedFiles passed = new PassedFiles();
-  private final MissedFileWarnings warnings;
-  private final AlikeFiles alike;
+  private static final Duration DELETED_KEPT_FOR = Duration.ofHours(1);
 
-  /**
-   * No file of the log that is still to be found was last modified before this. Times do not order
-   * the files, as several may have the same, and a late writer makes an old file the newest.
-   */
-  private long unseenSinceMillis;
+  private final Rotations rotations;
+  private final long patienceNanos;
+  private final Consumer<String> onWarning;
+  private final List<LogFile> files = new ArrayList<>();
+  private Listing listing;
+  private long listedNanos = System.nanoTime();
+  private Status status = new Status.Unmatched();
 
-  /** The latest time of modification of a rotation in the last listing. */
-  private long listedMillis;
+  /** Where to go on while no file is open. */
+  private List<Place> saved = List.of();
 
-  private long lookedNanos = System.nanoTime();
-  private boolean wasAway;
-
-  /** The last file that was sought after it had lost the log's name. */
-  private @Nullable LogFile sought;
-
-  /** Whether that file was not found, so that later ones would not be either. */
-  private boolean isBlind;
+  private @Nullable ResumePoint resumePoint;
 
   /**
-   * @param quiet how long to wait for the rest of a line that a rotated file ends with
-   * @param onLoss is told of lines that another program has destroyed
+   * The newest rotation, while the log begins with all of it. It is not read, because it may be a
+   * copy of a log that is about to be emptied. Its records are sent from the log in either case.
    */
-  FollowedLog(LogFolder folder, Duration quiet, Consumer<String> onLoss) {
-    this.folder = folder;
-    this.quietNanos = quiet.toNanos();
-    this.onLoss = onLoss;
-    this.finder = new FileFinder(folder, onLoss);
-    this.left = new FinishedFiles(folder, quietNanos, passed);
-    this.warnings = new MissedFileWarnings(folder, onLoss);
-    this.alike = new AlikeFiles(finder, passed, onLoss);
-  }
+  private @Nullable LogFile possibleCopy;
 
-  /** Begins with the file that has the log's name now, and returns that place. */
-  Place start() throws IOException {
-    // What was rotated before is not sent, even if it is compressed or touched later.
-    List<Sibling> older = rotationsIn(patiently(() -> folder.modifiedSince(0, 0)));
-    older.forEach(it -> passed.remember(Fingerprint.hash(it.head())));
-    add(patiently(() -> folder.openNamed().orElseThrow(RotatingException::new)));
-    LogFile first = files.getFirst();
-    unseenSinceMillis = first.bornMillis();
-    alike.passOlder(new AlikeFiles.View(older, List.of(), first, false));
-    passed.noteListed(older, unseenSinceMillis);
-    passed.forgetAllExcept(older, unseenSinceMillis);
-    return withHistory(Place.in(first, first.place()));
+  private sealed interface Status {
+    record Unmatched() implements Status {}
+
+    record Matched() implements Status {}
+
+    record Lost(LostPlace why) implements Status {}
   }
 
   /**
-   * Returns whether the first file is the one of that place. If not, it is a later one.
-   *
-   * @param earlier the places that {@link #resumeRotated} will be given
+   * @param patience how long the files must be still before a place counts as lost, because a
+   *     rotation has several steps. The end of a rotated file's last line is awaited as long.
    */
-  boolean resume(Place place, List<Place> earlier) throws IOException {
-    passed.restore(place);
-    wasAway = true;
-    folder.restoreArchive(place.archive());
-    unseenSinceMillis = place.bornMillis();
-    Fingerprint fingerprint = place.fingerprint();
-    if (fingerprint.offset() == 0) {
-      if (patiently(() -> finder.isEmptyFileLost(fingerprint, place.key(), place.bornMillis()))) {
-        warnings.goneSince(
-            place.bornMillis(),
-            "it has been rotated since the last run, and no file beside it has what it held. Any such lines are lost.");
-      }
-      return false;
-    }
-    LogFile found = find(place, earlier).orElse(null);
-    if (found == null) {
-      passed.remember(fingerprint.headHash());
-      passed.add(End.now(fingerprint, true, place.bornMillis()));
-      if (patiently(() -> finder.isHeadOfLog(fingerprint))) {
-        warnings.edited(fingerprint.offset());
-        return false;
-      }
-      warnings.goneSince(
-          place.bornMillis(),
-          "the file that was being read has been deleted, moved or overwritten since the last run, and no copy lies beside it. Any lines after the last that was sent are lost, and so are any later files that went the same way.");
-      return false;
-    }
-    found.skipTo(fingerprint, place.bornMillis());
-    files.add(found);
-    if (!folder.isNamed(found.key())) {
-      found.markCopyUnless(place.key());
-      patiently(() -> finder.learnWhereItWent(found));
-      sought = found;
-      reportStrays(patiently(() -> finder.archivedSince(unseenSinceMillis)), null);
-    }
-    return true;
+  FollowedLog(Rotations rotations, Duration patience, Consumer<String> onWarning)
+      throws IOException {
+    this.rotations = rotations;
+    this.patienceNanos = patience.toNanos();
+    this.onWarning = onWarning;
+    this.listing = new Listing(rotations);
   }
 
-  /** Finds the files that an earlier run had left. Call it after {@link #resume}. */
-  Map<Place, LogFile> resumeRotated(List<Place> places) throws IOException {
-    var found = new IdentityHashMap<Place, LogFile>();
-    var longestFirst = Comparator.comparingLong((Place it) -> -it.fingerprint().offset());
-    for (Place place : places.stream().sorted(longestFirst).toList()) {
-      LogFile file = patiently(() -> findLeft(place)).orElse(null);
-      if (file == null) {
-        passed.add(End.now(place.fingerprint(), false, place.bornMillis()));
-      } else if (isOpen(file.key())) {
-        file.close();
-      } else {
-        file.skipTo(place.fingerprint(), place.bornMillis());
-        file.markCopyUnless(place.key());
-        left.keep(file);
-        found.put(place, file);
-      }
+  /** The newest file from which anything has been sent. */
+  static Optional<LogFile> anchorOf(List<LogFile> files) {
+    return files.reversed().stream().filter(it -> it.place().hasSentAny()).findFirst();
+  }
+
+  /** Begins with the file that has the log's name now. What was rotated before is not sent. */
+  void start(@Nullable ResumePoint point) {
+    long newestMillis =
+        listing.rotations().stream().mapToLong(Listed::modifiedMillis).max().orElse(-1);
+    saved = List.of(Place.atStart(newestMillis + 1));
+    resumePoint = point;
+  }
+
+  void resume(List<Place> places, @Nullable ResumePoint point) {
+    if (point == null && !places.getLast().hasSentAny()) {
+      onWarning.accept(
+          "nothing had been sent from it when the last run ended. If it has since been rotated to a name that is not known, or its rotations have been deleted, their lines are missing.");
     }
-    return found;
+    saved = places;
+    resumePoint = point;
   }
 
   /** Notes growth, truncations and rotations. */
   void poll() throws IOException {
+    if (!(status instanceof Status.Lost) && !isMatched()) {
+      match();
+    }
+    // Newest first: what a writer flushed before it moved on is then seen with what came after.
+    for (LogFile file : files.reversed()) {
+      file.look();
+    }
+    if (status instanceof Status.Matched) {
+      closeSurplus();
+    }
+  }
+
+  /**
+   * The files that may be read. Once the place is lost, those that left the log's name still may.
+   */
+  List<LogFile> readable() {
+    boolean isLost = status instanceof Status.Lost;
+    return files.stream().filter(it -> !it.equals(possibleCopy) && !(isLost && isLog(it))).toList();
+  }
+
+  /** That file's next bytes, or none if they might be of a content that has replaced it. */
+  byte[] peek(LogFile file, int maxBytes) throws IOException {
     try {
-      for (LogFile file : files) {
-        if (!file.look()) {
-          finder.rescue(file, it -> isKnown(it, null));
-        }
-      }
-      left.poll(onLoss);
-      addLaterFiles();
-    } catch (RotatingException _) {
-      // The next poll looks again.
+      file.verifyCompression();
+    } catch (IOException damage) {
+      throw LostPlace.unreadable(file.path(), damage).asFailure(places().getLast());
+    }
+    byte[] bytes = file.peek(maxBytes);
+    boolean isSound =
+        bytes.length > 0 && (status instanceof Status.Lost || isMatched()) && file.isIntact();
+    return isSound ? bytes : new byte[0];
+  }
+
+  boolean isQuiet(LogFile file) {
+    return System.nanoTime() - file.grewNanos() >= patienceNanos;
+  }
+
+  void requirePlace() {
+    if (status instanceof Status.Lost(LostPlace why)) {
+      throw why.asFailure(places().getLast());
     }
   }
 
-  private void addLaterFiles() throws IOException {
-    LogFile newest = files.peekLast();
-    if (files.size() >= MAX_OPEN_FILES) {
-      return;
-    }
-    long nowNanos = System.nanoTime();
-    if (newest != null && folder.isNamed(newest.key())) {
-      lookedNanos = nowNanos;
-      wasAway = false;
-      if (newest.mayBeRefilled()) {
-        addCopiesBefore(newest);
-      }
-      return;
-    }
-    LogFile named = folder.openNamed().orElse(null);
-    boolean isKept = false;
-    try {
-      wasAway |= nowNanos - lookedNanos >= LONG_GAP.toNanos();
-      isKept = addUpTo(named, newest);
-      wasAway = false;
-      lookedNanos = nowNanos;
-    } finally {
-      if (named != null && !isKept) {
-        named.close();
-      }
-    }
-  }
-
-  private void addCopiesBefore(LogFile newest) throws IOException {
-    List<Sibling> copies =
-        folder.modifiedSince(unseenSinceMillis, 0).stream()
-            .filter(it -> folder.isRotation(it.path()) && newest.isTakenPartIn(it.head()))
-            .toList();
-    if (folder.isNamed(newest.key())) {
-      files.removeLast();
-      try {
-        addUnseen(copies, newest);
-      } finally {
-        files.add(newest);
-      }
-      newest.markChecked();
-    }
-  }
-
-  /** Returns whether {@code named} is read from now on. */
-  private boolean addUpTo(@Nullable LogFile named, @Nullable LogFile newest) throws IOException {
-    if (named != null && files.stream().anyMatch(file -> file.key().equals(named.key()))) {
-      return false;
-    }
-    long maxZeros = newest == null ? 0 : newest.place().headOffset();
-    if (newest != null && !newest.equals(sought)) {
-      isBlind = !finder.learnWhereItWent(newest);
-      sought = newest;
-    }
-    // Only now is it known which files are rotations, whose heads are sought past any hole.
-    List<Sibling> siblings = folder.modifiedSince(unseenSinceMillis, maxZeros);
-    if (newest != null
-        && named != null
-        && siblings.stream()
-            .noneMatch(it -> it.head().length > 0 && newest.isSameAs(it.key(), it.head()))
-        && newest.isContinuedBy(named)) {
-      sought = null;
-      newest.moveTo(named); // It was replaced by a longer copy of itself.
-      return true;
-    }
-    if (newest != null && isBlind && System.nanoTime() - lookedNanos >= LONG_GAP.toNanos()) {
-      lookedNanos = System.nanoTime();
-      warnings.goneSince(
-          newest.bornMillis(),
-          "it was rotated while this command was held up, and any files that came and went meanwhile are lost.");
-    }
-    // Whichever file the listing lacks has had the log's name since just before it.
-    long laterMillis = named == null ? listedMillis : named.bornMillis();
-    unseenSinceMillis =
-        Math.max(unseenSinceMillis, Math.min(laterMillis, addUnseen(siblings, named)));
-    if (wasAway && folder.hasUnforeseeableNames()) {
-      warnings.anyOf(siblings.stream().filter(it -> !isKnown(it, named)).toList());
-    }
-    List<Sibling> rotations = rotationsIn(siblings);
-    rotations.forEach(
-        it -> listedMillis = Math.min(it.modifiedMillis(), System.currentTimeMillis()));
-    passed.noteListed(rotations, soughtSinceMillis());
-    forgetDeletedFiles();
-    Optional<LogFile> again = named == null ? Optional.empty() : left.remove(named.key());
-    if (again.isPresent()) {
-      add(again.get()); // An earlier file has the log's name again.
-      return false;
-    }
-    // A rotation makes the new file first, and only then tells the writer to leave the old one.
-    if (named == null
-        || (!named.hasUnreadBytes() && !files.isEmpty())
-        || files.size() >= MAX_OPEN_FILES) {
-      return false;
-    }
-    if (newest != null && isBlind && newest.hasFullHeadOf(named)) {
-      warnings.edited(newest.end().offset());
-    }
-    add(named);
-    return true;
-  }
-
-  private void forgetDeletedFiles() throws IOException {
-    try {
-      if (passed.needsReview()) {
-        passed.forgetAllExcept(allRotations(), soughtSinceMillis());
-      }
-    } catch (RotatingException _) {
-      // It can wait for the next listing.
-    }
-  }
-
-  /** The file to read now, if any. */
-  @Nullable LogFile current() {
-    return files.peekFirst();
-  }
-
-  /** The earlier files, to which lines may come late. */
-  List<LogFile> rotated() {
-    return left.all();
-  }
-
-  boolean holds(LogFile file) {
-    return held().anyMatch(file::equals);
-  }
-
-  /** Whether a later file has been written, and the current one waits for no line's end. */
-  boolean isCurrentOver() {
-    return files.size() > 1
-        && (!files.getFirst().endsMidLine() || files.getFirst().isQuiet(quietNanos));
-  }
-
-  void advance() throws IOException {
-    LogFile finished = files.removeFirst();
-    passed.remember(finished.headHash());
-    left.keep(finished);
-  }
-
-  /** Whether the log's name still has that place's inode, as it has after a truncation. */
-  boolean isNamedAsAt(Place place) throws IOException {
-    return folder.isNamed(place.key());
-  }
-
-  /** That place in the current file, with what a restart must know of the files before it. */
-  Place withHistory(Place place) {
-    alike.passCopies();
-    return new Place(
-        place.fingerprint(),
-        place.key(),
-        Math.min(place.bornMillis(), soughtSinceMillis()),
-        passed.heads(),
-        folder.archive(),
-        passed.closed(),
-        passed.ends());
+  /** What a restart needs. It finds the files after the anchor by itself. */
+  List<Place> places() {
+    int last = anchorOf(files).map(files::indexOf).orElse(0);
+    return files.isEmpty() ? saved : files.stream().limit(last + 1).map(LogFile::place).toList();
   }
 
   @Override
   public void close() throws IOException {
-    left.close();
+    listing.close();
     for (LogFile file : files) {
       file.close();
     }
   }
 
-  /** The files that wait are not stored, so a restart must find them again. */
-  private long soughtSinceMillis() {
-    return files.stream().mapToLong(LogFile::bornMillis).reduce(unseenSinceMillis, Math::min);
+  private boolean isMatched() throws IOException {
+    if (status instanceof Status.Matched
+        && !(listing.isCurrent() && (files.isEmpty() || files.getLast().isIntact()))) {
+      status = new Status.Unmatched();
+      listedNanos = System.nanoTime();
+    }
+    return status instanceof Status.Matched;
   }
 
-  private List<Sibling> allRotations() throws IOException {
-    return rotationsIn(folder.modifiedSince(0, 0));
-  }
-
-  private List<Sibling> rotationsIn(List<Sibling> siblings) {
-    return siblings.stream().filter(it -> folder.isRotation(it.path())).toList();
-  }
-
-  private void add(LogFile file) {
-    if (!files.isEmpty()) {
-      files.getLast().touch();
-      long hole = file.holeAfter(files.getLast());
-      if (hole > 0) {
-        onLoss.accept(
-            "%d bytes were written just before it was emptied, and are in no copy, so they are lost."
-                .formatted(hole));
+  private void match() throws IOException {
+    if (!listing.isCurrent()) {
+      listedNanos = System.nanoTime();
+    }
+    boolean isLastTry = System.nanoTime() - listedNanos >= patienceNanos;
+    listing.close();
+    listing = new Listing(rotations);
+    var open = new ArrayList<>(files);
+    try {
+      var matcher = new FileMatcher(rotations, listing, open);
+      Status outcome = run(matcher);
+      if (listing.isCurrent()) {
+        if (outcome instanceof Status.Matched) {
+          adopt(matcher);
+        }
+        status = outcome instanceof Status.Matched || isLastTry ? outcome : status;
+      }
+    } finally {
+      open.removeAll(files);
+      for (LogFile file : open) {
+        file.close();
       }
     }
-    files.add(file);
   }
 
-  /** A short file is known only under a rotation's name, and earlier files show which those are. */
-  private Optional<LogFile> find(Place place, List<Place> earlier) throws IOException {
-    FileFinder.Search<Optional<LogFile>> search =
-        () -> finder.find(place.fingerprint(), place.key(), place.bornMillis());
-    Optional<LogFile> found = patiently(search);
-    if (found.isPresent() || earlier.isEmpty()) {
-      return found;
-    }
-    for (Place before : earlier) {
-      Optional<LogFile> file = patiently(() -> findLeft(before));
-      if (file.isPresent()) {
-        file.get().close();
-      }
-    }
-    return patiently(search);
-  }
-
-  private Optional<LogFile> findLeft(Place place) throws IOException {
-    Fingerprint fingerprint = place.fingerprint();
-    List<Sibling> siblings = folder.modifiedSince(place.bornMillis(), fingerprint.headOffset());
-    for (LogFile file : held().toList()) {
-      file.look(); // As in addUnseen. The next poll deals with one that was emptied.
-    }
-    Predicate<Sibling> taken =
-        it ->
-            fingerprint.reachesPast(it.head())
-                ? isOpen(it.key())
-                : held().anyMatch(file -> file.isSameAs(it.key(), it.head()))
-                    || (passed.hasHeadOf(it) && !fingerprint.hasWholeHead(it.head()));
-    LogFile found = finder.findLeft(fingerprint, place.key(), siblings, taken).orElse(null);
-    for (LogFile file : held().toList()) {
-      if (found != null && !found.key().equals(place.key()) && found.overlaps(file)) {
-        found.close();
-        found = null;
-      }
-    }
-    return Optional.ofNullable(found);
-  }
-
-  private Stream<LogFile> held() {
-    return Stream.concat(files.stream(), left.all().stream());
-  }
-
-  private boolean isOpen(String key) {
-    return !key.equals(LogFile.NO_KEY) && held().anyMatch(file -> file.key().equals(key));
-  }
-
-  /**
-   * Adds the files that had the log's name between the newest one here and {@code named}. Returns
-   * the time of the first for which there is no room, if any.
-   */
-  private long addUnseen(List<Sibling> siblings, @Nullable LogFile named) throws IOException {
-    // A short file may have grown since it was last seen, and its copy would then seem new.
-    for (LogFile file : Stream.concat(held(), Stream.ofNullable(named)).toList()) {
-      if (!file.look()) {
-        throw new RotatingException();
-      }
-    }
-    reportStrays(siblings, named);
-    List<Sibling> rotations = rotationsIn(siblings);
-    alike.forgetAllExcept(rotations, Stream.concat(held(), Stream.ofNullable(named)).toList());
-    for (Sibling sibling : rotations) {
-      if (files.size() >= MAX_OPEN_FILES) {
-        return sibling.modifiedMillis();
-      }
-      if (isKnown(sibling, named)) {
-        var view = new AlikeFiles.View(rotations, held().toList(), named, wasAway);
-        alike.openIfDifferent(sibling, view, this::allRotations).ifPresent(this::add);
+  private Status run(FileMatcher matcher) throws IOException {
+    try {
+      if (!files.isEmpty()) {
+        var held = new ArrayList<>(files);
+        if (possibleCopy != null && !held.getLast().stillBeginsWithCopy()) {
+          held.remove(possibleCopy); // It was a copy, and is found again as what the log had.
+        }
+        matcher.update(held);
+      } else if (resumePoint != null) {
+        matcher.restartAt(resumePoint, saved.getLast());
       } else {
-        finder.openIfReadable(sibling).ifPresent(this::add);
+        matcher.restart(saved);
+      }
+      return new Status.Matched();
+    } catch (LostPlace why) {
+      return new Status.Lost(why);
+    }
+  }
+
+  private void adopt(FileMatcher matcher) throws IOException {
+    saved = places();
+    resumePoint = null;
+    files.clear();
+    files.addAll(matcher.files());
+    matcher.warnings().forEach(onWarning);
+    possibleCopy =
+        listing.endsWithCopyOfLog() ? matcher.unreadFileOf(listing.rotations().getLast()) : null;
+    if (possibleCopy != null) {
+      files.getLast().recordCopy(possibleCopy);
+    }
+  }
+
+  private boolean isLog(LogFile file) {
+    return listing.log().filter(file::hasInodeOf).isPresent();
+  }
+
+  /** Keeps the finished files that grew last. The anchor and the newest two always stay. */
+  private void closeSurplus() throws IOException {
+    var finished = new ArrayList<>(files.subList(0, Math.max(0, files.size() - 2)));
+    anchorOf(files).ifPresent(finished::remove);
+    finished.removeIf(it -> it.unreadBytes() > 0);
+    finished.sort(Comparator.comparingLong(LogFile::grewNanos).reversed());
+    int kept = 0;
+    int deleted = 0;
+    for (LogFile file : finished) {
+      boolean isQuiet = System.nanoTime() - file.grewNanos() >= DELETED_KEPT_FOR.toNanos();
+      boolean isDeleted = listing.rotations().reversed().stream().noneMatch(file::hasInodeOf);
+      if (kept >= MAX_FINISHED_FILES || (isDeleted && (++deleted > MAX_DELETED_FILES || isQuiet))) {
+        int at = files.indexOf(file);
+        if (at > 0 && file.place().hasSentAny() && !files.get(at - 1).place().hasSentAny()) {
+          files.get(at - 1).forgetPosition(); // It was known as the file before this one.
+        }
+        files.remove(at);
+        file.close();
+      } else {
+        kept++;
       }
     }
-    return Long.MAX_VALUE;
-  }
-
-  private void reportStrays(List<Sibling> siblings, @Nullable LogFile named) {
-    siblings.stream()
-        .filter(it -> folder.resemblesRotation(it.path()) && !isKnown(it, named))
-        .forEach(warnings::lookAlike);
-  }
-
-  private boolean isKnown(Sibling sibling, @Nullable LogFile named) {
-    byte[] head = sibling.head();
-    return head.length > 0
-        ? held().anyMatch(file -> file.isSameAs(sibling.key(), head))
-            || (named != null && named.isSameAs(sibling.key(), head))
-            || passed.checkClosed(sibling, onLoss)
-            || passed.hasHeadOf(sibling)
-            || passed.hasOlderHead(head, Stream.concat(held(), Stream.ofNullable(named)))
-        : sibling.size() == 0 || isOpen(sibling.key());
   }
 }

@@ -75,17 +75,24 @@ final class Follower {
     this.terminal = terminal;
   }
 
-  /** Returns once it has been stopped, or a batch has been refused for good. */
-  void run() throws IOException, InterruptedException {
-    FollowState state = begin();
+  /**
+   * Returns once it has been stopped, or a batch has been refused for good.
+   *
+   * @param resumeAt the value of {@code --resume-at}, or empty
+   */
+  void run(String resumeAt) throws IOException, InterruptedException {
+    FollowState state = begin(resumeAt);
     while (state.open() == null || deliver(state, state.open())) {
       log.poll();
       LogReader.Batch batch = stopNanos == null ? reader.next().orElse(null) : null;
       if (batch != null) {
-        state = batch.state().with(open(batch.excerpt()));
+        state = FollowState.at(batch.places(), resumeAt).with(open(batch.excerpt()));
         stateFile.write(state);
       } else if (state.open() != null) {
         state = state.with(null);
+        stateFile.write(state);
+      } else if (log.places().getLast().hasSentAny() && !log.places().equals(state.places())) {
+        state = FollowState.at(log.places(), resumeAt);
         stateFile.write(state);
       } else if (stopNanos == null) {
         idle();
@@ -103,24 +110,31 @@ final class Follower {
     stopNanos = System.nanoTime();
   }
 
-  private FollowState begin() throws IOException {
+  private FollowState begin(String resumeAt) throws IOException {
+    ResumePoint point = resumeAt.isEmpty() ? null : ResumePoint.parse(resumeAt);
     FollowState state = stateFile.read().orElse(null);
     if (state == null) {
-      state = FollowState.at(log.start());
+      log.start(point);
+      log.poll();
+      state = FollowState.at(log.places(), "");
       stateFile.write(state);
       return state;
+    }
+    if (point != null && resumeAt.equals(state.resumedAt())) {
+      throw new Failure("the last run has already used this --resume-at, so leave it out now.");
     }
     terminal.note(
         "Going on where the last run ended. To send the whole log again, delete "
             + stateFile.path());
     OpenBatch open = state.open();
     if (open != null && open.token().equals(OpenBatch.SURELY_UNSAVED)) {
-      state = state.with(open(open.excerpt()));
-      stateFile.write(state);
+      open = open(open.excerpt());
     } else if (open != null) {
       requireKnownAsRetry(open);
     }
-    reader.resume(state);
+    state = FollowState.at(state.places(), "").with(open);
+    stateFile.write(state);
+    reader.resume(state.places(), point);
     return state;
   }
 

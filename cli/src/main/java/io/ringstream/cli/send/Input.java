@@ -19,12 +19,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A file, or standard input.
@@ -36,9 +33,6 @@ record Input(Path path, boolean named) {
   private static final int BUFFER_BYTES = 64 << 10;
   private static final Duration LOOK_AGAIN = Duration.ofMillis(20);
   static final int MAGIC_BYTES = 4;
-  static final int OTHER_MAGIC_BYTES = 10;
-  private static final Pattern OTHER_MAGIC =
-      Pattern.compile("fd377a585a00|425a683.(314159265359|177245385090)|04224d18|504b0304|1f9d");
 
   /** Finds them all first, so that a mistyped name stops the command before anything is sent. */
   static List<Input> find(List<Path> paths) throws IOException {
@@ -56,20 +50,18 @@ record Input(Path path, boolean named) {
   }
 
   /**
-   * A log has no file between a rotation and its next line. A later run can begin without one, but
-   * not without a new rotation: it would give up its place if the log's disk were not mounted yet.
+   * A log has no file between a rotation and its next line, so a later run can begin without one.
    *
    * @param wait for the file to come
    */
-  static Input followed(Path log, Path stateFile, @Nullable RotationGlob glob, Duration wait)
-      throws IOException {
+  static Input followed(Path log, Path stateFile, Duration wait) {
     long deadlineNanos = System.nanoTime() + wait.toNanos();
     while (!log.equals(STANDARD_INPUT) && !Files.isDirectory(log)) {
       if (Files.isRegularFile(log) && Files.isReadable(log)) {
         return new Input(log, true);
       }
       if (System.nanoTime() - deadlineNanos >= 0) {
-        if (Files.notExists(log) && Files.exists(stateFile) && hasRotations(log, stateFile, glob)) {
+        if (Files.notExists(log) && Files.exists(stateFile)) {
           return new Input(log, true);
         }
         throw new Failure("Cannot read " + log + ": name a readable file.");
@@ -77,19 +69,6 @@ record Input(Path path, boolean named) {
       LockSupport.parkNanos(LOOK_AGAIN.toNanos());
     }
     throw new Failure("--follow takes one file: name exactly one.");
-  }
-
-  private static boolean hasRotations(Path log, Path stateFile, @Nullable RotationGlob glob)
-      throws IOException {
-    long sinceMillis;
-    try (var stored = new FollowStateFile(stateFile)) {
-      sinceMillis = stored.read().map(it -> it.place().bornMillis()).orElse(Long.MAX_VALUE);
-    }
-    var folder = new LogFolder(log, stateFile.resolveSibling("."), glob);
-    // The rotations may be on another disk than the log.
-    Path home = log.toAbsolutePath().resolveSibling(".").normalize();
-    return FileFinder.patiently(() -> folder.modifiedSince(sinceMillis, 0)).stream()
-        .anyMatch(it -> folder.isRotation(it.path()) && home.equals(it.path().getParent()));
   }
 
   /** The sensor of links that name none. The file's name tells an analyst where they came from. */
@@ -112,13 +91,8 @@ record Input(Path path, boolean named) {
         || (head.length >= 2 && head[0] == 0x1f && head[1] == (byte) 0x8b);
   }
 
-  /** Whether the bytes begin as those of xz, bzip2, lz4, zip or compress do. */
-  static boolean isPackedOtherwise(byte[] head) {
-    return OTHER_MAGIC.matcher(HexFormat.of().formatHex(head)).lookingAt();
-  }
-
   /** Copies the stream to a file in that folder, which is gone once it is closed. */
-  static FileChannel spool(InputStream in, Path folder) throws IOException {
+  private static FileChannel spool(InputStream in, Path folder) throws IOException {
     Path path = Files.createTempFile(folder, "ringstream", null);
     FileChannel file = FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE);
     try {

@@ -1,280 +1,285 @@
 package io.ringstream.cli.send;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import io.ringstream.cli.send.Fingerprint.Sample;
+import io.ringstream.cli.send.Rotations.Listed;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a followed log held between two rotations. It stays open, so it can be read after it has
- * been renamed or deleted. Whatever is read is checked afterwards to be of this content, and not of
- * one that has been written over it.
+ * One open file of a followed log, which can still be read after it is renamed or deleted. All
+ * offsets count decompressed bytes.
+ *
+ * <pre>
+ * | sent | taken, but not a whole record yet | unread | written since the last look |
+ * </pre>
  */
 final class LogFile implements AutoCloseable {
-  /** For a file that has no inode of its own any more. */
-  static final String NO_KEY = "";
+  private static final int CHUNK_BYTES = 64 << 10;
+  private static final int TAIL_BYTES = 4096;
+  private static final long UNKNOWN_LENGTH = Long.MAX_VALUE;
 
-  private static final byte[] NOTHING = {};
+  private final Listed listed;
+  private final FileChannel channel;
+  private RunningHash taken = new RunningHash();
+  private Place place = Place.atStart(0);
 
-  private long bornMillis;
-  private FileChannel channel;
-  private String key;
-  private long headOffset;
-  private byte[] head = NOTHING;
-  private Fingerprint seen = Fingerprint.of(0, NOTHING, 0, NOTHING);
-  private Fingerprint taken = seen;
-  private long syncedBytes;
-  private boolean endsMidLine;
-  private boolean isDestroyed;
-  private boolean isCopy;
-  private boolean mayBeRefilled;
-  private long changedNanos = System.nanoTime();
+  /** The length and the last bytes at the last look. Other bytes there mean a truncation. */
+  private long length;
 
-  /** Bytes of the file from {@code offset} on, after those that a fingerprint there would need. */
-  record Slice(long headOffset, byte[] head, byte[] withTail, long offset) {
-    byte[] bytes() {
-      return Arrays.copyOfRange(withTail, index(offset), withTail.length);
-    }
+  private byte[] tail = {};
+  private boolean isOverwritten;
+  private boolean originalEndedMidLine;
+  private long grewNanos = System.nanoTime();
 
-    Fingerprint at(long end) {
-      return Fingerprint.of(
-          headOffset,
-          head,
-          end,
-          Arrays.copyOfRange(withTail, index(Fingerprint.tailStart(end)), index(end)));
-    }
+  /** A compressed file is read as a stream, so what has been peeked at waits here. */
+  private byte[] peeked = {};
 
-    private int index(long inFile) {
-      return (int) (inFile - Fingerprint.tailStart(offset));
-    }
+  private @Nullable InputStream unpacked;
+
+  LogFile(Listed listed) throws IOException {
+    this.listed = listed;
+    this.channel = FileChannel.open(listed.path());
+    this.length = listed.isCompressed() ? UNKNOWN_LENGTH : 0;
+    look();
   }
 
-  /**
-   * @param key the inode
-   * @param bornMillis the file's time of modification when it was first seen. Later files of the
-   *     log were modified after that.
-   */
-  LogFile(FileChannel channel, String key, long bornMillis) {
-    this.channel = channel;
-    this.key = key;
-    this.bornMillis = bornMillis;
-  }
-
-  /** Goes on from where an earlier run had read to. */
-  void skipTo(Fingerprint place, long bornThenMillis) {
-    taken = place;
-    bornMillis = bornThenMillis;
-    mayBeRefilled = false;
-  }
-
-  /** Notes what has been appended. Returns false if the content has been emptied or overwritten. */
-  boolean look() throws IOException {
-    if (isDestroyed) {
-      return true;
-    }
+  /** Notes what has been appended. */
+  void look() throws IOException {
     long size = channel.size();
-    long newHeadOffset = head.length > 0 ? headOffset : endOfZeros(size);
-    byte[] newHead = Fingerprint.readHead(channel, newHeadOffset, size);
-    byte[] tail = Fingerprint.read(channel, Fingerprint.tailStart(size), size);
-    if (!seen.matches(channel)) {
+    if (!listed.isCompressed() && size > length) {
+      int tailBytes = (int) Math.min(size, TAIL_BYTES);
+      byte[] newTail = read(size - tailBytes, tailBytes);
+      if (newTail.length == tailBytes && isIntact()) {
+        length = size;
+        tail = newTail;
+        grewNanos = System.nanoTime();
+      }
+    }
+  }
+
+  /** Whether the file still has what it had at the last look. Once false, it stays false. */
+  boolean isIntact() throws IOException {
+    isOverwritten |=
+        tail.length > 0 && !Arrays.equals(tail, read(length - tail.length, tail.length));
+    return !isOverwritten;
+  }
+
+  /** A checksum comes last, so a compressed file is read through before any of it is sent. */
+  void verifyCompression() throws IOException {
+    if (length == UNKNOWN_LENGTH) {
+      try (InputStream in = content(0)) {
+        length = in.transferTo(OutputStream.nullOutputStream());
+      }
+    }
+  }
+
+  /** The next bytes. They count only if the file is intact after they were read. */
+  byte[] peek(int maxBytes) throws IOException {
+    int count = Math.clamp(length - offset(), 0, maxBytes);
+    if (count == 0 || !listed.isCompressed()) {
+      return raw(offset()).readNBytes(count);
+    }
+    if (unpacked == null) {
+      unpacked = content(offset());
+    }
+    peeked = Bytes.concat(peeked, unpacked.readNBytes(Math.max(0, count - peeked.length)));
+    return peeked;
+  }
+
+  /** Moves past that range of what {@link #peek} gave. */
+  void take(byte[] bytes, int from, int to) {
+    taken.add(bytes, from, to);
+    if (unpacked != null) {
+      peeked = Arrays.copyOfRange(peeked, to - from, peeked.length);
+    }
+  }
+
+  Fingerprint taken() {
+    return taken.fingerprint();
+  }
+
+  void markSent(Fingerprint sent, long nextLine, Place.Context context) {
+    place = place.movedTo(sent, nextLine, context);
+    try {
+      // Writers seldom sync, and a place that outlasts its lines in a power cut fits no file.
+      channel.force(false);
+    } catch (IOException _) {
+      // Some file systems cannot sync. The lines are sent all the same.
+    }
+  }
+
+  /** Moves to that place if the file begins with all that was sent, and else to its start. */
+  boolean resumeAt(Place saved) throws IOException {
+    Fingerprint sent = saved.sent();
+    for (Sample sample : sent.samples()) {
+      if (!Fingerprint.hash(read(sample.offset(), sample.length())).equals(sample.hash())) {
+        return false;
+      }
+    }
+    RunningHash hash = hash(sent.length());
+    Fingerprint found = hash.fingerprint();
+    if (!sent.sha256().isEmpty() && !sent.sha256().equals(found.sha256())) {
       return false;
     }
-    if (size >= seen.offset() && tail.length == size - Fingerprint.tailStart(size)) {
-      if (size > seen.offset()) {
-        mayBeRefilled |= head.length < Fingerprint.fullLength(head);
-        touch();
-      }
-      headOffset = newHeadOffset;
-      head = newHead;
-      seen = Fingerprint.of(headOffset, head, size, tail);
-      endsMidLine = size > 0 && tail[tail.length - 1] != '\n';
-    }
+    taken = hash;
+    place = saved.movedTo(found, saved.line(), saved.context());
     return true;
   }
 
-  /** The next bytes, if there are any and they are still there. */
-  Optional<Slice> peek(int maxBytes) throws IOException {
-    if (!hasUnreadBytes()) {
-      return Optional.empty();
+  /** Moves to the end if the file is exactly the copy that the place has recorded. */
+  boolean resumeInCopy(Place saved) throws IOException {
+    // A header alone may be all of any other file.
+    return saved.copy().length() > saved.context().header().getBytes(UTF_8).length
+        && resumeAt(saved.movedTo(saved.copy(), saved.line(), saved.context()))
+        && read(offset(), 1).length == 0;
+  }
+
+  void recordCopy(LogFile copy) throws IOException {
+    place = place.withCopy(copy.hash(Long.MAX_VALUE).fingerprint());
+  }
+
+  /** A stricter {@link #isIntact}, for a file that began with all of the recorded copy. */
+  boolean stillBeginsWithCopy() throws IOException {
+    isOverwritten |= !hash(place.copy().length()).fingerprint().equals(place.copy());
+    return isIntact();
+  }
+
+  /** False too if either cannot be read. */
+  boolean isPrefixOf(LogFile other) {
+    try (InputStream own = content(0);
+        InputStream others = other.content(0)) {
+      byte[] chunk;
+      do {
+        chunk = own.readNBytes(CHUNK_BYTES);
+      } while (chunk.length > 0 && Arrays.equals(chunk, others.readNBytes(chunk.length)));
+      return chunk.length == 0;
+    } catch (IOException unreadable) {
+      return false;
     }
-    long from = taken.offset();
-    long to = from + Math.min(maxBytes, unreadBytes());
-    var slice =
-        new Slice(
-            headOffset, head, Fingerprint.read(channel, Fingerprint.tailStart(from), to), from);
-    if (!seen.matches(channel) || slice.withTail().length < to - Fingerprint.tailStart(from)) {
-      return Optional.empty();
-    }
-    sync(to);
-    return Optional.of(slice);
   }
 
-  void take(Slice slice, int bytes) {
-    taken = slice.at(slice.offset() + bytes);
+  /** This is a copy of that file. If it is shorter, its own end does not show a cut line. */
+  void standInFor(LogFile original) {
+    originalEndedMidLine = original.length > length && original.endsMidLine();
   }
 
-  /** What a copy must match, for reading to go on in it. */
-  Fingerprint place() {
-    return taken.offset() == 0 ? Fingerprint.of(headOffset, head, 0, NOTHING) : taken;
+  /** Keeps a restart from taking another file for this one, from which nothing has been sent. */
+  void forgetPosition() {
+    place = Place.atStart(Long.MAX_VALUE);
   }
 
-  /** Goes on in a copy. Returns how many bytes had been seen that the copy lacks. */
-  long moveTo(LogFile copy) throws IOException {
-    long seenBytes = seen.offset();
-    boolean wasMidLine = endsMidLine;
-    channel.close();
-    channel = copy.channel;
-    key = copy.key;
-    syncedBytes = 0;
-    seen = place();
-    look();
-    long lacking = Math.max(0, seenBytes - seen.offset());
-    endsMidLine |= lacking > 0 && wasMidLine;
-    return lacking;
+  Path path() {
+    return listed.path();
   }
 
-  /**
-   * Whether it has grown from so little, such as a header, that it may have been emptied and begun
-   * alike in between.
-   */
-  boolean mayBeRefilled() {
-    return mayBeRefilled;
+  Place place() {
+    return place;
   }
 
-  void markChecked() {
-    mayBeRefilled = false;
-  }
-
-  /** Whether a file begins with all that has been taken of this one. */
-  boolean isTakenPartIn(byte[] otherHead) {
-    return taken.offset() == 0 || taken.matchesHead(otherHead);
-  }
-
-  /**
-   * Without the log's own inode, its writers never had it open, so what is added to it later is not
-   * theirs.
-   */
-  void markCopyUnless(String originalKey) {
-    isCopy = !key.equals(originalKey);
-  }
-
-  /** Whether all has been taken, and no writer can add more. */
-  boolean isExhausted() {
-    return (isCopy || key.equals(NO_KEY)) && !hasUnreadBytes();
-  }
-
-  /** No copy has been found, so nothing more can be read. */
-  void markDestroyed() {
-    isDestroyed = true;
-    key = NO_KEY;
-  }
-
-  /** Whether the other file has all that has been seen of this one. */
-  boolean isContinuedBy(LogFile other) throws IOException {
-    return !isDestroyed && seen.offset() > 0 && seen.matches(other.channel);
-  }
-
-  boolean hasFullHeadOf(LogFile other) {
-    return Fingerprint.isFull(head) && Arrays.equals(head, other.head);
-  }
-
-  /** Whether the two have the same head, and one has all of the other. */
-  boolean overlaps(LogFile other) throws IOException {
-    return headHash().equals(other.headHash())
-        && (isContinuedBy(other) || other.isContinuedBy(this));
-  }
-
-  boolean has(Fingerprint place) throws IOException {
-    return place.matches(channel);
-  }
-
-  /** Whether a file is this one, or a copy of it that may be unfinished. */
-  boolean isSameAs(String otherKey, byte[] otherHead) {
-    return (!key.equals(NO_KEY) && key.equals(otherKey))
-        || (otherHead.length <= head.length
-            && Arrays.equals(head, 0, otherHead.length, otherHead, 0, otherHead.length));
-  }
-
-  /** Whether a file begins with all of this one's head. */
-  boolean isStartOf(byte[] otherHead) {
-    return seen.matchesHead(otherHead);
-  }
-
-  void touch() {
-    changedNanos = System.nanoTime();
-  }
-
-  boolean isQuiet(long quietNanos) {
-    return isDestroyed || System.nanoTime() - changedNanos >= quietNanos;
-  }
-
-  long quietNanos(long nowNanos) {
-    return nowNanos - changedNanos;
-  }
-
-  /** How far the zeros at this file's start reach past the end of the one before it. */
-  long holeAfter(LogFile before) {
-    return head.length == 0 ? 0 : headOffset - before.seen.offset();
-  }
-
-  boolean hasUnreadBytes() {
-    return !isDestroyed && unreadBytes() > 0;
+  long offset() {
+    return taken.length();
   }
 
   long unreadBytes() {
-    return seen.offset() - taken.offset();
+    return isOverwritten ? 0 : Math.max(0, length - offset());
+  }
+
+  boolean isEmpty() {
+    return length == 0;
   }
 
   boolean endsMidLine() {
-    return endsMidLine;
+    return originalEndedMidLine
+        || (tail.length > 0 ? tail[tail.length - 1] != '\n' : taken.endsMidLine());
   }
 
-  /** The end of all that has been seen. */
-  Fingerprint end() {
-    return seen;
+  long grewNanos() {
+    return grewNanos;
   }
 
-  boolean isDestroyed() {
-    return isDestroyed;
+  long bytesOnDisk() throws IOException {
+    return channel.size();
   }
 
-  String headHash() {
-    return seen.headHash();
-  }
-
-  String key() {
-    return key;
-  }
-
-  long bornMillis() {
-    return bornMillis;
+  /** No other file can get this inode while this one is open. */
+  boolean hasInodeOf(Listed other) {
+    return listed.inode().equals(other.inode());
   }
 
   @Override
   public void close() throws IOException {
     channel.close();
+    if (unpacked != null) {
+      unpacked.close();
+    }
   }
 
-  /** Writers seldom sync, and a place that outlasts its lines in a power cut fits no file. */
-  private void sync(long upTo) {
-    if (upTo > syncedBytes && !key.equals(NO_KEY)) {
-      syncedBytes = seen.offset();
-      try {
-        channel.force(false);
-      } catch (IOException _) {
-        // Some file systems cannot sync. The lines are sent all the same.
+  private RunningHash hash(long maxBytes) throws IOException {
+    var hash = new RunningHash();
+    var chunk = new byte[CHUNK_BYTES];
+    try (InputStream in = content(0)) {
+      int count;
+      do {
+        count = in.readNBytes(chunk, 0, (int) Math.min(chunk.length, maxBytes - hash.length()));
+        hash.add(chunk, 0, count);
+      } while (count > 0);
+    }
+    return hash;
+  }
+
+  /** Fewer bytes come back if the content ends first. */
+  private byte[] read(long from, int count) throws IOException {
+    try (InputStream in = content(from)) {
+      return in.readNBytes(count);
+    } catch (EOFException _) {
+      return new byte[0];
+    }
+  }
+
+  private InputStream content(long from) throws IOException {
+    if (!listed.isCompressed()) {
+      return raw(from);
+    }
+    if (!Input.isCompressed(raw(0).readNBytes(Input.MAGIC_BYTES))) {
+      throw new IOException("only gzip and zstd can be decompressed");
+    }
+    InputStream in = Input.decompressed(raw(0));
+    try {
+      in.skipNBytes(from);
+      return in;
+    } catch (IOException failure) {
+      in.close();
+      throw failure;
+    }
+  }
+
+  /** Has a position of its own, and leaves the file open. */
+  private InputStream raw(long from) {
+    return new InputStream() {
+      private long position = from;
+
+      @Override
+      public int read() throws IOException {
+        byte[] one = readNBytes(1);
+        return one.length == 0 ? -1 : Byte.toUnsignedInt(one[0]);
       }
-    }
-  }
 
-  private long endOfZeros(long size) throws IOException {
-    long at = 0;
-    int zeros = Fingerprint.HEAD_BYTES;
-    while (zeros == Fingerprint.HEAD_BYTES) {
-      long to = Math.min(size, at + Fingerprint.HEAD_BYTES);
-      zeros = Fingerprint.leadingZeros(Fingerprint.read(channel, at, to));
-      at += zeros;
-    }
-    return at;
+      @Override
+      public int read(byte[] into, int at, int count) throws IOException {
+        int got = channel.read(ByteBuffer.wrap(into, at, count), position);
+        position += Math.max(0, got);
+        return got;
+      }
+    };
   }
 }

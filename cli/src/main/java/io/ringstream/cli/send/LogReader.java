@@ -1,13 +1,11 @@
 package io.ringstream.cli.send;
 
-import io.ringstream.cli.send.FileCursor.Inheritance;
-import io.ringstream.cli.send.FollowState.Layout;
+import io.ringstream.cli.send.Place.Context;
+import io.ringstream.cli.send.Place.Layout;
 import io.ringstream.ingest.format.BodyFormat;
 import io.ringstream.ingest.format.table.Columns;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,12 +13,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a followed log into batches of whole records. It has a cursor in the current file and in
- * each rotated one, and they take turns, so that no writer's lines wait for another's to end.
+ * Turns a followed log into batches of whole records. It begins a file once it has reached the end
+ * of the one before. After that the two take turns, so that no writer waits for another to finish.
  */
 final class LogReader {
   private final FollowedLog log;
@@ -30,19 +27,14 @@ final class LogReader {
   private final Consumer<String> onLoss;
   private final Queue<Batch> batches = new ArrayDeque<>();
   private final Map<LogFile, FileCursor> cursors = new HashMap<>();
-  private Inheritance inheritance = new Inheritance(null, "", false);
+
+  /** For a file whose predecessor is gone. */
+  private Context savedContext = Context.UNKNOWN;
+
   private @Nullable BodyFormat format;
-  private int turn;
 
-  /** It stands for the current file until one has been found. */
-  private @Nullable FollowState resumed;
-
-  /** {@code state} is what to store when the excerpt is sent. */
-  record Batch(Excerpt excerpt, FollowState state) {}
-
-  LogReader(FollowedLog log, @Nullable BodyFormat givenFormat, Consumer<String> onLoss) {
-    this(log, givenFormat, Columns.UNSTATED, false, onLoss);
-  }
+  /** {@code places} is what to store when the excerpt is sent. */
+  record Batch(Excerpt excerpt, List<Place> places) {}
 
   LogReader(
       FollowedLog log,
@@ -50,57 +42,28 @@ final class LogReader {
       Columns columns,
       boolean skipsErrors,
       Consumer<String> onLoss) {
-    this.skipsErrors = skipsErrors;
-    this.columns = columns;
     this.log = log;
     this.givenFormat = givenFormat;
     this.format = givenFormat;
+    this.columns = columns;
+    this.skipsErrors = skipsErrors;
     this.onLoss = onLoss;
   }
 
-  void resume(FollowState state) throws IOException {
-    resumed = state;
-    inheritance = inheritanceOf(state);
-    Stream.concat(state.rotated().stream(), Stream.of(state))
-        .map(it -> inheritanceOf(it).layout())
-        .filter(Objects::nonNull)
-        .forEach(layout -> format = layout.format());
-    List<Place> places = state.rotated().stream().map(FollowState::place).toList();
-    if (log.resume(state.place(), places)) {
-      cursorOf(Objects.requireNonNull(log.current())).resume(state.line());
-    } else if (state.place().fingerprint().offset() > 0) {
-      inheritance =
-          new Inheritance(
-              inheritance.layout(), inheritance.header(), log.isNamedAsAt(state.place()));
-    }
-    var files = log.resumeRotated(places);
-    for (FollowState earlier : state.rotated()) {
-      LogFile file = files.get(earlier.place());
-      if (file != null) {
-        var cursor =
-            new FileCursor(
-                file, inheritanceOf(earlier), columns, skipsErrors, () -> format, onLoss);
-        cursor.resume(earlier.line());
-        cursors.put(file, cursor);
-      }
-    }
+  void resume(List<Place> places, @Nullable ResumePoint point) {
+    Context last = inGivenFormat(places.getLast().context());
+    savedContext = new Context(last.layout(), last.header(), false);
+    format = last.layout() == null ? format : last.layout().format();
+    log.resume(places, point);
   }
 
   /** The next batch, if the log has whole records that have not been taken. */
   Optional<Batch> next() throws IOException {
-    forgetClosedFiles();
     if (batches.isEmpty()) {
-      var order = new ArrayList<>(log.rotated());
-      order.removeIf(file -> !file.hasUnreadBytes());
-      Optional.ofNullable(log.current()).ifPresent(order::add);
-      Collections.rotate(order, -turn++);
-      for (int at = 0; at < order.size() && batches.isEmpty(); at++) {
-        if (order.get(at).equals(log.current())) {
-          readCurrent();
-        } else {
-          read(cursorOf(order.get(at)));
-        }
-      }
+      readEachFile();
+    }
+    if (batches.isEmpty()) {
+      log.requirePlace();
     }
     return Optional.ofNullable(batches.poll());
   }
@@ -115,64 +78,57 @@ final class LogReader {
     return cursors.values().stream().anyMatch(FileCursor::needsFormat);
   }
 
-  private void readCurrent() throws IOException {
-    for (LogFile file = log.current(); file != null && batches.isEmpty(); file = log.current()) {
-      FileCursor cursor = cursorOf(file);
-      read(cursor);
-      if (!cursor.isAtEnd() || !log.isCurrentOver()) {
-        return;
+  private void readEachFile() throws IOException {
+    List<LogFile> files = log.readable();
+    cursors.forEach(
+        (file, cursor) -> {
+          if (!files.contains(file)) {
+            cursor.reportLateRest();
+          }
+        });
+    cursors.keySet().retainAll(files);
+    FileCursor before = null;
+    for (LogFile file : files) {
+      FileCursor cursor = cursors.get(file);
+      if (cursor == null) {
+        Context context = savedContext;
+        if (file.place().hasSentAny()) {
+          context = inGivenFormat(file.place().context());
+        } else if (file.isEmpty()) {
+          continue;
+        } else if (before != null) {
+          if (!before.isFinished() || batches.size() > FollowedLog.MAX_FINISHED_FILES) {
+            return;
+          }
+          context = before.leave();
+        }
+        cursor = new FileCursor(log, file, context, columns, skipsErrors, () -> format, onLoss);
+        cursors.put(file, cursor);
       }
-      inheritance = cursor.leave();
-      log.advance();
+      readOnce(file, cursor);
+      before = cursor;
     }
   }
 
-  private void read(FileCursor cursor) throws IOException {
+  private void readOnce(LogFile file, FileCursor cursor) throws IOException {
+    Consumer<Excerpt> sink =
+        excerpt -> {
+          format = Objects.requireNonNull(file.place().context().layout()).format();
+          batches.add(new Batch(excerpt, log.places()));
+        };
+    int waiting = batches.size();
     boolean hasMore = true;
-    while (hasMore && batches.isEmpty()) {
-      hasMore = cursor.read(sinkOf(cursor));
+    while (hasMore && batches.size() == waiting) {
+      hasMore = cursor.read(sink);
     }
   }
 
-  private Consumer<Excerpt> sinkOf(FileCursor cursor) {
-    return excerpt -> {
-      format = Objects.requireNonNull(cursor.state().layout()).format();
-      batches.add(new Batch(excerpt, state()));
-    };
-  }
-
-  /** Every file's place. Only one file moves in a batch, and the others' batches are all out. */
-  private FollowState state() {
-    LogFile file = log.current();
-    FollowState current = file == null ? Objects.requireNonNull(resumed) : cursorOf(file).state();
-    List<FollowState> rotated = log.rotated().stream().map(it -> cursorOf(it).state()).toList();
-    return current.withPlaces(log.withHistory(current.place()), rotated).with(null);
-  }
-
-  private FileCursor cursorOf(LogFile file) {
-    return cursors.computeIfAbsent(
-        file, _ -> new FileCursor(file, inheritance, columns, skipsErrors, () -> format, onLoss));
-  }
-
-  private void forgetClosedFiles() {
-    for (LogFile file : List.copyOf(cursors.keySet())) {
-      if (!log.holds(file)) {
-        cursorOf(file).reportRest();
-        cursors.remove(file);
-      } else if (!cursorOf(file).hasBegun()
-          && !file.equals(log.current())
-          && !log.rotated().contains(file)) {
-        cursors.remove(file); // A file has been put before it, whose header it will inherit.
-      }
-    }
-  }
-
-  private Inheritance inheritanceOf(FollowState state) {
-    Layout layout = state.layout();
+  private Context inGivenFormat(Context saved) {
+    Layout layout = saved.layout();
     if (layout != null && givenFormat != null && layout.format() != givenFormat) {
       var given = new Layout(givenFormat, Splitter.isJson(givenFormat, layout.json()));
-      return new Inheritance(given, "", state.mayBeginMidLine());
+      return new Context(given, "", saved.mayBeginMidLine());
     }
-    return new Inheritance(layout, state.header(), state.mayBeginMidLine());
+    return saved;
   }
 }

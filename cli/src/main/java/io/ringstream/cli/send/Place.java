@@ -1,31 +1,44 @@
 package io.ringstream.cli.send;
 
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import io.ringstream.ingest.format.BodyFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A place in a followed log that can be found again after a restart.
+ * How far one file of a followed log has been sent.
  *
- * @param finishedHeads the hashes of the beginnings of the last few files before this one
- * @param archive the folder below the log's to which rotated files are known to go
- * @param closed see {@link PassedFiles}
- * @param ends see {@link PassedFiles}. Older versions stored none, which reads as null.
+ * @param copy all of a copy that was seen while the file could still grow, or nothing. More than
+ *     that may have been sent by the time that only the copy is left.
+ * @param sinceMillis every later file of the log was last modified at this time or after it
+ * @param line the number of the next line
  */
-record Place(
-    Fingerprint fingerprint,
-    String key,
-    long bornMillis,
-    List<String> finishedHeads,
-    @Nullable String archive,
-    Map<String, Fingerprint> closed,
-    @Nullable List<PassedFiles.End> ends) {
-  Place {
-    closed = Objects.requireNonNullElse(closed, Map.of());
+record Place(Fingerprint sent, Fingerprint copy, long sinceMillis, long line, Context context) {
+  /** A log keeps its format through rotations. Each of Zeek's files may be JSON or not. */
+  record Layout(BodyFormat format, boolean json) {}
+
+  /**
+   * What is needed to read on. A file takes it over from the one before, since the writer may not
+   * know of the rotation.
+   *
+   * @param layout null until the log has shown it
+   * @param header the lines that describe the rows
+   */
+  record Context(@Nullable Layout layout, String header, boolean mayBeginMidLine) {
+    static final Context UNKNOWN = new Context(null, "", false);
   }
 
-  static Place in(LogFile file, Fingerprint at) {
-    return new Place(at, file.key(), file.bornMillis(), List.of(), null, Map.of(), List.of());
+  static Place atStart(long sinceMillis) {
+    return new Place(Fingerprint.NOTHING, Fingerprint.NOTHING, sinceMillis, 1, Context.UNKNOWN);
+  }
+
+  boolean hasSentAny() {
+    return sent.length() > 0;
+  }
+
+  Place movedTo(Fingerprint nowSent, long nextLine, Context nowContext) {
+    return new Place(nowSent, copy, sinceMillis, nextLine, nowContext);
+  }
+
+  Place withCopy(Fingerprint whole) {
+    return new Place(sent, whole, sinceMillis, line, context);
   }
 }

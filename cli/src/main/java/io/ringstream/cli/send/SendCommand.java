@@ -39,7 +39,7 @@ public final class SendCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   private static final Duration STOPPING_LIMIT = Duration.ofSeconds(10);
-  private static final Duration ROTATED_LOG_QUIET = Duration.ofSeconds(3);
+  private static final Duration ROTATION_LIMIT = Duration.ofSeconds(3);
 
   @Parameters(
       paramLabel = "FILE",
@@ -80,6 +80,13 @@ public final class SendCommand implements Callable<Integer> {
               + " Default: those beside it that are named after it.")
   private @Nullable Path rotated;
 
+  @Option(
+      names = "--resume-at",
+      paramLabel = "FILE[:LINE]",
+      description =
+          "Where --follow goes on if it has lost its place: in the log or in a rotation. Give this for one start only.")
+  private String resumeAt = "";
+
   @Option(names = Retries.OPTION, description = Retries.DESCRIPTION)
   private boolean resendOpenBatches;
 
@@ -96,6 +103,9 @@ public final class SendCommand implements Callable<Integer> {
     if (state != null && !follow) {
       throw new Failure("Only --follow keeps its place: add that, or leave --state out.");
     }
+    if (!resumeAt.isEmpty() && !follow) {
+      throw new Failure("Only --follow keeps its place: add that, or leave --resume-at out.");
+    }
     if (rotated != null && !follow) {
       throw new Failure("Only --follow reads rotated files: add that, or leave --rotated out.");
     }
@@ -109,9 +119,8 @@ public final class SendCommand implements Callable<Integer> {
     }
   }
 
-  private Input followed(Path log) throws IOException {
-    var glob = rotated == null ? null : new RotationGlob(rotated);
-    return Input.followed(log, stateFileOf(log), glob, ROTATED_LOG_QUIET);
+  private Input followed(Path log) {
+    return Input.followed(log, stateFileOf(log), ROTATION_LIMIT);
   }
 
   private Path stateFileOf(Path log) {
@@ -157,18 +166,15 @@ public final class SendCommand implements Callable<Integer> {
   private int follow(Input input, Ringstream cluster, SendTotals totals, Terminal terminal)
       throws IOException, InterruptedException {
     Consumer<String> onLoss = sentence -> totals.warn(input.name() + ": " + sentence);
-    var glob = rotated == null ? null : new RotationGlob(rotated);
     try (var stateFile = new FollowStateFile(stateFileOf(input.path()));
-        var log =
-            new FollowedLog(
-                new LogFolder(input.path(), stateFile.folder(), glob), ROTATED_LOG_QUIET, onLoss)) {
+        var log = new FollowedLog(new Rotations(input.path(), rotated), ROTATION_LIMIT, onLoss)) {
       var reader = new LogReader(log, format, labels.columns(), skipErrors, onLoss);
       var follower =
           new Follower(
               input, stateFile, log, reader, destination(input, cluster), totals, terminal);
       try (var _ = CtrlC.calls(follower::stop)) {
         try {
-          follower.run();
+          follower.run(resumeAt);
         } catch (IOException | Failure broken) {
           totals.fail(input.name() + ": " + broken.getMessage(), Exit.INVALID);
         }

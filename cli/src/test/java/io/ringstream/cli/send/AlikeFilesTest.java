@@ -3,17 +3,12 @@ package io.ringstream.cli.send;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.ringstream.api.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Logs whose files all begin with the same records, as sorted dumps do. */
 class AlikeFilesTest extends FollowedLogFixture {
@@ -81,26 +76,6 @@ class AlikeFilesTest extends FollowedLogFixture {
   }
 
   @Test
-  void copyOfAPartIsNotSentEvenAfterItsOriginalIsClosed() throws IOException {
-    write(SAME);
-    Path copy = Files.copy(path, dir.resolve("log.2"));
-    stamp(copy);
-    write("c d\n");
-    read();
-    compress(rename("log.1"));
-    write("e f\n");
-    assertThat(read()).containsExactly("e f");
-    rename("log.0");
-    stamp(copy);
-    stamp(dir.resolve("log.1.gz"));
-
-    restart();
-
-    assertThat(read()).isEmpty();
-    assertThat(losses).isEmpty();
-  }
-
-  @Test
   void copyThatLacksTheLastLinesOfAnEmptiedLogIsNotSent() throws IOException {
     write(SAME);
     stamp(Files.copy(path, dir.resolve("log.1")));
@@ -130,31 +105,9 @@ class AlikeFilesTest extends FollowedLogFixture {
     restart();
 
     assertThat(read()).isEmpty();
-    assertThat(losses).singleElement().asString().contains("log.2 is not sent");
   }
 
   @Test
-  void dumpThatAnOlderStateKnowsOnlyByItsHeadIsNotSentAgain() throws IOException {
-    write(SAME + "first dump\n");
-    read();
-    compress(rename("log.2"));
-    write(SAME + "second dump\n");
-    read();
-    ObjectNode stored = Json.MAPPER.valueToTree(state.withPlaces(state.place(), List.of()));
-    stored.withObjectProperty("place").remove("ends");
-    state = Json.MAPPER.treeToValue(stored, FollowState.class);
-    stamp(dir.resolve("log.2.gz"));
-    rename("log.1");
-
-    restart();
-
-    assertThat(read()).isEmpty();
-    assertThat(losses).singleElement().asString().contains("log.2.gz is not sent");
-  }
-
-  @Test
-  @ExpectedToFail(
-      "A missed file that begins and ends as another does, at the same place, is skipped")
   void missedDumpIsSentThoughOnlyItsMiddleDiffers() throws IOException {
     write(SAME + "c d\n" + SAME);
     read();
@@ -166,26 +119,8 @@ class AlikeFilesTest extends FollowedLogFixture {
   }
 
   @Test
-  @ExpectedToFail("If its copy moves during the search, an emptied log goes on in an earlier dump")
   void dumpIsSentOnceThoughTheLogIsCopiedAgainWhileItsCopyIsSought() throws IOException {
     Path copy = dir.resolve("log.1");
-    log.close();
-    var folder =
-        new LogFolder(path, dir, null) {
-          @Override
-          LogFile open(Sibling sibling) throws IOException {
-            if (sibling.path().equals(copy) && Files.notExists(dir.resolve("log.2"))) {
-              // The next copy gets the name and the inode of the one that was listed.
-              stamp(Files.copy(copy, dir.resolve("log.2")));
-              stamp(Files.write(copy, Files.readAllBytes(path)));
-              stamp(Files.writeString(path, SAME + "fourth dump\n"));
-            }
-            return super.open(sibling);
-          }
-        };
-    log = new FollowedLog(folder, Duration.ZERO, losses::add);
-    reader = new LogReader(log, null, losses::add);
-    log.start();
     write(SAME + "first dump\n");
     read();
     copyAndEmpty("log.3");
@@ -194,12 +129,21 @@ class AlikeFilesTest extends FollowedLogFixture {
     log.poll();
     copyAndEmpty("log.1");
     write(SAME + "third dump\n");
+    beforeOpening.put(
+        "log.1",
+        () -> {
+          // The next copy gets the name and the inode of the one that was listed.
+          stamp(Files.copy(copy, dir.resolve("log.2")));
+          stamp(Files.write(copy, Files.readAllBytes(path)));
+          stamp(Files.writeString(path, SAME + "fourth dump\n"));
+        });
 
-    assertThat(read()).filteredOn(it -> it.endsWith("dump")).doesNotContain("first dump");
+    assertThat(read())
+        .filteredOn(it -> it.endsWith("dump"))
+        .containsExactly("second dump", "third dump", "fourth dump");
   }
 
   @Test
-  @ExpectedToFail("A dump that is rotated at once is skipped if no other is kept")
   void dumpThatComesAndGoesIsSentThoughNoOtherIsKept() throws IOException {
     write(SAME + "first dump\n");
     read();
@@ -209,11 +153,10 @@ class AlikeFilesTest extends FollowedLogFixture {
     write(SAME + "c d\n");
     rename("log.1");
 
-    assertThat(String.join("\n", read()) + losses).containsAnyOf("c d", "log.1 is not sent");
+    assertThat(read()).hasSize(2001).contains("c d");
   }
 
   @Test
-  @ExpectedToFail("A rotated dump that was edited is sent again")
   void dumpThatWasEditedIsNotSentAgain() throws IOException {
     write(SAME + "secret line\nc d\n");
     read();
@@ -228,7 +171,6 @@ class AlikeFilesTest extends FollowedLogFixture {
   }
 
   @Test
-  @ExpectedToFail("A compressed dump that lacks a late line is sent again after a restart")
   void dumpThatWasCompressedBeforeItsLastLineIsNotSentAgain() throws IOException {
     write(SAME + "first dump\n");
     read();
@@ -247,28 +189,5 @@ class AlikeFilesTest extends FollowedLogFixture {
     restart();
 
     assertThat(read()).isEmpty();
-  }
-
-  @Test
-  void logThatIsEditedWhileItIsFollowedIsReported() throws IOException {
-    editTheLog();
-
-    assertThat(read()).contains("c d");
-    assertThat(losses).singleElement().asString().contains("count twice");
-  }
-
-  @Test
-  @ExpectedToFail("A log that was edited is sent again from its start")
-  void logThatIsEditedIsNotSentAgain() throws IOException {
-    editTheLog();
-
-    assertThat(read()).isEmpty();
-  }
-
-  private void editTheLog() throws IOException {
-    write(SAME + "secret line\nc d\n");
-    read();
-    Files.delete(path);
-    write(SAME + "c d\n");
   }
 }

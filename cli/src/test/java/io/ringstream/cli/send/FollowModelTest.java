@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multisets;
-import io.ringstream.api.Json;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.ringstream.cli.terminal.Failure;
 import io.ringstream.ingest.format.BodyFormat;
+import io.ringstream.ingest.format.table.Columns;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -42,6 +46,7 @@ class FollowModelTest {
       List<String> faults = run.faults(3 + seed % 25);
 
       assertThat(faults).as("seed %d:%n%s", seed, String.join("\n", run.trace)).isEmpty();
+      MoreFiles.deleteRecursively(run.dir, RecursiveDeleteOption.ALLOW_INSECURE);
     }
   }
 
@@ -52,17 +57,20 @@ class FollowModelTest {
     private final Path dir;
     private final Random random;
     private final RotatingLog world;
+    private Duration patience = Duration.ofHours(1);
     private boolean races;
     private FollowedLog log;
     private LogReader reader;
-    private FollowState state;
+    private List<Place> places;
 
     Run(Path dir, int seed, boolean hasDumps) throws IOException {
       this.dir = dir;
       this.random = new Random(seed * 0x9e3779b97f4a7c15L);
       this.world = new RotatingLog(dir.resolve("log"), random, hasDumps, trace::add);
       open();
-      state = FollowState.at(log.start());
+      log.start(null);
+      log.poll();
+      places = log.places();
     }
 
     List<String> faults(int turns) throws IOException {
@@ -76,16 +84,36 @@ class FollowModelTest {
         }
       }
       races = false;
-      world.rotateOnceMore();
+      world.finishRotation();
       send(Integer.MAX_VALUE);
       restart();
       send(Integer.MAX_VALUE);
+      boolean hasStopped = stopsAtRestart();
+      if (hasStopped && Collections.disjoint(sent, world.traceless())) {
+        faults.add("stopped without need");
+      }
       log.close();
       var written = HashMultiset.create(world.written());
       var got = HashMultiset.create(sent);
-      Multisets.difference(written, got).forEach(it -> faults.add("lost " + nameIn(it)));
+      Multisets.difference(written, got).stream()
+          .filter(it -> !hasStopped && !world.destroyed().contains(it))
+          .forEach(it -> faults.add("lost " + nameIn(it)));
       Multisets.difference(got, written).forEach(it -> faults.add("extra " + nameIn(it)));
       return faults;
+    }
+
+    /** Until now it has waited out every rotation, however many steps that took. */
+    private boolean stopsAtRestart() throws IOException {
+      patience = Duration.ZERO;
+      restart();
+      try {
+        poll();
+        assertThat(reader.next()).isEmpty();
+        return false;
+      } catch (Failure lost) {
+        trace.add("STOPPED " + lost.getMessage());
+        return true;
+      }
     }
 
     private void steps() throws IOException {
@@ -113,9 +141,12 @@ class FollowModelTest {
         if (batch == null) {
           return;
         }
-        state =
-            Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(batch.state()), FollowState.class);
-        List<String> rows = new String(batch.excerpt().body(), UTF_8).lines().skip(1).toList();
+        places = FollowedLogFixture.asStored(batch.places());
+        List<String> rows =
+            new String(batch.excerpt().body(), UTF_8)
+                .lines()
+                .skip(world.hasHeader() ? 1 : 0)
+                .toList();
         trace.add("SENT " + rows.stream().map(Run::nameIn).toList());
         sent.addAll(rows);
       }
@@ -125,45 +156,42 @@ class FollowModelTest {
       trace.add("RESTART");
       log.close();
       open();
-      reader.resume(state);
+      reader.resume(places, null);
     }
 
-    private void open() {
-      var folder =
-          new LogFolder(dir.resolve("log"), dir, null) {
+    private void open() throws IOException {
+      var rotations =
+          new Rotations(dir.resolve("log"), null) {
             @Override
-            Optional<LogFile> openNamed() throws IOException {
-              race("openNamed");
-              return super.openNamed();
+            Optional<Listed> log() throws IOException {
+              race("a look at the log's name");
+              return super.log();
             }
 
             @Override
-            boolean isNamed(String key) throws IOException {
-              race("isNamed");
-              return super.isNamed(key);
+            LogFile open(Listed file) throws IOException {
+              race("opening " + file.path().getFileName());
+              return super.open(file);
             }
 
             @Override
-            LogFile open(Sibling sibling) throws IOException {
-              race("open");
-              return super.open(sibling);
-            }
-
-            @Override
-            List<Sibling> modifiedSince(long millis, long maxZeros) throws IOException {
+            List<Listed> list() throws IOException {
               race("a listing");
-              List<Sibling> siblings = super.modifiedSince(millis, maxZeros);
+              List<Listed> listed = super.list();
               race("a listing's use");
-              return siblings;
+              return listed;
             }
           };
-      log = new FollowedLog(folder, Duration.ZERO, this::warned);
-      reader = new LogReader(log, BodyFormat.CSV, this::warned);
+      log = new FollowedLog(rotations, patience, this::warned);
+      Columns columns = world.hasHeader() ? Columns.UNSTATED : Columns.parse("src,dst", null);
+      reader = new LogReader(log, BodyFormat.CSV, columns, false, this::warned);
     }
 
     private void warned(String warning) {
       trace.add("WARNING " + warning);
-      faults.add("warned " + warning);
+      if (!sent.isEmpty() || !warning.startsWith("nothing had been sent")) {
+        faults.add("warned " + warning);
+      }
     }
 
     private static String nameIn(String row) {

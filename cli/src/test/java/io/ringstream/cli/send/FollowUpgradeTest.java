@@ -4,48 +4,63 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** States from when every file was known by its first 4,096 bytes. */
+/** Goes on from states that release 0.2.1 wrote beside the same files. */
 class FollowUpgradeTest extends FollowedLogFixture {
-  @Test
-  void fileWithLongLinesThatWasSentIsNotSentAgain() throws IOException {
-    upgradeAfter("a " + "b".repeat(3000) + "\n" + "c d\n".repeat(1000), "e f\n");
-    rename("log.1");
-    write("g h\n");
+  private static final String ROWS = "dst,src\n" + "a,b\n".repeat(2000);
 
-    assertThat(read()).containsExactly("g h");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eachFileGoesOnWhereItWasLeft(boolean isCompressed) throws IOException {
+    write(ROWS + "first,file\nlate,row\n");
+    Path first = rename("log.3");
+    write("second,file\nits,rest\n");
+    Path second = rename("log.2");
+    write("missed,file\n");
+    rename("log.1");
+    write("the,log\n");
+    if (isCompressed) {
+      compress(first);
+      compress(second);
+    }
+
+    FollowState state = upgrade("follow-0.2.1-two-files.json");
+
+    assertThat(state.open().excerpt().body()).asString(UTF_8).isEqualTo("dst,src\nsecond,file\n");
+    assertThat(read())
+        .startsWith("dst,src")
+        .filteredOn(it -> !it.equals("dst,src"))
+        .containsExactly("late,row", "its,rest", "missed,file", "the,log");
+    assertThat(places).allMatch(it -> !it.sent().sha256().isEmpty());
+    assertThat(losses).isEmpty();
   }
 
   @Test
-  void itsLongHeaderHidesNoMissedFile() throws IOException {
-    String header = "src,dst," + "x".repeat(5000) + "\n";
-    upgradeAfter(header + "a,b,x\n", header + "c,d,x\n");
-    rename("log.2");
-    write(header + "e,f,x\n");
+  void aLogThatHadSentNothingIsSentWithoutItsOlderRotations() throws IOException {
+    append("log.2", ROWS + "before,start\n");
+    clockMillis += 60_000;
+    write("dst,src\nmissed,file\n");
     rename("log.1");
 
-    assertThat(read()).contains("e,f,x");
+    upgrade("follow-0.2.1-empty.json");
+
+    assertThat(read()).containsExactly("dst,src", "missed,file");
   }
 
-  private void upgradeAfter(String first, String second) throws IOException {
-    write(first);
-    read();
-    Path old = rename("log.3");
-    write(second);
-    read();
-    compress(old);
-    stamp(dir.resolve("log.3.gz"));
-    Place now = state.place();
-    var heads = List.of(Fingerprint.hash(Arrays.copyOf(first.getBytes(UTF_8), 4096)));
-    state =
-        state.withPlaces(
-            new Place(now.fingerprint(), now.key(), now.bornMillis(), heads, null, Map.of(), null),
-            List.of());
-    restart();
+  private FollowState upgrade(String resource) throws IOException {
+    try (var old = getClass().getResourceAsStream(resource);
+        var file = new FollowStateFile(dir.resolve("state"))) {
+      Files.copy(old, file.path());
+      FollowState state = file.read().orElseThrow();
+      places = state.places();
+      format = null;
+      restart();
+      return state;
+    }
   }
 }

@@ -5,13 +5,17 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
 import io.ringstream.api.Json;
+import io.ringstream.ingest.format.BodyFormat;
+import io.ringstream.ingest.format.table.Columns;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,17 +30,22 @@ abstract class FollowedLogFixture {
   final List<String> losses = new ArrayList<>();
   long clockMillis = 1_767_225_600_000L;
   Path path;
-  RotationGlob glob;
+  Path glob;
+  BodyFormat format = BodyFormat.EDGES;
   FollowedLog log;
   LogReader reader;
-  FollowState state;
+  List<Place> places;
+
+  /** What happens once, just before the file of some name is opened. */
+  final Map<String, Step> beforeOpening = new HashMap<>();
+
+  interface Step {
+    void take() throws IOException;
+  }
 
   @BeforeEach
   void start() throws IOException {
-    path = dir.resolve("log");
-    write("");
-    open();
-    state = FollowState.at(log.start());
+    follow("log");
   }
 
   @AfterEach
@@ -44,36 +53,71 @@ abstract class FollowedLogFixture {
     log.close();
   }
 
-  void open() {
-    log = new FollowedLog(new LogFolder(path, dir, glob), Duration.ZERO, losses::add);
-    reader = new LogReader(log, null, losses::add);
+  void open() throws IOException {
+    if (log != null) {
+      log.close();
+    }
+    var rotations =
+        new Rotations(path, glob) {
+          @Override
+          LogFile open(Listed file) throws IOException {
+            Step step = beforeOpening.remove(file.path().getFileName().toString());
+            if (step != null) {
+              step.take();
+            }
+            return super.open(file);
+          }
+        };
+    log = new FollowedLog(rotations, Duration.ZERO, losses::add);
+    reader = new LogReader(log, format, Columns.UNSTATED, false, losses::add);
   }
 
   void restart() throws IOException {
-    log.close();
     open();
-    reader.resume(state);
+    reader.resume(places, null);
+  }
+
+  void restartAt(String fileAndLine) throws IOException {
+    open();
+    reader.resume(places, ResumePoint.parse(dir + "/" + fileAndLine));
   }
 
   List<String> read() throws IOException {
     log.poll();
+    log.poll(); // The first may have met a rotation.
     var lines = new ArrayList<String>();
     for (var batch = reader.next(); batch.isPresent(); batch = reader.next()) {
       new String(batch.get().excerpt().body(), UTF_8).lines().forEach(lines::add);
-      state =
-          Json.MAPPER.readValue(
-              Json.MAPPER.writeValueAsBytes(batch.get().state()), FollowState.class);
+      places = asStored(batch.get().places());
     }
     return lines;
   }
 
+  static List<Place> asStored(List<Place> places) throws IOException {
+    byte[] json = Json.MAPPER.writeValueAsBytes(FollowState.at(places, ""));
+    return Json.MAPPER.readValue(json, FollowState.class).places();
+  }
+
   /** Begins anew with a log of that name. */
   void follow(String name) throws IOException {
-    log.close();
     path = dir.resolve(name);
     write("");
     open();
-    state = FollowState.at(log.start());
+    log.start(null);
+    log.poll();
+    places = log.places();
+  }
+
+  /** Begins anew with that format, or with none. */
+  void readAs(BodyFormat given) throws IOException {
+    format = given;
+    follow("log");
+  }
+
+  /** Begins anew with {@code --rotated}. */
+  void nameRotations(String pattern) throws IOException {
+    glob = dir.resolve(pattern);
+    follow("log");
   }
 
   void append(String name, String text) throws IOException {
@@ -85,6 +129,7 @@ abstract class FollowedLogFixture {
   }
 
   Path rename(String name) throws IOException {
+    Files.createDirectories(dir.resolve(name).getParent());
     Path rotated = Files.move(path, dir.resolve(name));
     write("");
     return rotated;

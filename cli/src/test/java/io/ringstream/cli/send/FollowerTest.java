@@ -11,6 +11,8 @@ import io.ringstream.api.Refusal;
 import io.ringstream.cli.Main;
 import io.ringstream.cli.send.FollowState.OpenBatch;
 import io.ringstream.cli.terminal.Terminal;
+import io.ringstream.ingest.format.BodyFormat;
+import io.ringstream.ingest.format.table.Columns;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -31,6 +33,7 @@ class FollowerTest {
   private final List<OpenBatch> sent = new CopyOnWriteArrayList<>();
 
   private String token = "token";
+  private String resumeAt = "";
   private boolean resends;
   private boolean isInDoubt = true;
 
@@ -89,6 +92,16 @@ class FollowerTest {
     assertThat(sent).extracting(OpenBatch::token).containsExactly("token", "other");
   }
 
+  @Test
+  void resumeAtCannotBeLeftOn() throws Exception {
+    Path log = Files.writeString(dir.resolve("log"), "a b\nc d\n");
+    resumeAt = log + ":2";
+    followForOneBatch(log, true);
+
+    assertThatThrownBy(() -> followForOneBatch(log, true)).hasMessageContaining("leave it out");
+    assertThat(sent).extracting(batch -> batch.excerpt().firstLine()).containsExactly(2L);
+  }
+
   private void followForOneBatch(Path path, boolean isAcknowledged) throws Exception {
     var follower = new AtomicReference<Follower>();
     var destination =
@@ -105,17 +118,17 @@ class FollowerTest {
             token,
             resends);
     try (var stateFile = new FollowStateFile(dir.resolve("state/place"));
-        var log = new FollowedLog(new LogFolder(path, dir, null), Duration.ZERO, _ -> {})) {
+        var log = new FollowedLog(new Rotations(path, null), Duration.ZERO, _ -> {})) {
       follower.set(
           new Follower(
               new Input(path, true),
               stateFile,
               log,
-              new LogReader(log, null, _ -> {}),
+              new LogReader(log, BodyFormat.EDGES, Columns.UNSTATED, false, _ -> {}),
               destination,
               new SendTotals(_ -> {}, true),
               new Terminal(Main.commands().setErr(new PrintWriter(new StringWriter())))));
-      follower.get().run();
+      follower.get().run(resumeAt);
     }
   }
 }

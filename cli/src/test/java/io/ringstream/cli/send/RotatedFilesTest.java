@@ -2,18 +2,14 @@ package io.ringstream.cli.send;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.List;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files that are written to after their rotation, and files that are hard to find again. */
 class RotatedFilesTest extends FollowedLogFixture {
@@ -53,6 +49,7 @@ class RotatedFilesTest extends FollowedLogFixture {
 
   @Test
   void lateRowsKeepTheHeaderOfTheirOwnFile() throws IOException {
+    readAs(null);
     leaveAFile("dst,src\na,b\n", "src,dst\n");
     append("log.1", "late,1\n");
     assertThat(read()).containsExactly("dst,src", "late,1");
@@ -93,110 +90,6 @@ class RotatedFilesTest extends FollowedLogFixture {
   }
 
   @Test
-  void fileWhoseNameDiffersInItsLastNumberIsRefusedUntilTheUserSaysWhoseItIs() throws IOException {
-    missAFile("old-2.txt", "old-1.txt");
-    assertThatThrownBy(this::read).hasMessageContainingAll("old-1.txt", "--rotated");
-
-    glob = new RotationGlob(dir.resolve("old-*.txt"));
-    restart();
-
-    assertThat(read()).containsExactly("c d", "e f");
-  }
-
-  @Test
-  void filesThatTheUserHasNamedAreRotationsWhereverTheyAre() throws IOException {
-    Files.createDirectories(dir.resolve("archive/monday"));
-    Files.createDirectories(dir.resolve("archive/tuesday"));
-    glob = new RotationGlob(dir.resolve("archive/*/fw-*.txt"));
-
-    missAFile("archive/monday/fw-1.txt", "archive/tuesday/fw-2.txt");
-
-    assertThat(read()).containsExactly("c d", "e f");
-    assertThat(losses).isEmpty();
-  }
-
-  @Test
-  void folderOfRotationsIsRememberedAfterTheLastFileHasLeftIt() throws IOException {
-    Files.createDirectory(dir.resolve("old"));
-    write("a b\n");
-    rename("old/log.3");
-    write("c d\n");
-    read();
-    Files.delete(rename("old/log.2"));
-    write("e f\n");
-    rename("old/log.1");
-
-    restart();
-
-    assertThat(read()).containsExactly("e f");
-  }
-
-  @Test
-  void fileWhoseSuffixDiffersInLettersIsReported() throws IOException {
-    missAFile("log-31Jan2027", "log-01Feb2027");
-
-    assertThat(read()).containsExactly("e f");
-    assertThat(losses).singleElement().asString().contains("log-01Feb2027 is not sent");
-  }
-
-  @Test
-  void fileThatWentBelowAfterTheLastOneStayedBesideIsReported() throws IOException {
-    Files.createDirectory(dir.resolve("old"));
-
-    missAFile("log.1", "old/log.1");
-
-    assertThat(losses).singleElement().asString().contains("old/log.1 is not sent");
-  }
-
-  @Test
-  @ExpectedToFail("Without --rotated, a missed file whose name may be another log's is not sent")
-  void missedFileIsSentWhateverItsName() throws IOException {
-    missAFile("monday", "tuesday");
-
-    assertThat(read()).contains("c d");
-  }
-
-  @Test
-  void missedFileWhoseNameHasNothingInCommonWithTheLastIsReported() throws IOException {
-    missAFile("monday", "tuesday");
-
-    assertThat(read()).containsExactly("e f");
-    assertThat(losses).singleElement().asString().contains("--rotated").endsWith("/tuesday");
-  }
-
-  @Test
-  void linesThatComeLateToAFileThatWasClosedAreReportedOnce() throws IOException {
-    for (int day = 1; day <= FinishedFiles.MAX_FILES + 3; day++) {
-      write("day " + day + "\n");
-      read();
-      rename("log." + day);
-    }
-    write("a b\n");
-    read();
-    append("log.1", "late 1\n");
-
-    for (String name : List.of("log.98", "log.99")) {
-      restart();
-      rename(name);
-      write(name + " b\n");
-      assertThat(read()).containsExactly(name + " b");
-    }
-
-    assertThat(losses).singleElement().asString().contains("log.1 is no longer read", " 6 bytes");
-  }
-
-  @Test
-  void fileInAnotherDaysFolderIsReported() throws IOException {
-    Files.createDirectory(dir.resolve("2027-01-01"));
-    Files.createDirectory(dir.resolve("2027-01-02"));
-
-    missAFile("2027-01-01/log", "2027-01-02/log");
-
-    assertThat(read()).containsExactly("e f");
-    assertThat(losses).singleElement().asString().contains("2027-01-02/log is not sent");
-  }
-
-  @Test
   void rotationOfALogThatWasEmptyToAnUnknownPlaceIsReported() throws IOException {
     Files.createDirectories(dir.resolve("far/away"));
     write("a b\n");
@@ -206,25 +99,10 @@ class RotatedFilesTest extends FollowedLogFixture {
     restart();
 
     assertThat(read()).containsExactly("c d");
-    assertThat(losses).singleElement().asString().contains("--rotated");
+    assertThat(losses).singleElement().asString().contains("their lines are missing");
   }
 
   @Test
-  void firstFileThatAgedOutBeforeItsFirstBatchIsReported() throws IOException {
-    write("a b\n");
-    follow("log");
-    Files.delete(rename("log.2"));
-    write("c d\n");
-    rename("log.1");
-
-    restart();
-
-    assertThat(read()).containsExactly("c d");
-    assertThat(losses).singleElement().asString().contains("lost");
-  }
-
-  @Test
-  @ExpectedToFail("Nothing shows that a first file which had no record yet has been deleted")
   void firstFileThatAgedOutBeforeItsFirstRecordWasSeenIsReported() throws IOException {
     write("");
     follow("log");
@@ -236,13 +114,12 @@ class RotatedFilesTest extends FollowedLogFixture {
     restart();
 
     assertThat(read()).containsExactly("c d");
-    assertThat(losses).singleElement().asString().contains("lost");
+    assertThat(losses).singleElement().asString().contains("their lines are missing");
   }
 
   /** The log keeps its inode here. After renames, it may be given the same one again. */
   @Test
-  @ExpectedToFail("A log that was empty and has the same inode passes for one that was not rotated")
-  void rotationWithAnExtensionAfterAnEmptyStartIsSentOrReported() throws IOException {
+  void rotationWithAnExtensionAfterAnEmptyStartIsReported() throws IOException {
     follow("app.log");
     write("a b\n");
     copyAndEmpty("app.1.log");
@@ -250,13 +127,14 @@ class RotatedFilesTest extends FollowedLogFixture {
     write("c d\n");
 
     restart();
-    List<String> sent = read();
 
-    assertThat(sent.contains("a b") || !losses.isEmpty()).as("sent %s", sent).isTrue();
+    assertThat(read()).containsExactly("c d");
+    assertThat(losses).singleElement().asString().contains("their lines are missing");
   }
 
   @Test
   void copyInAnotherFolderIsReadAfterATruncation() throws IOException {
+    nameRotations("old/log.*");
     Files.createDirectory(dir.resolve("old"));
     write("a b\n");
     read();
@@ -269,33 +147,8 @@ class RotatedFilesTest extends FollowedLogFixture {
   }
 
   @Test
-  void holeOfAWriterThatDoesNotAppendShowsWhatATruncationDestroyed() throws IOException {
-    write("a b\n");
-    read();
-    copyAndEmpty("log.1");
-    write("\0".repeat(8) + "e f\n");
-
-    assertThat(read()).containsExactly("e f");
-    assertThat(losses).singleElement().asString().startsWith("4 bytes were written just before");
-  }
-
-  @Test
-  void whatIsAddedToACopyIsNoLateLine() throws IOException {
-    write("a b\n");
-    read();
-    copyAndEmpty("log.1");
-    write("c d\n");
-    read();
-
-    append("log.1", "c d\n");
-
-    assertThat(read()).isEmpty();
-    restart();
-    assertThat(read()).isEmpty();
-  }
-
-  @Test
   void neighbourWithTheInodeAndHeaderOfAFileThatWasLeftIsNotSent() throws IOException {
+    readAs(null);
     leaveAFile("src,dst\n", "src,dst\na,b\n");
     log.close();
     Files.move(dir.resolve("log.1"), dir.resolve("other"));
@@ -308,6 +161,7 @@ class RotatedFilesTest extends FollowedLogFixture {
 
   @Test
   void copyOfALogThatWasLastSeenEmptyIsReadFirst() throws IOException {
+    readAs(null);
     read();
     write("dst,src\na,b\n");
     copyAndEmpty("log.1");
@@ -318,6 +172,7 @@ class RotatedFilesTest extends FollowedLogFixture {
 
   @Test
   void copyOfALogThatWasLastSeenWithOnlyItsHeaderIsRead() throws IOException {
+    readAs(null);
     write("src,dst\n");
     read();
     write("a,b\n");
@@ -331,6 +186,7 @@ class RotatedFilesTest extends FollowedLogFixture {
 
   @Test
   void missedFileIsNotTakenForTheCopyOfOneThatHadOnlyItsHeader() throws IOException {
+    readAs(null);
     leaveAFile("src,dst\n", "src,dst\na,b\n");
     compress(dir.resolve("log.1"));
     rename("log.2");
@@ -347,32 +203,8 @@ class RotatedFilesTest extends FollowedLogFixture {
   }
 
   @Test
-  void shortFileThatGrowsAndIsCompressedJustBeforeAListingIsSentOnce() throws IOException {
-    write("a b\n");
-    log.close();
-    var compressesFirst =
-        new LogFolder(path, dir, null) {
-          @Override
-          List<Sibling> modifiedSince(long millis, long maxZeros) throws IOException {
-            if (Files.exists(dir.resolve("log.1"))) {
-              append("log.1", "late 1\n");
-              compress(dir.resolve("log.1"));
-            }
-            return super.modifiedSince(millis, maxZeros);
-          }
-        };
-    log = new FollowedLog(compressesFirst, Duration.ZERO, losses::add);
-    reader = new LogReader(log, null, losses::add);
-    log.start();
-    read();
-    rename("log.1");
-    write("c d\n");
-
-    assertThat(Iterables.concat(read(), read())).containsExactlyInAnyOrder("late 1", "c d");
-  }
-
-  @Test
   void zeekMayTurnFromJsonToTsv() throws IOException {
+    readAs(null);
     write("{\"ts\":1,\"uid\":\"C\",\"id.orig_h\":\"10.0.0.1\",\"id.resp_h\":\"10.0.0.2\"}\n");
     read();
     rename("log.1");
@@ -397,14 +229,15 @@ class RotatedFilesTest extends FollowedLogFixture {
   }
 
   @Test
-  void logThatWasShortenedIsSaidToCountTwice() throws IOException {
-    write("a b\n".repeat(2000));
-    read();
-    Files.writeString(path, "a b\n".repeat(1500));
+  void writerThatNeverReopensIsReadThroughMoreRotationsThanStayOpen() throws IOException {
+    for (int hour = 1; hour <= FollowedLog.MAX_FINISHED_FILES + 9; hour++) {
+      write("hour " + hour + "\n");
+      rename("log-20260101-" + hour);
+      append("log-20260101-1", "late " + hour + "\n");
 
-    restart();
-
-    assertThat(losses).singleElement().asString().contains("count twice");
+      assertThat(read()).containsExactlyInAnyOrder("hour " + hour, "late " + hour);
+    }
+    assertThat(places).hasSizeLessThanOrEqualTo(FollowedLog.MAX_FINISHED_FILES + 3);
   }
 
   private void leaveAFile(String first, String second) throws IOException {
@@ -413,15 +246,5 @@ class RotatedFilesTest extends FollowedLogFixture {
     rename("log.1");
     write(second);
     read();
-  }
-
-  private void missAFile(String last, String missed) throws IOException {
-    write("a b\n");
-    read();
-    rename(last);
-    write("c d\n");
-    rename(missed);
-    write("e f\n");
-    restart();
   }
 }

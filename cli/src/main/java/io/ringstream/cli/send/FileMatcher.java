@@ -1,0 +1,404 @@
+package io.ringstream.cli.send;
+
+import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBiMap;
+import io.ringstream.cli.send.Rotations.Listed;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Matches what has been sent with one {@link Listing}, to find the files that are to be read.
+ *
+ * <pre>
+ * older rotations | earlier files, read for late lines | the anchor | missed rotations | the log
+ * </pre>
+ *
+ * The anchor is the newest file from which anything was sent. Exactly one file must begin with
+ * those bytes, or the place is lost. Each instance makes one match.
+ */
+final class FileMatcher {
+  private static final int MAX_MISSED_FILES = 1000;
+
+  private final Rotations rotations;
+  private final Listing listing;
+  private final List<LogFile> opened;
+  private final BiMap<Listed, LogFile> matched = HashBiMap.create();
+  private final List<LogFile> files = new ArrayList<>();
+  private final List<String> warnings = new ArrayList<>();
+
+  private interface Test {
+    boolean passes(LogFile file) throws IOException;
+  }
+
+  /** {@code opened} gets each file that this leaves open, whether the match succeeds or not. */
+  FileMatcher(Rotations rotations, Listing listing, List<LogFile> opened) {
+    this.rotations = rotations;
+    this.listing = listing;
+    this.opened = opened;
+  }
+
+  /** The files to read, oldest first. */
+  List<LogFile> files() {
+    return files;
+  }
+
+  /** The open file of that name, if none of it has been read. */
+  @Nullable LogFile unreadFileOf(Listed name) {
+    LogFile file = matched.get(name);
+    return file == null || file.offset() > 0 ? null : file;
+  }
+
+  List<String> warnings() {
+    return warnings;
+  }
+
+  /** Goes on from the places that an earlier run saved. The last is the anchor's. */
+  void restart(List<Place> saved) throws IOException, LostPlace {
+    Place last = saved.getLast();
+    if (!last.hasSentAny()) {
+      addLater(unmatchedSince(last.sinceMillis()));
+      keepStart(last);
+      return;
+    }
+    Map.Entry<Listed, LogFile> anchor =
+        only(last, findAll(last, listing.all())).orElseThrow(() -> LostPlace.noFile());
+    add(0, anchor.getKey(), anchor.getValue());
+    reopenEarlier(saved.subList(0, saved.size() - 1));
+    addLater(missedAfter(anchor.getKey(), last.sinceMillis()));
+  }
+
+  /** Goes on where the user has said. */
+  void restartAt(ResumePoint point, Place last) throws IOException, LostPlace {
+    List<Listed> all = listing.rotations();
+    addLater(all.subList(listing.all().indexOf(point.findIn(listing)), all.size()));
+    point.moveTo(files.getFirst(), last);
+  }
+
+  /** Goes on from the files that are open, after the listing has changed. */
+  void update(List<LogFile> held) throws IOException, LostPlace {
+    LogFile last = held.getLast();
+    LogFile anchor = FollowedLog.anchorOf(held).orElse(null);
+    for (LogFile file : held) {
+      if (file.isIntact()) {
+        files.add(file);
+        listing.all().stream().filter(file::hasInodeOf).forEach(it -> matched.forcePut(it, file));
+      } else if (file.equals(anchor)) {
+        files.add(file);
+      }
+    }
+    Optional<Listed> found = anchor == null ? Optional.empty() : locate(anchor, last);
+    if (found.filter(listing::isLog).isPresent()) {
+      return;
+    }
+    long sinceMillis = last.place().sinceMillis();
+    if (!unmatchedSince(sinceMillis).isEmpty()) {
+      matchCompressedCopies(anchor, found.orElse(listing.all().getLast()));
+    }
+    List<Listed> missed;
+    if (found.isPresent()) {
+      missed = missedAfter(found.get(), sinceMillis);
+    } else {
+      missed = unmatchedSince(sinceMillis);
+      // With no known file after it, the anchor may be among these, as someone has edited it.
+      if (anchor != null && !missed.isEmpty() && held.indexOf(anchor) == held.size() - 2) {
+        throw LostPlace.noFile();
+      }
+    }
+    if (!last.equals(anchor)) {
+      settleUnsent(last, !missed.isEmpty());
+    }
+    addLater(missed);
+    if (anchor == null) {
+      keepStart(held.getFirst().place());
+    }
+  }
+
+  /** Until there is an anchor, only the first start's time tells old rotations from new ones. */
+  private void keepStart(Place start) throws IOException {
+    if (!files.isEmpty() && files.getFirst().offset() == 0) {
+      long sinceMillis = Math.min(start.sinceMillis(), System.currentTimeMillis());
+      files.getFirst().resumeAt(Place.atStart(sinceMillis));
+    }
+  }
+
+  /** Deals with the newest open file, from which nothing has been sent. */
+  private void settleUnsent(LogFile last, boolean hasMissed) throws IOException, LostPlace {
+    Listed name = matched.inverse().get(last);
+    if (name != null && listing.isLog(name) && hasMissed) {
+      // Those were copied from it, so it is opened again after them.
+      files.remove(last);
+      matched.remove(name);
+    } else if (name == null && !last.isEmpty() && last.isIntact()) {
+      throw LostPlace.noFile();
+    } else if (!last.isIntact() && !hasMissed) {
+      warnings.add(
+          "it was emptied before any of it was sent, and no known rotation is a copy. Any records that it had are lost.");
+    }
+  }
+
+  /** Finds the anchor again. Only one that has been rotated may be gone. */
+  private Optional<Listed> locate(LogFile anchor, LogFile last) throws IOException, LostPlace {
+    Place place = anchor.place();
+    Listed own = matched.inverse().remove(anchor);
+    boolean isLog = own != null && listing.isLog(own);
+    List<Listed> candidates = anchor.equals(last) || isLog ? listing.all() : listing.rotations();
+    Map<Listed, LogFile> fits = findAll(place, own == null || isLog ? candidates : List.of(own));
+    if (isLog && fits.containsKey(own)) {
+      for (var fit : List.copyOf(fits.entrySet())) {
+        // A copy of the log, which is about to be emptied.
+        if (rotatedSince(place.sinceMillis()).test(fit.getKey())
+            && fit.getValue().isPrefixOf(anchor)) {
+          anchor.recordCopy(fit.getValue());
+          fits.remove(fit.getKey());
+        }
+      }
+    } else if (fits.keySet().stream().anyMatch(rotatedSince(place.sinceMillis()))) {
+      fits.keySet().removeIf(listing::isLog);
+    }
+    Map.Entry<Listed, LogFile> found = only(place, fits).orElse(null);
+    if (found == null) {
+      if (anchor.equals(last)) {
+        throw LostPlace.noFile();
+      }
+      return Optional.empty();
+    }
+    Listed name = found.getKey();
+    LogFile copy = found.getValue();
+    if (name.equals(own)) {
+      matched.put(name, anchor);
+    } else if (!listing.isLog(name)
+        && own == null
+        && anchor.isIntact()
+        && copy.isPrefixOf(anchor)) {
+      // It was compressed. A late writer still has the original.
+      anchor.recordCopy(copy);
+      matched.put(name, anchor);
+    } else {
+      int at = files.indexOf(anchor);
+      files.remove(at);
+      add(at, name, copy);
+      copy.standInFor(anchor);
+    }
+    return Optional.of(name);
+  }
+
+  /** Keeps the compressed copies of open files from being taken for missed ones. */
+  private void matchCompressedCopies(@Nullable LogFile anchor, Listed next) throws IOException {
+    for (LogFile file : files.reversed()) {
+      if (!matched.containsValue(file) && !file.equals(anchor)) {
+        Place place = file.place();
+        var copy =
+            place.hasSentAny()
+                ? findEarlier(place, next)
+                : findFirst(
+                    unmatchedSince(place.sinceMillis()),
+                    it -> it.isPrefixOf(file) && file.isPrefixOf(it));
+        copy.ifPresent(it -> matched.put(it.getKey(), file));
+      }
+    }
+  }
+
+  /** Opens the files before the anchor, for any lines that came late. */
+  private void reopenEarlier(List<Place> places) throws IOException, LostPlace {
+    var found = new LogFile[places.size() + 1];
+    found[places.size()] = files.getFirst();
+    for (int at = places.size() - 1; at >= 0; at--) {
+      Place place = places.get(at);
+      var earlier =
+          place.hasSentAny() ? findEarlier(place, nameOf(files.getFirst())).orElse(null) : null;
+      if (earlier != null) {
+        found[at] = earlier.getValue();
+        add(0, earlier.getKey(), earlier.getValue());
+      }
+    }
+    // A file from which nothing was sent has no hash, so it is known only by the one after it.
+    for (int at = places.size() - 1; at >= 0; at--) {
+      Place place = places.get(at);
+      if (!place.hasSentAny() && found[at + 1] != null) {
+        int next = listing.all().indexOf(nameOf(found[at + 1]));
+        var candidate = new ArrayList<>(listing.all().subList(Math.max(0, next - 1), next));
+        candidate.removeIf(rotatedSince(place.sinceMillis()).negate());
+        var earlier = findFirst(candidate, it -> it.resumeAt(place)).orElse(null);
+        if (earlier != null) {
+          found[at] = earlier.getValue();
+          add(files.indexOf(found[at + 1]), earlier.getKey(), earlier.getValue());
+        }
+      }
+    }
+  }
+
+  /** Looks just before {@code next} first. */
+  private Optional<Map.Entry<Listed, LogFile>> findEarlier(Place place, Listed next)
+      throws IOException {
+    var candidates = new ArrayList<>(listing.rotations());
+    Collections.reverse(candidates.subList(0, listing.all().indexOf(next)));
+    return findFirst(candidates, it -> it.resumeAt(place) || it.resumeInCopy(place));
+  }
+
+  private Listed nameOf(LogFile file) {
+    return Objects.requireNonNull(matched.inverse().get(file));
+  }
+
+  /**
+   * The rotations after the anchor, by their names. If one of those is known to be older, the names
+   * do not give the order, as with numbers that count up. The times of modification do then.
+   */
+  private List<Listed> missedAfter(Listed anchor, long sinceMillis) {
+    if (listing.isLog(anchor)) {
+      return List.of();
+    }
+    List<Listed> all = listing.rotations();
+    List<Listed> before = all.subList(0, all.indexOf(anchor));
+    List<Listed> after = all.subList(before.size() + 1, all.size());
+    var missed = new ArrayList<>(unmatchedSince(sinceMillis));
+    int anchorAt = files.indexOf(matched.get(anchor));
+    boolean isInOrder =
+        after.stream()
+            .allMatch(it -> missed.contains(it) || files.indexOf(matched.get(it)) > anchorAt);
+    // A time of 0 says that there was no rotation before this file, so none can be older.
+    if (!isInOrder || sinceMillis == 0) {
+      if (!after.containsAll(missed) || !isInOrder) {
+        missed.sort(Comparator.comparingLong(Listed::modifiedMillis));
+      }
+      return missed;
+    }
+    if (after.isEmpty()
+        && !before.isEmpty()
+        && missed.containsAll(before)
+        && before.getLast().modifiedMillis() > anchor.modifiedMillis()) {
+      warnings.add(
+          "%s has changed, but is not sent, because its name makes it older than %s. If it is newer, send it and any like it without --follow."
+              .formatted(before.getLast().path(), anchor.path()));
+    }
+    missed.retainAll(after);
+    return missed;
+  }
+
+  /** Adds those rotations and the log. */
+  private void addLater(List<Listed> missed) throws LostPlace {
+    if (missed.size() > MAX_MISSED_FILES) {
+      throw LostPlace.tooMany(MAX_MISSED_FILES);
+    }
+    var later = new ArrayList<>(missed);
+    listing.log().ifPresent(later::add);
+    int end = files.size();
+    long sinceMillis = System.currentTimeMillis();
+    if (listing.endsWithCopyOfLog() && missed.contains(listing.rotations().getLast())) {
+      // The log may have grown since it was copied.
+      sinceMillis = Math.min(sinceMillis, listing.rotations().getLast().modifiedMillis());
+    }
+    for (Listed name : later.reversed()) {
+      sinceMillis = Math.min(sinceMillis, name.modifiedMillis());
+      LogFile file = matched.get(name);
+      if (file != null) {
+        files.remove(file);
+        files.add(--end, file);
+        continue;
+      }
+      try {
+        file = rotations.open(name);
+        opened.add(file);
+        file.resumeAt(Place.atStart(sinceMillis));
+      } catch (IOException failure) {
+        throw LostPlace.unreadable(name.path(), failure);
+      }
+      add(end, name, file);
+    }
+  }
+
+  private void add(int at, Listed name, LogFile file) throws LostPlace {
+    try {
+      // The newest may still be being written. The others are verified when they are read.
+      if (!listing.isLog(name) && name.equals(listing.rotations().getLast())) {
+        file.verifyCompression();
+      }
+    } catch (IOException damage) {
+      throw LostPlace.unreadable(name.path(), damage);
+    }
+    files.add(at, file);
+    matched.put(name, file);
+  }
+
+  private List<Listed> unmatchedSince(long millis) {
+    return listing.rotations().stream()
+        .filter(rotatedSince(millis).and(it -> !matched.containsKey(it)))
+        .toList();
+  }
+
+  private Predicate<Listed> rotatedSince(long millis) {
+    return it -> !listing.isLog(it) && it.modifiedMillis() >= millis;
+  }
+
+  /** The one that fits. Of several, none can be it that was last modified before it was opened. */
+  private Optional<Map.Entry<Listed, LogFile>> only(Place place, Map<Listed, LogFile> fits)
+      throws LostPlace {
+    var left = new LinkedHashMap<>(fits);
+    if (fits.size() > 1) {
+      left.keySet().removeIf(rotatedSince(place.sinceMillis()).or(listing::isLog).negate());
+      if (left.size() != 1) {
+        throw LostPlace.severalFiles(fits.keySet().stream().map(Listed::path).toList());
+      }
+    }
+    return left.entrySet().stream().findAny();
+  }
+
+  /** The files that begin with all that was sent, or else those that are its shorter copy. */
+  private Map<Listed, LogFile> findAll(Place place, List<Listed> candidates) throws IOException {
+    var fits = new LinkedHashMap<Listed, LogFile>();
+    for (Listed name : candidates) {
+      openIf(name, it -> it.resumeAt(place)).ifPresent(file -> fits.put(name, file));
+    }
+    if (fits.isEmpty() && place.copy().length() > 0) {
+      for (Listed name : listing.rotations()) {
+        openIf(name, it -> it.resumeInCopy(place)).ifPresent(file -> fits.put(name, file));
+      }
+    }
+    return fits;
+  }
+
+  private Optional<Map.Entry<Listed, LogFile>> findFirst(List<Listed> candidates, Test test)
+      throws IOException {
+    for (Listed name : candidates) {
+      Optional<LogFile> file = openIf(name, test);
+      if (file.isPresent()) {
+        return Optional.of(Map.entry(name, file.get()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<LogFile> openIf(Listed name, Test test) throws IOException {
+    if (matched.containsKey(name)) {
+      return Optional.empty();
+    }
+    LogFile file;
+    try {
+      file = rotations.open(name);
+    } catch (IOException unreadable) {
+      return Optional.empty();
+    }
+    if (!passes(file, test)) {
+      file.close();
+      return Optional.empty();
+    }
+    opened.add(file);
+    return Optional.of(file);
+  }
+
+  private static boolean passes(LogFile file, Test test) {
+    try {
+      return test.passes(file);
+    } catch (IOException unreadable) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package io.ringstream.cli.send;
+
+import io.ringstream.cli.terminal.Failure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** A log's files do not show where to go on. The message tells the user what to pass. */
+final class LostPlace extends Exception {
+  private static final long serialVersionUID = 1;
+
+  private LostPlace(String message) {
+    super(message);
+  }
+
+  Failure asFailure(Place last) {
+    return new Failure(
+        getMessage()
+            + (last.hasSentAny()
+                ? " The last line that was sent was line %d of its file.".formatted(last.line() - 1)
+                : " Nothing has been sent yet."));
+  }
+
+  static LostPlace noFile() {
+    return new LostPlace(
+        """
+        the file that was being read has been edited, deleted, or rotated to a name that is not known. \
+        If it was rotated, say where to, as in --rotated '/var/log/old/eve.json*'. \
+        If not, start once with --resume-at FILE to send FILE and all newer files, or with \
+        --resume-at FILE:LINE to begin at that line.""");
+  }
+
+  static LostPlace severalFiles(List<Path> paths) {
+    return new LostPlace(
+        "%d files begin with all the lines that were last sent, from %s to %s. Start once with --resume-at FILE, and name the one that they were sent from."
+            .formatted(paths.size(), paths.getFirst(), paths.getLast()));
+  }
+
+  static LostPlace unreadable(Path path, IOException why) {
+    return new LostPlace(
+        "%s has not been sent, and cannot be read (%s). Make it readable or decompress it. To skip it, start once with --resume-at and the next file."
+            .formatted(path, why));
+  }
+
+  static LostPlace tooMany(int limit) {
+    return new LostPlace(
+        "over %d rotations have not been sent. Send the older ones without --follow, and then start once with --resume-at and the next file."
+            .formatted(limit));
+  }
+}

@@ -1,0 +1,194 @@
+package io.ringstream.cli.send;
+
+import io.ringstream.cli.terminal.Failure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.nio.file.Path;
+import java.nio.file.PathMatcher;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Lists a followed log and its rotations, which it knows by their names alone. */
+class Rotations {
+  private static final Pattern COMPRESSED = Pattern.compile("\\.(gz|zst|xz|bz2|lz4|zip|Z)$");
+  private static final Pattern DATED = Pattern.compile("20\\d\\d[._/-]?\\d\\d|\\p{XDigit}{10}");
+  private static final Pattern NUMBER = Pattern.compile("@\\p{XDigit}+|\\d+");
+
+  /** Some file systems keep times this coarsely, so a newer time may hide a further change. */
+  private static final long TIME_STEP_MILLIS = 2000;
+
+  private final Path log;
+  private final @Nullable Path glob;
+  private Path realLog;
+
+  /** An archive can be too large to list at every poll, so a listing lasts until these change. */
+  private final Map<Path, Long> folderMillis = new HashMap<>();
+
+  private long listedMillis;
+  private List<Listed> listing = List.of();
+
+  record Listed(Path path, String inode, long modifiedMillis, boolean isCompressed) {
+    boolean isSameFile(Listed other) {
+      return path.equals(other.path) && inode.equals(other.inode);
+    }
+  }
+
+  /** {@code glob} is the pattern of {@code --rotated}, which replaces the usual names. */
+  Rotations(Path log, @Nullable Path glob) {
+    this.log = log.toAbsolutePath();
+    this.realLog = this.log;
+    this.glob = glob == null ? null : glob.toAbsolutePath();
+    if (glob != null) {
+      requirePattern(glob);
+    }
+  }
+
+  /** The file that has the log's name now, if any. */
+  Optional<Listed> log() throws IOException {
+    try {
+      realLog = log.toRealPath();
+      return Optional.of(describe(realLog, false));
+    } catch (NoSuchFileException amidRotation) {
+      return Optional.empty();
+    }
+  }
+
+  LogFile open(Listed file) throws IOException {
+    return new LogFile(file);
+  }
+
+  /** As {@link #list}, but the times of modification may be out of date. */
+  List<Listed> listNames() throws IOException {
+    boolean isCurrent =
+        folderMillis.entrySet().stream()
+            .allMatch(
+                it ->
+                    it.getValue() == it.getKey().toFile().lastModified()
+                        && it.getValue() + TIME_STEP_MILLIS < listedMillis);
+    return isCurrent ? listing : list();
+  }
+
+  /** The rotations, oldest first: those with a number from the highest down, then those by date. */
+  List<Listed> list() throws IOException {
+    folderMillis.clear();
+    listedMillis = System.currentTimeMillis();
+    Path root = glob == null ? realLog.resolveSibling("") : fixedFolder(glob);
+    Set<Path> paths = Set.copyOf(glob == null ? entries(root, usualNames()) : expand(root, glob));
+    var numbered = new TreeMap<String, Listed>(Comparator.reverseOrder());
+    var dated = new TreeMap<String, Listed>();
+    for (Path path : paths) {
+      Path plain = withoutCompression(path);
+      boolean isCompressed = !plain.equals(path);
+      // While its original is still there, a compressed file is being written.
+      if (!(isCompressed && paths.contains(plain)) && Files.isRegularFile(path)) {
+        String name = root.relativize(path).toString().replace(stemOf(realLog), "");
+        try {
+          if (!path.toRealPath().equals(realLog)) {
+            (DATED.matcher(name).find() ? dated : numbered)
+                .put(sortKey(name) + " " + path, describe(path, isCompressed));
+          }
+        } catch (NoSuchFileException _) {
+          // It was renamed just now, which the next listing shows.
+        }
+      }
+    }
+    listing = Stream.concat(numbered.values().stream(), dated.values().stream()).toList();
+    return listing;
+  }
+
+  /** FILE.1, FILE-20260101, STEM-20260101.EXTENSION, and the @TIME.s of svlogd's "current". */
+  private Predicate<Path> usualNames() {
+    var forms = new ArrayList<String>();
+    for (Path named : List.of(log, realLog)) {
+      String name = String.valueOf(named.getFileName());
+      String stem = stemOf(named);
+      forms.add(Pattern.quote(name) + "(\\.\\d|[_-]20\\d\\d[._-]?\\d)[\\d._:T-]*");
+      forms.add(
+          Pattern.quote(stem)
+              + "[._-]20\\d\\d-?\\d\\d-?\\d\\d[\\d._:T-]*"
+              + Pattern.quote(name.substring(stem.length())));
+      if (name.equals("current")) {
+        forms.add("@\\p{XDigit}{24}\\.[su]");
+      }
+    }
+    Pattern usual = Pattern.compile(String.join("|", forms));
+    return name -> usual.matcher(name.toString()).matches();
+  }
+
+  private List<Path> expand(Path root, Path pattern) throws IOException {
+    List<Path> found = List.of(root);
+    for (Path part : pattern.subpath(root.getNameCount(), pattern.getNameCount())) {
+      var below = new ArrayList<Path>();
+      for (Path folder : found) {
+        below.addAll(entries(folder, matcher(part)::matches));
+      }
+      found = below;
+    }
+    return found;
+  }
+
+  private List<Path> entries(Path folder, Predicate<Path> name) throws IOException {
+    folderMillis.put(folder, folder.toFile().lastModified());
+    try (Stream<Path> entries = Files.list(folder)) {
+      return entries
+          .filter(
+              it -> name.test(it.getFileName()) || name.test(withoutCompression(it).getFileName()))
+          .toList();
+    } catch (NoSuchFileException | NotDirectoryException _) {
+      return List.of();
+    }
+  }
+
+  /** The last folder of a pattern before any wildcard. */
+  private static Path fixedFolder(Path pattern) {
+    return Path.of(pattern.toString().replaceFirst("[^/]*([*?\\[{].*)?$", ""));
+  }
+
+  /** Pads numbers, so that 9 comes before 10. */
+  private static String sortKey(String name) {
+    return NUMBER.matcher(name).replaceAll(number -> "%20s".formatted(number.group()));
+  }
+
+  private static String stemOf(Path file) {
+    return String.valueOf(file.getFileName()).replaceFirst("(?<=.)\\.[^.]*$", "");
+  }
+
+  private static Path withoutCompression(Path file) {
+    return Path.of(COMPRESSED.matcher(file.toString()).replaceFirst(""));
+  }
+
+  private static Listed describe(Path file, boolean isCompressed) throws IOException {
+    var attributes = Files.readAttributes(file, BasicFileAttributes.class);
+    String inode = String.valueOf(attributes.fileKey());
+    return new Listed(file, inode, attributes.lastModifiedTime().toMillis(), isCompressed);
+  }
+
+  private static void requirePattern(Path glob) {
+    try {
+      glob.forEach(Rotations::matcher);
+    } catch (PatternSyntaxException invalid) {
+      throw new Failure("--rotated is no pattern: " + invalid.getDescription() + ".");
+    }
+    if (Files.isDirectory(glob)) {
+      throw new Failure("--rotated takes a pattern of files, such as '/var/log/old/eve.json*'.");
+    }
+  }
+
+  private static PathMatcher matcher(Path pattern) {
+    return pattern.getFileSystem().getPathMatcher("glob:" + pattern);
+  }
+}
