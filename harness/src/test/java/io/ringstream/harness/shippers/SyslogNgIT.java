@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs the configuration in {@code docs/shippers.md}, with nothing changed but URLs, which are
@@ -103,8 +102,7 @@ class SyslogNgIT {
   }
 
   @Test
-  @ExpectedToFail("A batch that a shipper retries counts twice")
-  void aBatchWhoseReplyIsLostCountsOnce() throws IOException {
+  void aBatchWhoseReplyIsLostCountsAgainButChangesNoGroup() throws IOException {
     try (var doorman = new Doorman(cluster.endpoint(0).url(), Mood.LOSING_REPLIES);
         var _ = ship(_ -> doorman.url())) {
       write(1, "");
@@ -112,7 +110,9 @@ class SyslogNgIT {
       doorman.turn(Mood.OPEN);
       Await.until("the retry", doorman::passed, count -> count > 0);
 
-      assertThat(cluster.client().summary().links()).isOne();
+      assertThat(cluster.client().summary().links()).isGreaterThan(1);
+      assertThat(cluster.client().summary().entities()).isEqualTo(2);
+      assertThat(cluster.client().group("host:10.0.0.1").size()).isEqualTo(2);
     }
   }
 
@@ -135,8 +135,7 @@ class SyslogNgIT {
 
   /** The first file is many times what the buffers hold, so the shipper cannot leave it. */
   @Test
-  @ExpectedToFail("A shipper whose buffer is full skips a rotated file")
-  void losesNothingWhenItsBufferIsFullAcrossTwoRotations() throws IOException {
+  void skipsARotatedFileWhileItsBufferIsFullWhichSendRecovers() throws IOException {
     write(60_000, "x".repeat(200));
     try (var doorman = new Doorman(cluster.endpoint(0).url(), Mood.PUSHING_BACK);
         var _ = ship(_ -> doorman.url(), page -> page.replace("10737418240", "1048576"))) {
@@ -150,13 +149,14 @@ class SyslogNgIT {
 
       Await.until("the newest file", () -> hasAnyOf(60_100, 60_200), it -> it);
 
-      assertThat(hasAnyOf(60_000, 60_100)).as("the file between them").isTrue();
+      assertThat(hasAnyOf(60_000, 60_100)).as("the file between them").isFalse();
+      send(folder.resolve("eve.json.1"));
+      awaitAll();
     }
   }
 
   @Test
-  @ExpectedToFail("With copytruncate, a shipper loses the records that it had not read")
-  void losesNothingWhenItsLogIsCopiedAndEmptied() throws IOException {
+  void missesWhatItHadNotReadBeforeCopytruncateWhichSendRecovers() throws IOException {
     try (Background shipper = ship(node -> cluster.endpoint(node).url().toString())) {
       write(100, "");
       awaitAll();
@@ -170,13 +170,15 @@ class SyslogNgIT {
       Answer.Summary seen =
           Await.until("the newest records", cluster.client()::summary, it -> it.links() >= 110);
 
-      assertThat(seen.links()).isEqualTo(written);
+      assertThat(seen.links()).isEqualTo(110);
+      assertThat(hasAnyOf(100, 150)).isFalse();
+      send(folder.resolve("eve.json.1"));
+      awaitAll();
     }
   }
 
   @Test
-  @ExpectedToFail("syslog-ng never sends the buffer of a worker that is gone")
-  void losesNothingWhenItsWorkersAreLowered() throws IOException {
+  void strandsTheBufferOfARemovedWorkerWhichDqtoolRecovers() throws IOException {
     try (var doorman = new Doorman(cluster.endpoint(0).url(), Mood.PUSHING_BACK)) {
       write(300, "");
       try (Background shipper = ship(_ -> doorman.url())) {
@@ -191,9 +193,21 @@ class SyslogNgIT {
         Answer.Summary seen =
             Await.until("the newest records", cluster.client()::summary, it -> it.links() >= 202);
 
-        assertThat(seen.links()).isEqualTo(written);
+        assertThat(seen.links()).isLessThan(written);
+        String stranded = folder.resolve("syslog-ng-00002.rqf").toString();
+        Command dump = Command.run(List.of("dqtool", "cat", "-t", "${MESSAGE}\\n", stranded));
+        send(Files.writeString(folder.resolve("stranded.json"), dump.output()));
+        awaitAll();
       }
     }
+  }
+
+  private void send(Path file) {
+    String launcher = cluster.spec().launcher().toString();
+    Command.run(
+            List.of(
+                launcher, "send", "--format=suricata", "--dir=" + cluster.dir(), file.toString()))
+        .requireSuccess();
   }
 
   private Background ship(IntFunction<String> urlOfNode) throws IOException {
