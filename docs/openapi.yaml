@@ -15,9 +15,11 @@ info:
     controller only through a relay gives 503 to jobs and changes: send those to another node.
     Refusals are RFC 9457 problems with a stable `code`. Send a request again after 429 or 503.
 
-    A `PUT` or `DELETE` may say when it was sent, in the header `Ringstream-Sent`, as milliseconds
-    since 1970 by the cluster's clock. It then cannot undo a newer change, even if a proxy holds it.
-    Replies, except those to batches, give that clock in `Ringstream-Time`. Correct yours by it.
+    Each hold, policy, job, watch, token and node has a **revision**, and so have the webhook
+    prefixes. A `GET` gives it in `ETag`, also with a 404. Send it in `If-Match` with a change, so that
+    a request which arrives late cannot undo a newer one. The change gets 412 if another change to
+    that subject was accepted since, even one that changed nothing. Reads and refusals do not count.
+    A token's revocation gets 412 only if the token was created since.
 
     Names are compared byte for byte. A query is percent-encoded UTF-8 in which `+` is a space and
     only `&` separates parameters. An unknown parameter or body field gets 422, an unknown path 404,
@@ -532,6 +534,9 @@ paths:
         An analyst's token may place 30 jobs at once, and then one in 30 s; beyond that it gets 429.
       parameters:
         - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Sent"
       requestBody:
         required: true
         content:
@@ -545,6 +550,7 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Job"}
         "409": {$ref: "#/components/responses/Conflict"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
@@ -555,13 +561,19 @@ paths:
       summary: How far a cut has got
       parameters:
         - $ref: "#/components/parameters/CutId"
+        - $ref: "#/components/parameters/RevisionOnly"
       responses:
         "200":
           description: The cut.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/Job"}
-        "404": {$ref: "#/components/responses/NotFound"}
+              schema:
+                oneOf:
+                  - {$ref: "#/components/schemas/Job"}
+                  - {$ref: "#/components/schemas/Revision"}
+        "404": {$ref: "#/components/responses/NoSuchSubject"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -573,6 +585,8 @@ paths:
         Once the cut has taken effect, this gets 409.
       parameters:
         - $ref: "#/components/parameters/CutId"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
       responses:
         "200":
           description: The job as it now stands.
@@ -581,6 +595,7 @@ paths:
               schema: {$ref: "#/components/schemas/Job"}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -634,6 +649,8 @@ paths:
         The same request again returns the same mute; another under that id gets 409.
       parameters:
         - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
         required: true
         content:
@@ -647,6 +664,7 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Job"}
         "409": {$ref: "#/components/responses/Conflict"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
@@ -657,13 +675,19 @@ paths:
       summary: How far a mute has got
       parameters:
         - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/RevisionOnly"
       responses:
         "200":
           description: The mute.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/Job"}
-        "404": {$ref: "#/components/responses/NotFound"}
+              schema:
+                oneOf:
+                  - {$ref: "#/components/schemas/Job"}
+                  - {$ref: "#/components/schemas/Revision"}
+        "404": {$ref: "#/components/responses/NoSuchSubject"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -676,6 +700,8 @@ paths:
         It fails, and the mute stays, if the disks have no room for the larger forest.
       parameters:
         - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
       responses:
         "202":
           description: The job as it now stands.
@@ -684,6 +710,7 @@ paths:
               schema: {$ref: "#/components/schemas/Job"}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -719,6 +746,8 @@ paths:
         some node to write them into its links; one too many gets 409.
       parameters:
         - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
         required: true
         content:
@@ -732,6 +761,7 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Job"}
         "409": {$ref: "#/components/responses/Conflict"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
@@ -742,13 +772,19 @@ paths:
       summary: How far a tagging has got
       parameters:
         - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/RevisionOnly"
       responses:
         "200":
           description: The tagging.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/Job"}
-        "404": {$ref: "#/components/responses/NotFound"}
+              schema:
+                oneOf:
+                  - {$ref: "#/components/schemas/Job"}
+                  - {$ref: "#/components/schemas/Revision"}
+        "404": {$ref: "#/components/responses/NoSuchSubject"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -761,6 +797,8 @@ paths:
         may go on without its tags.
       parameters:
         - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
       responses:
         "200":
           description: The job as it now stands.
@@ -769,6 +807,7 @@ paths:
               schema: {$ref: "#/components/schemas/Job"}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -802,6 +841,8 @@ paths:
         There may be 64 holds, of 256 KiB in all.
       parameters:
         - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
         required: true
         content:
@@ -815,6 +856,7 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Holds"}
         "409": {$ref: "#/components/responses/Conflict"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
@@ -826,12 +868,37 @@ paths:
       description: Cuts that were ordered before still spare its links.
       parameters:
         - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
       responses:
         "200":
           description: All the holds that are still in force.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Holds"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: findHold
+      tags: [holds]
+      summary: One hold
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/RevisionOnly"
+      responses:
+        "200":
+          description: The hold.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - {$ref: "#/components/schemas/Holds/properties/holds/additionalProperties"}
+                  - {$ref: "#/components/schemas/Revision"}
+        "404": {$ref: "#/components/responses/NoSuchSubject"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -861,6 +928,9 @@ paths:
       description: Changing a policy cancels its cut, unless that has taken effect.
       parameters:
         - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Sent"
       requestBody:
         required: true
         content:
@@ -874,6 +944,7 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Policies"}
         "409": {$ref: "#/components/responses/Conflict"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
@@ -885,6 +956,8 @@ paths:
       description: This cancels its cut, unless that has taken effect.
       parameters:
         - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
       responses:
         "200":
           description: All the policies that are now set.
@@ -892,6 +965,29 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Policies"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: findPolicy
+      tags: [policies]
+      summary: One policy
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/RevisionOnly"
+      responses:
+        "200":
+          description: The policy.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - {$ref: "#/components/schemas/Policy"}
+                  - {$ref: "#/components/schemas/Revision"}
+        "404": {$ref: "#/components/responses/NoSuchSubject"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -940,6 +1036,40 @@ paths:
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/clock:
+    put:
+      operationId: confirmTime
+      tags: [policies]
+      summary: Confirm the cluster's time
+      description: |
+        An admin states the time. If the cluster's is within ten minutes of it, policies that waited
+        go on, and a jump of the clocks is accepted. Otherwise the request gets 409.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [now_millis]
+              properties:
+                now_millis: {type: integer, minimum: 0, description: Milliseconds since 1970.}
+            example: {"now_millis": 1767225600000}
+      responses:
+        "200":
+          description: The cluster's time, which is now confirmed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [now]
+                properties:
+                  now: {type: string, format: date-time}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/nodes:
     get:
       operationId: listNodes
@@ -966,6 +1096,8 @@ paths:
         a member holds elsewhere, and gets 409 if three copies would not fit.
       parameters:
         - {name: id, in: path, required: true, schema: {type: integer, minimum: 0}}
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
         required: true
         content:
@@ -984,6 +1116,7 @@ paths:
               schema: {$ref: "#/components/schemas/Roll"}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
@@ -994,6 +1127,8 @@ paths:
       summary: Remove a node that holds nothing, for good
       parameters:
         - {name: id, in: path, required: true, schema: {type: integer, minimum: 0}}
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
       responses:
         "200":
           description: The nodes as they now stand.
@@ -1002,6 +1137,29 @@ paths:
               schema: {$ref: "#/components/schemas/Roll"}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: findNode
+      tags: [cluster]
+      summary: One node
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer, minimum: 0}}
+        - $ref: "#/components/parameters/RevisionOnly"
+      responses:
+        "200":
+          description: The node.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - {$ref: "#/components/schemas/Roll/properties/nodes/items"}
+                  - {$ref: "#/components/schemas/Revision"}
+        "404": {$ref: "#/components/responses/NoSuchSubject"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -1038,6 +1196,8 @@ paths:
         There may be 1,000 watches, with 250,000 names and 16 MiB of names in all.
       parameters:
         - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
         required: true
         content:
@@ -1051,6 +1211,7 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/SavedWatch"}
         "409": {$ref: "#/components/responses/Conflict"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
@@ -1061,13 +1222,19 @@ paths:
       summary: A watch's names
       parameters:
         - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/RevisionOnly"
       responses:
         "200":
           description: Both lists, sorted and without repeats.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/WatchLists"}
-        "404": {$ref: "#/components/responses/NotFound"}
+              schema:
+                oneOf:
+                  - {$ref: "#/components/schemas/WatchLists"}
+                  - {$ref: "#/components/schemas/Revision"}
+        "404": {$ref: "#/components/responses/NoSuchSubject"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -1086,12 +1253,15 @@ paths:
             If the status says that a job waits for the watches, removes the watch without a last
             check. Its alerts that are due are then never raised. At other times it has no effect.
           schema: {type: boolean, default: false}
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
       responses:
         "200":
           description: The watches that are left.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Watches"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -1130,12 +1300,19 @@ paths:
       summary: Where webhooks may point
       description: |
         There are none by default, so no webhook is allowed.
+      parameters:
+        - $ref: "#/components/parameters/RevisionOnly"
       responses:
         "200":
           description: The prefixes.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/WebhookPrefixes"}
+              schema:
+                oneOf:
+                  - {$ref: "#/components/schemas/WebhookPrefixes"}
+                  - {$ref: "#/components/schemas/Revision"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -1145,6 +1322,9 @@ paths:
       summary: Replace the prefixes with which a webhook must begin
       description: |
         Only an admin may. A webhook that no prefix allows any more is not called, and shows as failing.
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
         required: true
         content:
@@ -1157,6 +1337,7 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/WebhookPrefixes"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
@@ -1205,6 +1386,8 @@ paths:
       description: The limits outlast a rotation of the token's secret. An empty object lifts them.
       parameters:
         - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
         required: true
         content:
@@ -1219,6 +1402,7 @@ paths:
               schema: {$ref: "#/components/schemas/Tokens"}
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
@@ -1236,6 +1420,8 @@ paths:
         characters, and its role never changes.
       parameters:
         - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
         required: true
         content:
@@ -1255,6 +1441,7 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Tokens"}
         "409": {$ref: "#/components/responses/Conflict"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
@@ -1265,6 +1452,8 @@ paths:
       summary: Revoke a token, unless it is the last admin
       parameters:
         - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
       responses:
         "200":
           description: All the tokens that are still in force.
@@ -1272,6 +1461,29 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Tokens"}
         "409": {$ref: "#/components/responses/Conflict"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: findToken
+      tags: [access]
+      summary: One token
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/RevisionOnly"
+      responses:
+        "200":
+          description: The token.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - {$ref: "#/components/schemas/Token"}
+                  - {$ref: "#/components/schemas/Revision"}
+        "404": {$ref: "#/components/responses/NoSuchSubject"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -1389,6 +1601,8 @@ paths:
       summary: Order a backup's mute again, with the `now` that it had
       parameters:
         - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
         required: true
         content:
@@ -1407,6 +1621,7 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Job"}
         "409": {$ref: "#/components/responses/Conflict"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
@@ -1521,6 +1736,32 @@ components:
     token: {type: http, scheme: bearer}
 
   parameters:
+    RevisionOnly:
+      name: revision_only
+      in: query
+      description: Reply with the revision alone, and with 200 even if the subject does not exist.
+      schema: {type: boolean, default: false}
+    IfMatch:
+      name: If-Match
+      in: header
+      description: One `ETag` of this subject, with its quotes. It can expire once 5,000 changes to other subjects have been accepted.
+      schema: {type: string}
+      example: '"17"'
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: |
+        A random value that all tries of one change share, beside `If-Match`. A retry then succeeds if
+        the last accepted change to the subject is its own earlier try. Without the key it gets 412.
+      schema: {type: string, minLength: 1, maxLength: 128}
+    Sent:
+      name: Ringstream-Sent
+      in: header
+      description: |
+        The time by the client's own clock, in milliseconds since 1970. If it is over ten minutes from
+        the cluster's, a cut or a schedule that uses `now` gets 409, as does any cut under a hold that
+        uses `now`. If it agrees, setting a policy confirms the cluster's time.
+      schema: {type: integer, minimum: 0}
     A:
       name: a
       in: query
@@ -1582,12 +1823,28 @@ components:
       example: weekly~7
 
   headers:
+    ETag:
+      description: The subject's revision, for `If-Match`.
+      required: true
+      schema: {type: string}
     RetryAfter:
       description: Seconds to wait before sending the request again.
       required: true
       schema: {type: integer}
 
   responses:
+    NoSuchSubject:
+      description: There is nothing of that id. It has a revision all the same.
+      headers:
+        ETag: {$ref: "#/components/headers/ETag"}
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    PreconditionFailed:
+      description: The subject was changed after the revision in `If-Match`. This try changed nothing.
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
     NotFound:
       description: There is nothing of that id.
       content:
@@ -2029,6 +2286,11 @@ components:
       additionalProperties: false
       properties:
         keep: {$ref: "#/components/schemas/Predicate"}
+    Revision:
+      type: object
+      required: [etag]
+      properties:
+        etag: {type: string, description: The same as the header `ETag`.}
     Holds:
       type: object
       required: [holds, cancelled]
@@ -2247,6 +2509,7 @@ components:
         lag_links: {type: integer, description: "Saved links that the ring has yet to take in."}
         throttled: {type: boolean}
         warnings: {type: array, items: {type: string}, description: What needs doing.}
+        waiting_policies: {type: array, items: {type: string}, description: The policies that delete nothing until an admin acts. The warnings say how.}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
         generations: {type: array, items: {$ref: "#/components/schemas/Generation"}}
@@ -2341,6 +2604,7 @@ components:
             - sequence_reused
             - sequence_too_old
             - conflict
+            - precondition_failed
             - cursor_expired
             - too_large
             - invalid_link

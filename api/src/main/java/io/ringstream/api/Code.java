@@ -13,6 +13,8 @@ public enum Code {
   /** That id is taken by another order, or the order is past changing. */
   CONFLICT(409),
   CURSOR_EXPIRED(409),
+  /** The subject was changed after the revision in {@code If-Match}. */
+  PRECONDITION_FAILED(412),
   TOO_LARGE(413),
   INVALID_LINK(422),
   INVALID_PREDICATE(422),

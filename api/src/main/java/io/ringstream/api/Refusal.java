@@ -30,6 +30,11 @@ public final class Refusal extends RuntimeException {
     this.inDoubt = inDoubt;
   }
 
+  /** {@code what} is a kind and an id, such as "hold legal". */
+  public static Refusal notFound(String what) {
+    return new Refusal(Code.NOT_FOUND, "There is no " + what + ".");
+  }
+
   public static Refusal unavailable(String detail) {
     return new Refusal(Code.UNAVAILABLE, detail);
   }

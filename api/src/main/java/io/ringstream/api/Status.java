@@ -1,6 +1,7 @@
 package io.ringstream.api;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param linksSaved all links ever saved, dropped ones too; its growth is the ingest rate
  * @param lagLinks links saved that the ring has yet to take in
  * @param warnings what needs doing, in plain sentences
+ * @param waitingPolicies the ids of the policies that delete nothing until an admin acts
  */
 public record Status(
     boolean whole,
@@ -25,10 +27,22 @@ public record Status(
     List<String> warnings,
     List<Node> nodes,
     List<Shard> shards,
-    List<Generation> generations) {
+    List<Generation> generations,
+    List<String> waitingPolicies) {
+  public Status {
+    waitingPolicies = Objects.requireNonNullElse(waitingPolicies, List.of());
+  }
+
+  public Status withMoreWaitingPolicies(List<String> more) {
+    return with(
+        warnings, Stream.concat(waitingPolicies.stream(), more.stream()).distinct().toList());
+  }
 
   public Status withMoreWarnings(List<String> more) {
-    List<String> all = Stream.concat(warnings.stream(), more.stream()).toList();
+    return with(Stream.concat(warnings.stream(), more.stream()).toList(), waitingPolicies);
+  }
+
+  private Status with(List<String> allWarnings, List<String> allWaiting) {
     return new Status(
         whole,
         node,
@@ -37,10 +51,11 @@ public record Status(
         linksSaved,
         lagLinks,
         throttled,
-        all,
+        allWarnings,
         nodes,
         shards,
-        generations);
+        generations,
+        allWaiting);
   }
 
   /** A node sets this header on every reply while it is {@linkplain Node#slow slow}. */

@@ -12,6 +12,7 @@ import io.ringstream.cli.admin.NodesCommand;
 import io.ringstream.cli.admin.RestoreCommand;
 import io.ringstream.cli.admin.UpgradeCommand;
 import io.ringstream.cli.demo.DemoCommand;
+import io.ringstream.cli.job.ClockCommand;
 import io.ringstream.cli.job.CutCommand;
 import io.ringstream.cli.job.HoldCommand;
 import io.ringstream.cli.job.MuteCommand;
@@ -99,6 +100,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       TagCommand.class,
       HoldCommand.class,
       PolicyCommand.class,
+      ClockCommand.class,
       StatusCommand.class,
       NodesCommand.class,
       UpgradeCommand.class,

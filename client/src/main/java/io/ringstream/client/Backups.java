@@ -57,6 +57,7 @@ public final class Backups {
   public Job restore(Backup.Mute mute) {
     Request request =
         new Request("PUT", "/v1/restore/mutes", mute.id())
+            .about("/v1/mutes", mute.id())
             .json(Map.of("where", mute.where(), "now_millis", mute.nowMillis()));
     return transport.call(request, Job.class, timeout);
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.ringstream.api.Json;
+import io.ringstream.api.Revision;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest;
@@ -15,11 +16,13 @@ final class Request {
   private final HttpRequest.Builder draft = HttpRequest.newBuilder();
   private final String method;
   private final StringBuilder target;
+  private String subject;
   private int uploadBytes;
 
   Request(String method, String path) {
     this.method = method;
     this.target = new StringBuilder(path);
+    this.subject = path;
     draft.method(method, BodyPublishers.noBody());
   }
 
@@ -50,8 +53,19 @@ final class Request {
     return this;
   }
 
+  /** For a change to something that is read at another path. */
+  Request about(String collection, String id) {
+    subject = collection + "/" + escape(id);
+    return this;
+  }
+
+  /** The request that reads the revision of what this one changes. */
+  Request forRevision() {
+    return new Request("GET", subject).query(Revision.ONLY_PARAMETER, true);
+  }
+
   boolean isChange() {
-    return method.equals("PUT") || method.equals("DELETE");
+    return (method.equals("PUT") || method.equals("DELETE")) && uploadBytes == 0;
   }
 
   int uploadBytes() {

@@ -2,6 +2,7 @@ package io.ringstream.client;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.AuditEntry;
+import io.ringstream.api.ConfirmedTime;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Holds;
 import io.ringstream.api.Job;
@@ -122,11 +123,6 @@ public final class Ringstream implements AutoCloseable {
   /** The highest watermark that this client has been given. */
   public long watermark() {
     return transport.watermark();
-  }
-
-  /** How far the cluster's time was ahead of this machine's, at the last reply that told it. */
-  public Duration clockDifference() {
-    return Duration.ofMillis(transport.clusterAheadMillis());
   }
 
   /** Takes over a watermark from elsewhere: no later answer will be below it. */
@@ -362,6 +358,16 @@ public final class Ringstream implements AutoCloseable {
   /** Returns all the policies that are still set. */
   public Map<String, Policy> removePolicy(String id) {
     return call(new Request("DELETE", "/v1/policies", id), Policies.class).policies();
+  }
+
+  /**
+   * Vouches for this machine's clock, which ends the wait of policies after an outage or a jump of
+   * the clocks. It is refused with {@code CONFLICT} if the cluster's time is over ten minutes away.
+   */
+  public ConfirmedTime confirmTime() {
+    return call(
+        new Request("PUT", "/v1/clock").json(Map.of("now_millis", System.currentTimeMillis())),
+        ConfirmedTime.class);
   }
 
   /** Closes its producers first, which waits for their links and may throw. */

@@ -87,18 +87,23 @@ public final class Tokens {
 
   /** Replaces the limits of a sensor token. {@link Token.Limits#NONE} lifts them. */
   public void limit(String name, Token.Limits limits) {
-    call(new Request("PUT", "/v1/token-limits", name).json(limits));
+    call(new Request("PUT", "/v1/token-limits", name).about(PATH, name).json(limits));
   }
 
   public void revoke(String name) {
-    call(new Request("DELETE", PATH, find(name).name()));
+    boolean isKnown = list().stream().anyMatch(token -> token.name().equals(name));
+    // The request also overtakes a creation that may still be on its way.
+    call(new Request("DELETE", PATH, name));
+    if (!isKnown) {
+      throw Refusal.notFound("token named " + name);
+    }
   }
 
   private Token find(String name) {
     return list().stream()
         .filter(token -> token.name().equals(name))
         .findFirst()
-        .orElseThrow(() -> new Refusal(Code.NOT_FOUND, "There is no token named " + name + "."));
+        .orElseThrow(() -> Refusal.notFound("token named " + name));
   }
 
   private void set(String name, Map<String, Object> body) {

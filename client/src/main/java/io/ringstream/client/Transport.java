@@ -3,10 +3,11 @@ package io.ringstream.client;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.ringstream.api.Code;
+import io.ringstream.api.ConfirmedTime;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
+import io.ringstream.api.Revision;
 import io.ringstream.api.Status;
-import io.ringstream.api.TimeHeaders;
 import java.io.ByteArrayOutputStream;
 import java.net.ConnectException;
 import java.net.URI;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a request from node to node until one serves it. That is safe for every request that the
- * client makes: questions change nothing, jobs have ids, and batches have sequences.
+ * client makes: questions change nothing, changes have revisions, and batches have sequences.
  */
 final class Transport implements AutoCloseable {
   private static final long FIRST_BACKOFF_MILLIS = 20;
@@ -47,7 +49,6 @@ final class Transport implements AutoCloseable {
   private final Set<Producer> busyProducers = ConcurrentHashMap.newKeySet();
   private volatile boolean closing;
   private volatile boolean closed;
-  private volatile long clusterAheadMillis;
   private final AtomicLong watermark = new AtomicLong();
 
   private sealed interface Outcome<T> {
@@ -77,12 +78,14 @@ final class Transport implements AutoCloseable {
 
   /** Starts no new try once {@code timeout} is used up, and then throws the last refusal. */
   <T> T call(Request request, Class<T> type, Duration timeout) {
-    return call(request, type, timeout, Set.of());
+    var deadline = new RetryDeadline(timeout);
+    return request.isChange()
+        ? change(request, type, deadline)
+        : call(request, type, deadline, Set.of());
   }
 
   /** Each refusal with one of the codes in {@code waitedOut} starts the timeout anew. */
-  private <T> T call(Request request, Class<T> type, Duration timeout, Set<Code> waitedOut) {
-    var deadline = new RetryDeadline(timeout);
+  private <T> T call(Request request, Class<T> type, RetryDeadline deadline, Set<Code> waitedOut) {
     long backoffMillis = FIRST_BACKOFF_MILLIS;
     boolean hasHadDoubt = false;
     try {
@@ -120,6 +123,42 @@ final class Transport implements AutoCloseable {
     }
   }
 
+  /**
+   * Sends a change with the revision of its subject, so that a try which arrives late undoes
+   * nothing. If another change comes first, it starts over, unless a try may have been accepted
+   * before that.
+   */
+  private <T> T change(Request request, Class<T> type, RetryDeadline deadline) {
+    request.header(Revision.KEY_HEADER, UUID.randomUUID().toString());
+    while (true) {
+      revisionFor(request, deadline)
+          .ifPresent(read -> request.header(Revision.IF_MATCH_HEADER, read.etag()));
+      try {
+        return call(request, type, deadline, Set.of());
+      } catch (Refusal refusal) {
+        if (refusal.code() != Code.PRECONDITION_FAILED
+            || refusal.isInDoubt()
+            || deadline.leftNanos() <= 0) {
+          throw refusal;
+        }
+      }
+    }
+  }
+
+  /**
+   * Empty if the path has no revision, or the token may not read it and so not change it either.
+   */
+  private Optional<Revision> revisionFor(Request change, RetryDeadline deadline) {
+    try {
+      return Optional.of(call(change.forRevision(), Revision.class, deadline, Set.of()));
+    } catch (Refusal refusal) {
+      if (refusal.code().isTemporary()) {
+        throw refusal.withDoubt(false);
+      }
+      return Optional.empty();
+    }
+  }
+
   Receipt save(
       String producer,
       long sequence,
@@ -133,15 +172,11 @@ final class Transport implements AutoCloseable {
             .header("Ringstream-Producer", producer)
             .header("Ringstream-Sequence", Long.toString(sequence))
             .body(body);
-    return call(request, Receipt.class, timeout, waitedOut);
+    return call(request, Receipt.class, new RetryDeadline(timeout), waitedOut);
   }
 
   long watermark() {
     return watermark.get();
-  }
-
-  long clusterAheadMillis() {
-    return clusterAheadMillis;
   }
 
   void saw(long seen) {
@@ -220,15 +255,12 @@ final class Transport implements AutoCloseable {
       throws InterruptedException {
     URI node = rotation.next(System.nanoTime());
     try {
-      HttpResponse<byte[]> first = exchange(request, node, limitNanos);
-      boolean isRepeated = request.isChange() && asksForNewConnection(first);
-      HttpResponse<byte[]> reply = isRepeated ? exchange(request, node, limitNanos) : first;
+      HttpResponse<byte[]> reply = exchange(request, node, limitNanos);
       int status = reply.statusCode();
       Optional<Outcome<T>> outcome =
           status / 100 == 2
               ? Replies.result(reply.body(), type).map(Outcome.Served::new)
               : Replies.refusal(status, reply.body())
-                  .map(refusal -> isRepeated ? refusal.afterDoubt() : refusal)
                   .map(refusal -> new Outcome.Refused<>(refusal, retryAfter(reply)));
       if (outcome.isEmpty()) {
         rotation.shun(node, System.nanoTime());
@@ -256,16 +288,9 @@ final class Transport implements AutoCloseable {
       throws InterruptedException, ExecutionException, TimeoutException {
     HttpRequest.Builder addressed = request.to(node);
     if (request.isChange()) {
-      long now = System.currentTimeMillis() + clusterAheadMillis;
-      addressed.header(TimeHeaders.SENT, Long.toString(Math.max(0, now)));
+      addressed.header(ConfirmedTime.SENT_HEADER, Long.toString(System.currentTimeMillis()));
     }
-    HttpResponse<byte[]> reply = exchange(addressed, limitNanos);
-    reply
-        .headers()
-        .firstValue(TimeHeaders.TIME)
-        .filter(time -> time.matches(TimeHeaders.PATTERN))
-        .ifPresent(time -> clusterAheadMillis = Long.parseLong(time) - System.currentTimeMillis());
-    return reply;
+    return exchange(addressed, limitNanos);
   }
 
   /** The limit is on the future, so that it also covers a node that stops amid its reply. */
@@ -296,15 +321,6 @@ final class Transport implements AutoCloseable {
     } finally {
       reply.cancel(true);
     }
-  }
-
-  /**
-   * A node cannot tell a change on a long idle connection from one that the network held. The
-   * connections to the other nodes are as idle, so the same node is the one to try next.
-   */
-  private static boolean asksForNewConnection(HttpResponse<?> reply) {
-    return reply.statusCode() == Code.UNAVAILABLE.status()
-        && reply.headers().allValues("Connection").contains("close");
   }
 
   private static String explain(Exception silence) {

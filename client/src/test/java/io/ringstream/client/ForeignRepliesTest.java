@@ -28,7 +28,10 @@ class ForeignRepliesTest {
   @Test
   void replyThatNoNodeGaveLeavesEveryKindOfRequestInDoubt() throws IOException {
     for (Reply reply : FOREIGN) {
-      try (var proxy = new FakeNode(_ -> reply);
+      try (var proxy =
+              new FakeNode(
+                  heard ->
+                      heard.line().contains("revision_only") ? Reply.ok("{'etag':'0'}") : reply);
           var cluster = Ringstream.at(List.of(proxy.url())).timeout(Duration.ZERO).connect()) {
         List<Runnable> requests =
             List.of(

@@ -11,6 +11,7 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Job;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Refusal;
+import io.ringstream.api.Token;
 import io.ringstream.client.FakeNode.Reply;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -21,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
@@ -35,6 +37,7 @@ class RingstreamTest {
     try (var node =
             replying(
                 AT_7,
+                revision(0),
                 Reply.ok("{'state':'queued','scope':9}"),
                 Reply.ok("{'watermark':12,'stale':false}"),
                 AT_7);
@@ -46,6 +49,7 @@ class RingstreamTest {
       assertThat(node.lines())
           .containsExactly(
               "GET /v1/summary?min_watermark=0",
+              "GET /v1/cuts/c?revision_only=true",
               "PUT /v1/cuts/c",
               "GET /v1/group?entity=a%20b%2B%26%C3%A9&min_watermark=9&allow_stale=true",
               "GET /v1/connected?a=a&b=b&min_watermark=12");
@@ -54,34 +58,33 @@ class RingstreamTest {
   }
 
   @Test
-  void aChangeThatWasRefusedForItsIdleConnectionGoesToTheSameNodeAgain() throws IOException {
-    var idle = new Reply(503, Map.of("Connection", "close"), Reply.problem(503, "{}").body());
-    Reply queued = Reply.ok("{'state':'queued','scope':9}");
-    try (var one = replying(idle, queued);
-        var other = replying(idle, queued);
-        var cluster = Ringstream.connect(List.of(one.url(), other.url()))) {
-      cluster.cut("c", "true");
-      assertThat(List.of(one.heard.size(), other.heard.size())).containsExactlyInAnyOrder(0, 2);
+  void allTriesOfAChangeShareARevisionAndAKeyAndAConflictAfterDoubtIsFinal() throws IOException {
+    long before = System.currentTimeMillis();
+    try (var node = replying(revision(4), Reply.problem(503, "{}"), Reply.problem(412, "{}"));
+        var cluster = Ringstream.connect(List.of(node.url()))) {
+      Refusal refusal = catchThrowableOfType(Refusal.class, () -> cluster.liftHold("h"));
+
+      assertThat(refusal.code()).isEqualTo(Code.PRECONDITION_FAILED);
+      assertThat(refusal.isInDoubt()).isTrue();
+      assertThat(sent(node, "If-Match")).containsExactly("\"4\"", "\"4\"");
+      assertThat(Set.copyOf(sent(node, "Idempotency-Key"))).hasSize(1);
+      assertThat(sent(node, "Ringstream-Sent"))
+          .hasSize(2)
+          .allMatch(time -> Long.parseLong(time) >= before);
     }
   }
 
   @Test
-  void aChangeSaysWhenItWasSentByTheClustersClockOnceItKnowsThat() throws IOException {
-    long before = System.currentTimeMillis();
-    var told = Map.of("Ringstream-Time", "5000");
+  void aChangeThatSurelyHadNoEffectStartsOverAfterAConflict() throws IOException {
     try (var node =
             replying(
-                new Reply(503, told, Reply.problem(503, "{}").body()),
-                Reply.ok("{'state':'queued','scope':9}"));
+                revision(4), Reply.problem(412, "{}"), revision(5), Reply.ok("{'tokens':[]}"));
         var cluster = Ringstream.connect(List.of(node.url()))) {
-      cluster.cut("c", "true");
+      cluster.tokens().limit("t", Token.Limits.NONE);
 
-      List<Long> sent =
-          node.heard.stream()
-              .map(request -> Long.valueOf(request.headers().getFirst("Ringstream-Sent")))
-              .toList();
-      assertThat(sent.getFirst()).isGreaterThanOrEqualTo(before);
-      assertThat(sent.getLast()).isBetween(5_000L, 600_000L);
+      assertThat(node.lines())
+          .startsWith("GET /v1/tokens/t?revision_only=true", "PUT /v1/token-limits/t");
+      assertThat(sent(node, "If-Match")).containsExactly("\"4\"", "\"5\"");
     }
   }
 
@@ -261,6 +264,7 @@ class RingstreamTest {
   void jobsAreFollowedToTheirEndWithTheToken() throws IOException {
     try (var node =
             replying(
+                revision(0),
                 Reply.ok("{'state':'queued','scope':3}"),
                 Reply.ok("{'state':'running','scope':3}"),
                 Reply.ok("{'state':'done','scope':3,'watermark':8}"),
@@ -272,8 +276,7 @@ class RingstreamTest {
       assertThat(states).containsExactly(Job.State.RUNNING, Job.State.DONE);
       assertThat(cluster.watermark()).isEqualTo(8);
       assertThat(cluster.taggings().list()).extracting(Job::id).containsExactly("t");
-      assertThat(node.heard.getFirst().body())
-          .contains("\"tag\":\"incident-7\"", "\"where\":\"true\"");
+      assertThat(node.heard.get(1).body()).contains("\"tag\":\"incident-7\"", "\"where\":\"true\"");
       assertThat(node.heard)
           .allMatch(heard -> heard.headers().getFirst("Authorization").equals("Bearer secret"));
     }
@@ -282,10 +285,25 @@ class RingstreamTest {
   @Test
   void policiesKeepTheirKindBothWays() throws IOException {
     var policy = new Policy.Aging(0.9, 0.5, List.of("incident-7"));
-    try (var node = new FakeNode(put -> Reply.ok("{'policies':{'p':" + put.body() + "}}"));
+    try (var node =
+            new FakeNode(
+                put ->
+                    put.body().isEmpty()
+                        ? revision(0)
+                        : Reply.ok("{'policies':{'p':" + put.body() + "}}"));
         var cluster = Ringstream.connect(List.of(node.url()))) {
       assertThat(cluster.setPolicy("p", policy)).isEqualTo(Map.of("p", policy));
     }
+  }
+
+  private static Reply revision(int number) {
+    return Reply.ok("{'etag':'\\'" + number + "\\''}");
+  }
+
+  private static List<String> sent(FakeNode node, String header) {
+    return node.heard.stream()
+        .flatMap(heard -> heard.headers().getOrDefault(header, List.of()).stream())
+        .toList();
   }
 
   private static FakeNode replying(Reply... replies) throws IOException {

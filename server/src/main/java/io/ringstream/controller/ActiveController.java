@@ -3,6 +3,7 @@ package io.ringstream.controller;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.ringstream.api.ConfirmedTime;
 import io.ringstream.api.Job;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Roll;
@@ -17,6 +18,8 @@ import io.ringstream.controller.protocol.ControllerMessages.AuditPage;
 import io.ringstream.controller.protocol.ControllerMessages.CancelJob;
 import io.ringstream.controller.protocol.ControllerMessages.CheckSecret;
 import io.ringstream.controller.protocol.ControllerMessages.CheckedSecret;
+import io.ringstream.controller.protocol.ControllerMessages.ConfirmTime;
+import io.ringstream.controller.protocol.ControllerMessages.CurrentRevision;
 import io.ringstream.controller.protocol.ControllerMessages.GetJobs;
 import io.ringstream.controller.protocol.ControllerMessages.GetStatus;
 import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
@@ -30,10 +33,12 @@ import io.ringstream.controller.protocol.ControllerMessages.PullHistory;
 import io.ringstream.controller.protocol.ControllerMessages.ReadAudit;
 import io.ringstream.controller.protocol.ControllerMessages.ReadFloor;
 import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
+import io.ringstream.controller.protocol.ControllerMessages.ReadRevision;
 import io.ringstream.controller.protocol.ControllerMessages.RecordAudit;
 import io.ringstream.controller.protocol.ControllerMessages.ReportJournalLost;
 import io.ringstream.controller.protocol.ControllerMessages.ReportRingFailure;
 import io.ringstream.controller.protocol.ControllerMessages.ReportShardProgress;
+import io.ringstream.controller.protocol.ControllerMessages.RevokeToken;
 import io.ringstream.controller.protocol.ControllerMessages.Role;
 import io.ringstream.controller.protocol.ControllerMessages.ShardProgressResponse;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
@@ -73,6 +78,7 @@ import io.ringstream.platform.rpc.RpcRequest.Done;
 import io.ringstream.service.Author;
 import io.ringstream.service.FencingToken;
 import io.ringstream.watch.WatchEnvironment;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -115,6 +121,7 @@ final class ActiveController implements CommitBatcher.Listener {
   private final MembershipReconciler members;
   private final ArchiveRetention retention;
   private final ChangeFence fence;
+  private final TimeGuard timeGuard;
   private final Heartbeats heartbeats;
   private final ProgressFence progressFence;
   private final WatchCoordinator watches;
@@ -136,6 +143,7 @@ final class ActiveController implements CommitBatcher.Listener {
       WatchEnvironment watchEnvironment) {
     this.security = config.security();
     this.calendar = calendar;
+    this.timeGuard = new TimeGuard(calendar);
     this.archive = archive;
     int shards = requireNonNull(machine.state()).metadata().shards().size();
     this.self = endpoint.self();
@@ -166,7 +174,7 @@ final class ActiveController implements CommitBatcher.Listener {
 
     this.heartbeats = new Heartbeats(endpoint, liveness, () -> calendar.reading().millis());
     this.polls = new LongPolls(loop, rounds::state);
-    this.fence = new ChangeFence(log, loop::nowMillis);
+    this.fence = new ChangeFence(log, loop.nowMillis());
     this.progressFence = new ProgressFence(fence::issue);
     this.watches = new WatchCoordinator(rounds, fence, loop, calendar, watchEnvironment);
 
@@ -288,7 +296,12 @@ final class ActiveController implements CommitBatcher.Listener {
 
   CompletableFuture<Jobs> place(SubmitJob request) {
     return rounds.pendingRequest(
-        by(request.author(), pendingState -> jobs.place(pendingState, request)),
+        by(
+            request.author(),
+            pendingState -> {
+              TimeGuard.requireTrustedTime(pendingState, request);
+              jobs.place(pendingState, request);
+            }),
         state -> find(state, request.spec().kind(), request.spec().id(), request.earlier()));
   }
 
@@ -312,6 +325,23 @@ final class ActiveController implements CommitBatcher.Listener {
   CompletableFuture<Policies> policies(Author author, Consumer<NextControllerState> change) {
     return rounds.pendingRequest(
         by(author, change), state -> new Policies(state.metadata().policies()));
+  }
+
+  CompletableFuture<ConfirmedTime> confirmTime(ConfirmTime request) {
+    ClockVote clocks = heartbeats.clocks();
+    long millis = clocks.majorityMillis(rounds.state().metadata().memberIds());
+    return rounds.pendingRequest(
+        by(
+            request.author(),
+            pendingState -> {
+              TimeGuard.confirm(pendingState, request, millis);
+              clocks.accept(millis);
+            }),
+        _ -> new ConfirmedTime(Instant.ofEpochMilli(millis)));
+  }
+
+  List<String> policiesWaitingForTime() {
+    return timeGuard.waitingPolicies(rounds.state());
   }
 
   CompletableFuture<HoldList> holds(Author author, Consumer<NextControllerState> change) {
@@ -358,6 +388,22 @@ final class ActiveController implements CommitBatcher.Listener {
     return rounds.pendingRequest(by(author, change), state -> state.metadata().accessTokens());
   }
 
+  CompletableFuture<AccessTokens> revoke(RevokeToken request) {
+    return rounds.pendingRequest(
+        pendingState -> {
+          Runnable revocation = () -> AccessTokenUpdater.revoke(pendingState, request);
+          fence.decideRevocation(
+              pendingState,
+              request.author(),
+              () -> pendingState.audit().attribute(request.by(), revocation));
+        },
+        state -> state.metadata().accessTokens());
+  }
+
+  CompletableFuture<CurrentRevision> revision(ReadRevision request) {
+    return rounds.read(state -> new CurrentRevision(state.revisions().of(request.subject())));
+  }
+
   CompletableFuture<CheckedSecret> check(CheckSecret request) {
     return rounds.read(state -> AuthorCheck.check(state.metadata(), request.sha256()));
   }
@@ -396,11 +442,13 @@ final class ActiveController implements CommitBatcher.Listener {
   }
 
   CompletableFuture<Status> status(GetStatus asker) {
-    return rounds.read(
-        state ->
-            new StatusBuilder(state, liveness, ringProgress, throttle, security)
-                .describe(self, asker, watches.warnings())
-                .withMoreWarnings(heartbeats.clockWarnings(state.metadata())));
+    return rounds
+        .read(
+            state ->
+                new StatusBuilder(state, liveness, ringProgress, throttle, security)
+                    .describe(self, asker, watches.warnings())
+                    .withMoreWarnings(heartbeats.clockWarnings(state.metadata())))
+        .thenApply(status -> timeGuard.describe(status, rounds.state()));
   }
 
   @Override
@@ -408,6 +456,7 @@ final class ActiveController implements CommitBatcher.Listener {
     pendingState.belongTo(tenureId, trustsDisk);
     ClusterMetadata metadata = pendingState.metadata();
     pendingState.audit().date(calendar.instant());
+    timeGuard.observe(pendingState);
     if (metadata.upgradedMillis() == 0) {
       heartbeats
           .time(metadata)

@@ -1,85 +1,129 @@
 package io.ringstream.controller;
 
+import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.controller.state.PendingRevisions;
+import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.platform.raft.LogEntryId;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.Author;
 import io.ringstream.service.FencingToken;
+import io.ringstream.service.Precondition;
+import io.ringstream.watch.WatchState;
 import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 
 /**
- * Keeps a change that was delayed or repeated from undoing a newer one. It remembers the highest
- * {@link FencingToken} that it has seen for each subject, also from a request that changed nothing.
- * A request with a lower one is <i>overtaken</i>: it succeeds only if there is nothing left for it
- * to change. So is one from another term, since the memory is not replicated.
+ * Keeps a change that was delayed or repeated from undoing a newer one. It makes two checks.
  *
- * <p>The network can deliver a request long after its client hung up, and the hang-up later still.
- * Such a request gets a high number. So it is also overtaken by any that was issued a token between
- * the last sign of life on its connection and now, if the client can have given up by then.
+ * <p>A change with a {@link Precondition} is refused if another change to its subject was accepted
+ * after the revision that its client has read. That covers any delay on the whole way.
+ *
+ * <p>Every change has a {@link FencingToken}, which covers only delays inside the cluster. The
+ * fence remembers the highest token that it has seen for each subject. A request with a lower one
+ * is <i>overtaken</i>: it succeeds only if there is nothing left for it to change. So is one from
+ * another term, since this memory is not replicated.
  */
 final class ChangeFence {
   static final int MAX_REMEMBERED = 10_000;
 
-  /**
-   * Changes by different secrets that are this close count as concurrent. Otherwise a thief who
-   * keeps sending requests about a token would overtake every attempt to revoke it.
-   */
-  static final long CONCURRENT_MILLIS = 1_000;
-
-  /** No client gives up sooner. A repeat on a new connection so gets through any flood. */
-  static final long MIN_PATIENCE_MILLIS = 500;
-
-  /** Somebody else steps in only when the request has failed, which takes five seconds. */
-  static final long MIN_HANDOVER_MILLIS = 4_500;
-
-  private record Latest(long number, long issuedMillis) {
-    Latest max(Latest other) {
-      return number >= other.number ? this : other;
-    }
-  }
-
   private final ReplicatedLog<?> log;
-  private final LongSupplier nowMillis;
 
-  /** By subject, and by subject and secret. The one that was set longest ago comes first. */
-  private final SequencedMap<String, Latest> highest = new LinkedHashMap<>();
+  /** By subject. The one that was set longest ago comes first. */
+  private final SequencedMap<String, Long> highest = new LinkedHashMap<>();
 
   private long lastIssued;
-  private Latest highestForgotten;
+  private long highestForgotten;
 
-  ChangeFence(ReplicatedLog<?> log, LongSupplier nowMillis) {
+  ChangeFence(ReplicatedLog<?> log, long nowMillis) {
     this.log = log;
-    this.nowMillis = nowMillis;
     // A node can start a second active controller in one term. Its numbers follow the first one's.
-    this.lastIssued = nowMillis.getAsLong() << 20;
-    this.highestForgotten = new Latest(lastIssued, nowMillis.getAsLong());
+    this.lastIssued = nowMillis << 20;
+    this.highestForgotten = lastIssued;
   }
 
   FencingToken issue(String subject) {
     long term = term().orElseThrow(() -> RpcException.notLeader(RpcException.NOBODY));
-    long now = nowMillis.getAsLong();
-    return new FencingToken(subject, term, ++lastIssued, now, now);
+    return new FencingToken(subject, term, ++lastIssued);
   }
 
   /** Runs the decision about a change, unless the change is unauthorized or comes too late. */
   void decide(NextControllerState pendingState, Author author, Runnable decision) {
+    decide(pendingState, author, UnaryOperator.identity(), decision);
+  }
+
+  /**
+   * Only a token's creation overtakes its revocation. Otherwise a thief could prevent that, by
+   * changing the stolen token again and again.
+   */
+  void decideRevocation(NextControllerState pendingState, Author author, Runnable decision) {
+    decide(pendingState, author, ChangeFence::creationOf, decision);
+  }
+
+  /** Runs a step towards a change that may still be refused, so the revision stays as it is. */
+  void prepare(NextControllerState pendingState, Author author, Runnable step) {
+    runUnlessLate(pendingState, author, UnaryOperator.identity(), step);
+  }
+
+  private void decide(
+      NextControllerState pendingState,
+      Author author,
+      UnaryOperator<String> rivalOf,
+      Runnable decision) {
+    ClusterMetadata metadata = pendingState.metadata();
+    WatchState watches = pendingState.watches();
+    runUnlessLate(pendingState, author, rivalOf, decision);
+    FencingToken fence = author.fence();
+    if (fence == null) {
+      return;
+    }
+    PendingRevisions revisions = pendingState.revisions();
+    Precondition stated = author.precondition();
+    long changeId = stated == null ? fence.number() : stated.changeId();
+    if (tokenCount(pendingState.metadata()) > tokenCount(metadata)) {
+      remember(creationOf(fence.subject()), fence);
+      revisions.accept(creationOf(fence.subject()), changeId);
+    }
+    boolean isMereRepeat =
+        revisions.isLatest(fence.subject(), changeId)
+            && metadata == pendingState.metadata()
+            && watches == pendingState.watches();
+    if (!isMereRepeat) {
+      revisions.accept(fence.subject(), changeId);
+    }
+  }
+
+  /** {@code rivalOf} maps the change's subject to the subject whose changes overtake it. */
+  private void runUnlessLate(
+      NextControllerState pendingState,
+      Author author,
+      UnaryOperator<String> rivalOf,
+      Runnable decision) {
     AuthorCheck.require(pendingState, author);
     FencingToken fence = author.fence();
     if (fence == null) {
       decision.run();
       return;
     }
+    String rival = rivalOf.apply(fence.subject());
+    Precondition stated = author.precondition();
+    if (stated != null
+        && !pendingState.revisions().isUnchangedSince(rival, stated.revision())
+        && !pendingState.revisions().isLatest(fence.subject(), stated.changeId())) {
+      throw new Refusal(
+          Code.PRECONDITION_FAILED,
+          "%s was changed after this request's revision was read. Look at it again, and repeat the change if you still want it."
+              .formatted(fence.subject()));
+    }
     boolean isOfThisTerm = term().equals(Optional.of(fence.term()));
-    boolean isOvertaken = !isOfThisTerm || isOvertaken(author, fence);
+    boolean isOvertaken =
+        !isOfThisTerm || fence.number() <= highestForgotten || fence.number() < highest(rival);
     if (isOfThisTerm) {
-      // One that only looks old may succeed, and its client then counts on it.
       remember(fence.subject(), fence);
-      remember(bySecret(author, fence), fence);
     }
     if (isOvertaken) {
       pendingState.refusingChanges(
@@ -91,30 +135,14 @@ final class ChangeFence {
     }
   }
 
-  private boolean isOvertaken(Author author, FencingToken fence) {
-    if (fence.number() <= highestForgotten.number()) {
-      return true;
-    }
-    Latest own = highest(bySecret(author, fence));
-    Latest any = highest(fence.subject());
-    if (own.issuedMillis() - fence.sentAfterMillis() > MIN_PATIENCE_MILLIS
-        || any.issuedMillis() - fence.sentAfterMillis() > MIN_HANDOVER_MILLIS) {
-      return true;
-    }
-    boolean isConcurrent =
-        nowMillis.getAsLong() - fence.issuedMillis() < CONCURRENT_MILLIS
-            && own.number() < fence.number();
-    return any.number() > fence.number() && !isConcurrent;
+  private long highest(String subject) {
+    return highest.getOrDefault(subject, highestForgotten);
   }
 
-  private Latest highest(String key) {
-    return highest.getOrDefault(key, highestForgotten);
-  }
-
-  private void remember(String key, FencingToken fence) {
-    highest.putLast(key, highest(key).max(new Latest(fence.number(), fence.issuedMillis())));
+  private void remember(String subject, FencingToken fence) {
+    highest.putLast(subject, Math.max(highest(subject), fence.number()));
     if (highest.size() > MAX_REMEMBERED) {
-      highestForgotten = highestForgotten.max(highest.pollFirstEntry().getValue());
+      highestForgotten = Math.max(highestForgotten, highest.pollFirstEntry().getValue());
     }
   }
 
@@ -122,7 +150,11 @@ final class ChangeFence {
     return log.lastCommitted().map(LogEntryId::term);
   }
 
-  private static String bySecret(Author author, FencingToken fence) {
-    return fence.subject() + " " + author.secretSha256();
+  private static int tokenCount(ClusterMetadata metadata) {
+    return metadata.accessTokens().tokens().size();
+  }
+
+  private static String creationOf(String token) {
+    return "creation of " + token;
   }
 }

@@ -1,5 +1,6 @@
 package io.ringstream.controller;
 
+import io.ringstream.api.Refusal;
 import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.protocol.ControllerMessages.ClockReading;
 import io.ringstream.controller.protocol.ControllerMessages.ClusterTime;
@@ -9,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
@@ -27,6 +29,9 @@ final class ClockVote {
 
   /** Each node's last reading, less this node's monotonic clock. */
   private final Map<Integer, ClockReading> offsets = new HashMap<>();
+
+  /** The time that an admin has last confirmed, less this node's monotonic clock. */
+  private OptionalLong acceptedOffset = OptionalLong.empty();
 
   private long sinceMillis;
   private long ownOffsetMillis;
@@ -74,11 +79,12 @@ final class ClockVote {
       return Optional.empty();
     }
     long median = median(heard, ClockReading::millis);
-    List<ClockReading> close =
-        heard.stream().filter(clock -> ClusterClock.areClose(clock.millis(), median)).toList();
+    List<ClockReading> close = closeTo(median, heard);
     boolean isMajority = 2 * close.size() > members.size();
     boolean isWaiting = heard.size() < members.size() && now - sinceMillis < WAIT_MILLIS;
-    if (isMajority && isVouchedFor(close, members.size())) {
+    boolean isAccepted =
+        acceptedOffset.stream().anyMatch(offset -> ClusterClock.areClose(offset, median));
+    if (isMajority && (isAccepted || isVouchedFor(close, members.size()))) {
       return Optional.of(new ClusterTime(now + median, true));
     }
     if (isMajority && !witnesses(close).isEmpty()) {
@@ -98,6 +104,27 @@ final class ClockVote {
             .map(ClockReading::millis)
             .max(Long::compare)
             .map(latest -> new ClusterTime(now + latest, false));
+  }
+
+  /**
+   * What most members' clocks say, whether or not they have jumped. Throws the refusal if they
+   * differ.
+   */
+  long majorityMillis(List<Integer> members) {
+    if (time(members).isPresent()) {
+      List<ClockReading> heard = heardOf(members);
+      long median = median(heard, ClockReading::millis);
+      if (2 * closeTo(median, heard).size() > members.size()) {
+        return monotonicMillis.getAsLong() + median;
+      }
+    }
+    throw Refusal.unavailable(
+        "No majority of the members' clocks agrees on the time. Start the nodes that are down, and set the clocks right.");
+  }
+
+  /** An admin has confirmed that time, so clocks that have jumped there are right. */
+  void accept(long nowMillis) {
+    acceptedOffset = OptionalLong.of(nowMillis - monotonicMillis.getAsLong());
   }
 
   List<String> warnings(List<Integer> members, IntPredicate isUp) {
@@ -139,6 +166,10 @@ final class ClockVote {
     return members.stream().filter(offsets::containsKey).map(offsets::get).toList();
   }
 
+  private static List<ClockReading> closeTo(long millis, List<ClockReading> clocks) {
+    return clocks.stream().filter(clock -> ClusterClock.areClose(clock.millis(), millis)).toList();
+  }
+
   private static long median(List<ClockReading> clocks, ToLongFunction<ClockReading> time) {
     return clocks.stream().mapToLong(time).sorted().toArray()[clocks.size() / 2];
   }
@@ -163,12 +194,8 @@ final class ClockVote {
   }
 
   private static String warningOfJump(int node, long aheadMillis) {
-    return "The clock of node %d has jumped %s %s, so predicates that use now are refused, and no policy runs. Set it right, or, if it is right, delete the file %s in that node's data folder."
-        .formatted(
-            node,
-            spelled(aheadMillis),
-            aheadMillis > 0 ? "ahead" : "back",
-            ClusterClock.LAST_TIME_FILE);
+    return "The clock of node %d has jumped %s %s, so predicates that use now are refused, and no policy runs. Set it right, or, if it is right, run: ringstream clock confirm"
+        .formatted(node, spelled(aheadMillis), aheadMillis > 0 ? "ahead" : "back");
   }
 
   private static String spelled(long errorMillis) {

@@ -9,6 +9,7 @@ import io.ringstream.controller.protocol.ControllerMessages.AddStage;
 import io.ringstream.controller.protocol.ControllerMessages.AskIncarnation;
 import io.ringstream.controller.protocol.ControllerMessages.CancelJob;
 import io.ringstream.controller.protocol.ControllerMessages.CheckSecret;
+import io.ringstream.controller.protocol.ControllerMessages.ConfirmTime;
 import io.ringstream.controller.protocol.ControllerMessages.DrainNode;
 import io.ringstream.controller.protocol.ControllerMessages.GetJobs;
 import io.ringstream.controller.protocol.ControllerMessages.GetMetadata;
@@ -30,6 +31,7 @@ import io.ringstream.controller.protocol.ControllerMessages.PullHistory;
 import io.ringstream.controller.protocol.ControllerMessages.ReadAudit;
 import io.ringstream.controller.protocol.ControllerMessages.ReadFinalWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.ReadFloor;
+import io.ringstream.controller.protocol.ControllerMessages.ReadRevision;
 import io.ringstream.controller.protocol.ControllerMessages.ReadUsage;
 import io.ringstream.controller.protocol.ControllerMessages.ReadWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.RecordAudit;
@@ -150,6 +152,7 @@ public final class ControllerReplica {
     endpoint.serve(ReportRingFailure.class, request -> activeController().broken(request));
     endpoint.serve(ReportJournalLost.class, request -> activeController().lost(request));
     endpoint.answer(IssueFence.class, ask -> activeController().fence().issue(ask.subject()));
+    endpoint.serve(ReadRevision.class, request -> activeController().revision(request));
     endpoint.serve(SubmitJob.class, request -> activeController().place(request));
     endpoint.serve(CancelJob.class, request -> activeController().withdraw(request));
     endpoint.serve(ReadUsage.class, _ -> activeController().usage());
@@ -159,7 +162,13 @@ public final class ControllerReplica {
         request ->
             activeController()
                 .policies(
-                    request.author(), pendingState -> PolicyUpdater.set(pendingState, request)));
+                    request.author(),
+                    pendingState ->
+                        TimeGuard.settingPolicy(
+                            pendingState,
+                            request,
+                            () -> PolicyUpdater.set(pendingState, request))));
+    endpoint.serve(ConfirmTime.class, request -> activeController().confirmTime(request));
     endpoint.serve(
         RemovePolicy.class,
         request ->
@@ -213,13 +222,7 @@ public final class ControllerReplica {
                 .tokens(
                     Author.cluster(offer.token().createdBy()),
                     pendingState -> AccessTokenUpdater.offer(pendingState, offer)));
-    endpoint.serve(
-        RevokeToken.class,
-        revoke ->
-            activeController()
-                .tokens(
-                    revoke.author(),
-                    pendingState -> AccessTokenUpdater.revoke(pendingState, revoke)));
+    endpoint.serve(RevokeToken.class, revoke -> activeController().revoke(revoke));
     endpoint.serve(CheckSecret.class, request -> activeController().check(request));
     endpoint.serve(ListTokens.class, _ -> activeController().tokens(READER, _ -> {}));
     WatchCoordinator.serve(endpoint, () -> activeController().watches());
@@ -250,6 +253,11 @@ public final class ControllerReplica {
    */
   public void resignWhile(BooleanSupplier unreachable) {
     isUnreachable = unreachable;
+  }
+
+  /** Whether that policy must wait until an admin confirms the time. Only the leader can tell. */
+  public boolean waitsForTime(String policy) {
+    return activeController == null || activeController.policiesWaitingForTime().contains(policy);
   }
 
   public boolean isActive() {

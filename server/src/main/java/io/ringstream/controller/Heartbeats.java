@@ -122,6 +122,10 @@ final class Heartbeats {
             producerBytes.size() == members.size());
   }
 
+  ClockVote clocks() {
+    return clocks;
+  }
+
   Optional<ClusterTime> time(ClusterMetadata metadata) {
     return clocks.time(metadata.memberIds());
   }

@@ -80,7 +80,8 @@ record StatusBuilder(
             .toList(),
         nodes,
         shards,
-        generations);
+        generations,
+        List.of());
   }
 
   private Status.Node node(NodeAddress member) {

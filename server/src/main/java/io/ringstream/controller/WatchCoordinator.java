@@ -216,7 +216,7 @@ final class WatchCoordinator implements WatchLog {
               _ ->
                   change instanceof WatchLogRecord.Put
                       ? decideWhenChecked(barrier, by(request.author(), decision))
-                      : decide(by(request.author(), decision), _ -> true));
+                      : decide(preparing(request.author(), decision), _ -> true));
     }
     return done;
   }
@@ -405,6 +405,11 @@ final class WatchCoordinator implements WatchLog {
 
   private Consumer<NextControllerState> by(Author author, Consumer<NextControllerState> decision) {
     return pendingState -> fence.decide(pendingState, author, () -> decision.accept(pendingState));
+  }
+
+  private Consumer<NextControllerState> preparing(
+      Author author, Consumer<NextControllerState> step) {
+    return pendingState -> fence.prepare(pendingState, author, () -> step.accept(pendingState));
   }
 
   private <R> CompletableFuture<R> decide(

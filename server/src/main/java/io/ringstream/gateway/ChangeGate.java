@@ -3,13 +3,9 @@ package io.ringstream.gateway;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
-import io.ringstream.api.TimeHeaders;
-import io.ringstream.gateway.request.AdmittedRequest;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.service.FencingToken;
-import io.vertx.core.http.HttpServerResponse;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -49,32 +45,7 @@ final class ChangeGate {
     tickNanos[0] = nowNanos.getAsLong();
   }
 
-  /** Completes on the connection's loop, once the request has its token. */
-  CompletableFuture<?> pass(
-      AdmittedRequest call, ClientConnection connection, BooleanSupplier isAwaited) {
-    String sent = call.header(TimeHeaders.SENT);
-    if (sent != null && !sent.matches(TimeHeaders.PATTERN)) {
-      throw new Refusal(
-          Code.INVALID_REQUEST, TimeHeaders.SENT + " must be milliseconds since 1970.");
-    }
-    return fence(call.subject(), connection.loop(), isAwaited)
-        .thenAccept(
-            token -> {
-              // A proxy can hold a request, and then send it over a new connection.
-              long statedAge = sent == null ? 0 : cluster.nowMillis() - Long.parseLong(sent);
-              call.fenced(token.olderBy(Math.max(connection.maxRequestAgeMillis(), statedAge)));
-            });
-  }
-
-  /** Lets a client whose clock is wrong say rightly when it sends its next change. */
-  void tellTime(HttpServerResponse response) {
-    try {
-      response.putHeader(TimeHeaders.TIME, Long.toString(cluster.nowMillis()));
-    } catch (Refusal unknown) {
-      // The client goes on with what it knew.
-    }
-  }
-
+  /** Completes on {@code loop}, which must be the connection's. */
   CompletableFuture<FencingToken> fence(
       String subject, ScheduledExecutorService loop, BooleanSupplier isAwaited) {
     long sentNanos = nowNanos.getAsLong() - longestRecentGapNanos();

@@ -39,7 +39,6 @@ final class ClientConnection extends ChannelDuplexHandler {
   private int unwrittenReplies;
   private int ticksLeft = IDLE_TICKS;
   private long handshakeMillis;
-  private long requestSentAfterNanos = System.nanoTime();
   private int ticksSinceHandshake;
   private boolean readWasUnderstood;
   private boolean closing;
@@ -125,11 +124,6 @@ final class ClientConnection extends ChannelDuplexHandler {
     return millis;
   }
 
-  /** The request was sent after the connection was opened, or after the last reply on it. */
-  long maxRequestAgeMillis() {
-    return Duration.ofNanos(System.nanoTime() - requestSentAfterNanos).toMillis();
-  }
-
   /** Returns false if the request is not to be served. */
   boolean requestBegan(HttpExchange exchange) {
     if (closing || !isOpen()) {
@@ -184,9 +178,6 @@ final class ClientConnection extends ChannelDuplexHandler {
 
   void replyWritten() {
     unwrittenReplies--;
-    if (pipelined.isEmpty()) {
-      requestSentAfterNanos = System.nanoTime();
-    }
     pipelined.replyWritten();
     settle();
   }

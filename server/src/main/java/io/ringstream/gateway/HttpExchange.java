@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
+import io.ringstream.api.Revision;
 import io.ringstream.gateway.admission.AdmissionControl;
 import io.ringstream.gateway.admission.GatewayLimits;
 import io.ringstream.gateway.admission.MinimumUploadRate;
@@ -36,7 +37,6 @@ final class HttpExchange {
   private static final long MAX_DRAINED_BYTES = 8L * GatewayLimits.MAX_BODY_BYTES;
 
   private static final int FREE_REPLY_BYTES = 32 << 10;
-  private static final long OLD_CONNECTION_MILLIS = 250;
   private static final int DEADLINES_UNTIL_LOST = 12;
 
   private final HttpServerRequest request;
@@ -55,7 +55,6 @@ final class HttpExchange {
 
   private final long beganNanos = System.nanoTime();
   private boolean isBatch;
-  private boolean isChangeOnOldConnection;
   private long receivedBytes;
 
   /**
@@ -248,11 +247,15 @@ final class HttpExchange {
       call.claim().start();
       CompletableFuture<?> checked = call.reauthenticate(authenticator);
       if (call.route().isChange()) {
-        isChangeOnOldConnection = connection.maxRequestAgeMillis() > OLD_CONNECTION_MILLIS;
         checked =
             CompletableFuture.allOf(
                 checked,
-                changes.pass(call, connection, () -> written == null && connection.isOpen()));
+                changes
+                    .fence(
+                        call.subject(),
+                        connection.loop(),
+                        () -> written == null && connection.isOpen())
+                    .thenAccept(call::fenced));
       }
       Route.Endpoint endpoint = call.route().endpoint();
       return checked.isDone()
@@ -282,25 +285,24 @@ final class HttpExchange {
               && refusal.code() == Code.FORBIDDEN) {
             watching.forbidden(call.caller(), call.route());
           }
+          call.revision().ifPresent(this::tellRevision);
           if (failure == null) {
             write(answer(call, value)).onComplete(_ -> call.claim().close());
           } else {
             call.claim().close();
-            refuseOutcome(failure);
+            refuseWhenDue(failure);
           }
         },
         connection.loop());
   }
 
-  /** A repeat on this connection could look as old again, and be overtaken for ever. */
-  private void refuseOutcome(Throwable failure) {
-    if (isChangeOnOldConnection
-        && written == null
-        && RpcException.cause(failure) instanceof Refusal refusal
-        && refusal.code() == Code.UNAVAILABLE) {
-      refuseAndClose(refusal);
-    } else {
-      refuseWhenDue(failure);
+  /** A job's progress moves while its revision stays, so no cache may go by that. */
+  private void tellRevision(Revision revision) {
+    if (written == null) {
+      request
+          .response()
+          .putHeader(HttpHeaders.ETAG, revision.etag())
+          .putHeader(HttpHeaders.CACHE_CONTROL, "no-store");
     }
   }
 
@@ -381,9 +383,6 @@ final class HttpExchange {
 
   private Future<Void> write(HttpReply reply) {
     if (written == null) {
-      if (!isBatch) {
-        changes.tellTime(request.response());
-      }
       written =
           connection.isOpen()
               ? reply.writeTo(request.response(), connection.loop())

@@ -89,10 +89,6 @@ final class PipelinedRequests extends ChannelInboundHandlerAdapter {
     context.fireChannelInactive();
   }
 
-  boolean isEmpty() {
-    return waiting.isEmpty();
-  }
-
   void replyWritten() {
     awaitsReply = false;
     if (!waiting.isEmpty()) {

@@ -20,6 +20,7 @@ import static java.util.stream.Collectors.groupingBy;
 import io.ringstream.api.Code;
 import io.ringstream.api.Job.Kind;
 import io.ringstream.api.Refusal;
+import io.ringstream.api.Revision;
 import io.ringstream.gateway.admission.AdmissionControl;
 import io.ringstream.gateway.endpoints.AuditEndpoint;
 import io.ringstream.gateway.endpoints.BackupEndpoints;
@@ -78,32 +79,35 @@ public final class Routes {
     JobEndpoints jobs = new JobEndpoints(cluster);
     add(GET, "/v1/cuts", ASK, 200, LISTING, NONE, _ -> jobs.list(Kind.CUT, "cuts"));
     add(PUT, "/v1/cuts/{id}", OPERATE, 202, LISTING, NONE, jobs::cut);
-    add(GET, "/v1/cuts/{id}", ASK, 200, LISTING, NONE, jobs.finding(Kind.CUT));
+    addSubject("/v1/cuts/{id}", ASK, LISTING, jobs.finding(Kind.CUT));
     add(DELETE, "/v1/cuts/{id}", OPERATE, 200, LISTING, NONE, jobs.withdrawing(Kind.CUT));
     add(POST, "/v1/dry-runs", OPERATE, 200, COSTLY, NONE, jobs::dryRun);
 
     add(GET, "/v1/mutes", ASK, 200, LISTING, NONE, _ -> jobs.list(Kind.MUTE, "mutes"));
     add(PUT, "/v1/mutes/{id}", OPERATE, 202, LISTING, NONE, jobs::mute);
-    add(GET, "/v1/mutes/{id}", ASK, 200, LISTING, NONE, jobs.finding(Kind.MUTE));
+    addSubject("/v1/mutes/{id}", ASK, LISTING, jobs.finding(Kind.MUTE));
     add(DELETE, "/v1/mutes/{id}", OPERATE, 202, LISTING, NONE, jobs.withdrawing(Kind.MUTE));
 
     add(GET, "/v1/taggings", ASK, 200, LISTING, NONE, _ -> jobs.list(Kind.TAGGING, "taggings"));
     add(PUT, "/v1/taggings/{id}", OPERATE, 202, LISTING, NONE, jobs::tag);
-    add(GET, "/v1/taggings/{id}", ASK, 200, LISTING, NONE, jobs.finding(Kind.TAGGING));
+    addSubject("/v1/taggings/{id}", ASK, LISTING, jobs.finding(Kind.TAGGING));
     add(DELETE, "/v1/taggings/{id}", OPERATE, 200, LISTING, NONE, jobs.withdrawing(Kind.TAGGING));
 
     add(GET, "/v1/holds", ASK, 200, LISTING, NONE, _ -> cluster.jobs().holds());
+    addSubject("/v1/holds/{id}", ASK, LISTING, jobs::hold);
     add(PUT, "/v1/holds/{id}", ADMINISTER, 200, LIGHT, NONE, jobs::setHold);
     add(DELETE, "/v1/holds/{id}", ADMINISTER, 200, LIGHT, NONE, jobs::liftHold);
 
     add(GET, "/v1/policies", ASK, 200, LISTING, NONE, _ -> jobs.policies());
+    addSubject("/v1/policies/{id}", ASK, LISTING, jobs::policy);
     add(PUT, "/v1/policies/{id}", ADMINISTER, 200, LIGHT, NONE, jobs::setPolicy);
     add(DELETE, "/v1/policies/{id}", ADMINISTER, 200, LIGHT, NONE, jobs::removePolicy);
+    add(PUT, "/v1/clock", ADMINISTER, 200, LIGHT, NONE, jobs::confirmTime);
 
     WatchEndpoints watches = new WatchEndpoints(cluster);
     add(GET, "/v1/watches", ASK, 200, LISTING, NONE, _ -> watches.list());
     add(PUT, "/v1/watches/{id}", OPERATE, 200, COSTLY, NONE, watches::put);
-    add(GET, "/v1/watches/{id}", ASK, 200, COSTLY, NONE, watches::lists);
+    addSubject("/v1/watches/{id}", ASK, COSTLY, watches::lists);
     add(
         DELETE,
         "/v1/watches/{id}",
@@ -113,12 +117,13 @@ public final class Routes {
         List.of("abandon_alerts"),
         watches::delete);
     add(GET, "/v1/alerts", ASK, 200, COSTLY, List.of("after", "limit"), watches::alerts);
-    add(GET, "/v1/webhook-prefixes", ASK, 200, LISTING, NONE, _ -> watches.prefixes());
+    addSubject("/v1/webhook-prefixes", ASK, LISTING, _ -> watches.prefixes());
     add(PUT, "/v1/webhook-prefixes", ADMINISTER, 200, LIGHT, NONE, watches::setPrefixes);
     add(GET, "/v1/backup/watches/{id}", ADMINISTER, 200, COSTLY, NONE, watches::definition);
 
     MembershipEndpoints nodes = new MembershipEndpoints(cluster);
     add(GET, "/v1/nodes", ASK, 200, LIGHT, NONE, _ -> cluster.nodes().roll());
+    addSubject("/v1/nodes/{id}", ASK, LIGHT, nodes::find);
     add(PUT, "/v1/nodes/{id}", ADMINISTER, 200, LIGHT, NONE, nodes::set);
     add(DELETE, "/v1/nodes/{id}", ADMINISTER, 200, LIGHT, NONE, nodes::remove);
     add(GET, "/v1/upgrade", ADMINISTER, 200, LIGHT, NONE, _ -> cluster.upgrades().show());
@@ -126,6 +131,7 @@ public final class Routes {
 
     TokenEndpoints tokens = new TokenEndpoints(cluster);
     add(GET, "/v1/tokens", ADMINISTER, 200, LIGHT, NONE, _ -> tokens.list());
+    addSubject("/v1/tokens/{id}", ADMINISTER, LIGHT, tokens::find);
     add(PUT, "/v1/tokens/{id}", ADMINISTER, 200, LIGHT, NONE, tokens::set);
     add(PUT, "/v1/token-limits/{id}", ADMINISTER, 200, LIGHT, NONE, tokens::limit);
     add(DELETE, "/v1/tokens/{id}", ADMINISTER, 200, LIGHT, NONE, tokens::revoke);
@@ -187,6 +193,19 @@ public final class Routes {
         Code.METHOD_NOT_ALLOWED,
         path + " takes " + allowed + ".",
         Map.of(HttpReply.ALLOW, allowed));
+  }
+
+  /** Adds the GET of something that has a revision. Its changes need nothing of their own. */
+  private void addSubject(
+      String path, RoutePermission permission, AdmissionControl.Cost cost, Route.Endpoint content) {
+    add(
+        GET,
+        path,
+        permission,
+        200,
+        cost,
+        List.of(Revision.ONLY_PARAMETER),
+        new RevisionEndpoint(cluster, content));
   }
 
   private void add(

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.ringstream.api.Backup;
 import io.ringstream.api.Code;
+import io.ringstream.api.ConfirmedTime;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Holds;
 import io.ringstream.api.Job;
@@ -13,6 +14,7 @@ import io.ringstream.api.Refusal;
 import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ControllerMessages.CancelJob;
+import io.ringstream.controller.protocol.ControllerMessages.ConfirmTime;
 import io.ringstream.controller.protocol.ControllerMessages.GetJobs;
 import io.ringstream.controller.protocol.ControllerMessages.HoldList;
 import io.ringstream.controller.protocol.ControllerMessages.Jobs;
@@ -314,6 +316,11 @@ public final class JobService implements ClusterApi.Jobs {
         .submitReadOnly(() -> compile(PolicyRunner.validate(policy), now))
         .thenRun(() -> calendar.requireAgreed(now))
         .thenCompose(_ -> policies(new SetPolicy(id, policy, author, now)));
+  }
+
+  @Override
+  public CompletableFuture<ConfirmedTime> confirmTime(long nowMillis, Author author) {
+    return controller.call(new ConfirmTime(nowMillis, author), TIMEOUT_MILLIS);
   }
 
   /** Each shard's count of a predicate's matches, at one watermark. */

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -50,6 +51,7 @@ public final class PolicyRunner {
   private final Supplier<CompletableFuture<Usage>> usage;
   private final ClusterClock calendar;
   private final BooleanSupplier leads;
+  private final Predicate<String> waitsForTime;
   private final HoldCheck holds;
 
   /** Policies that were refused for a reason that lasts. Futures end on several threads. */
@@ -70,13 +72,15 @@ public final class PolicyRunner {
       JobService service,
       Supplier<CompletableFuture<Usage>> usage,
       ClusterClock calendar,
-      BooleanSupplier leads) {
+      BooleanSupplier leads,
+      Predicate<String> waitsForTime) {
     this.loop = loop;
     this.metadataCache = metadataCache;
     this.service = service;
     this.usage = usage;
     this.calendar = calendar;
     this.leads = leads;
+    this.waitsForTime = waitsForTime;
     this.holds = new HoldCheck(keep -> service.compile(keep, calendar.millis()), loop::nowMillis);
     loop.execute(this::check);
   }
@@ -135,7 +139,7 @@ public final class PolicyRunner {
     // The status warns of clocks that do not agree.
     if (metadata != null && leads.getAsBoolean() && calendar.isAgreed()) {
       for (var policy : metadata.policies().entrySet()) {
-        if (resting.contains(policy.getValue())) {
+        if (resting.contains(policy.getValue()) || waitsForTime.test(policy.getKey())) {
           continue;
         }
         work =

@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
  * Both are milliseconds since 1970, as 20 decimal digits.
  */
 final class LastTimeFile {
+  static final String NAME = "last-time";
   static final long CHECK_EVERY_MILLIS = 1_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(LastTimeFile.class);
@@ -39,7 +40,7 @@ final class LastTimeFile {
   private @Nullable ClockReading written;
 
   LastTimeFile(Path data, ClusterClock clock) {
-    this.file = data.resolve(ClusterClock.LAST_TIME_FILE);
+    this.file = data.resolve(NAME);
     this.clock = clock;
     long now = clock.reading().millis();
     ClockReading last = read().orElse(null);
@@ -61,13 +62,8 @@ final class LastTimeFile {
         || (wasAhead && nowMillis >= last.millis());
   }
 
-  /** Writes the file about once a minute, and accepts this node's clock if it was deleted. */
+  /** Writes the file about once a minute. */
   void update() {
-    if (written != null && Files.notExists(file)) {
-      LOG.info("{} was deleted, so this node's clock counts as right", file);
-      clock.expect(clock.reading().millis());
-      written = null;
-    }
     ClockReading now = clock.reading();
     if (!now.isWitness()) {
       // Otherwise a restart would turn a clock that nobody has confirmed into a record.

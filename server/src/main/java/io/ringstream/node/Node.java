@@ -13,9 +13,11 @@ import io.ringstream.controller.client.ArchiveFollower;
 import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.client.WatchService;
+import io.ringstream.controller.protocol.ControllerMessages.CurrentRevision;
 import io.ringstream.controller.protocol.ControllerMessages.GetStatus;
 import io.ringstream.controller.protocol.ControllerMessages.IssueFence;
 import io.ringstream.controller.protocol.ControllerMessages.Jobs;
+import io.ringstream.controller.protocol.ControllerMessages.ReadRevision;
 import io.ringstream.controller.protocol.ControllerMessages.ReadUsage;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.protocol.WatchMessages.Watches;
@@ -165,7 +167,8 @@ public final class Node implements ClusterApi {
             service,
             () -> controller.call(new ReadUsage(), STATUS_TIMEOUT_MILLIS),
             clock,
-            replicaHandle::isActive);
+            replicaHandle::isActive,
+            replicaHandle::waitsForTime);
     replicaHandle.reportPolicyWarnings(policies::warnings);
     metadataCache.watch(loops.main(), this::advise);
     this.tokens = new TokenService(config, loops.main(), metadataCache, controller, clock);
@@ -263,6 +266,7 @@ public final class Node implements ClusterApi {
                     List.of(controller.whyControllerUnreachable()),
                     List.of(),
                     List.of(),
+                    List.of(),
                     List.of()));
   }
 
@@ -280,6 +284,13 @@ public final class Node implements ClusterApi {
   @Override
   public CompletableFuture<FencingToken> fence(String subject) {
     return asMember(controller).call(new IssueFence(subject), FENCE_TIMEOUT_MILLIS);
+  }
+
+  @Override
+  public CompletableFuture<Long> revision(String subject) {
+    return asMember(controller)
+        .call(new ReadRevision(subject), FENCE_TIMEOUT_MILLIS)
+        .thenApply(CurrentRevision::number);
   }
 
   @Override

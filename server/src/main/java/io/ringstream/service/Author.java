@@ -8,10 +8,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param secretSha256 of the secret that the request showed, or null if the cluster itself asks
  * @param fence keeps the change from undoing a newer one; null if no client asked for it
+ * @param precondition null if the request stated no revision
+ * @param sentMillis the time by the client's own clock, or null if the request stated none
  */
-public record Author(String name, @Nullable String secretSha256, @Nullable FencingToken fence) {
+public record Author(
+    String name,
+    @Nullable String secretSha256,
+    @Nullable FencingToken fence,
+    @Nullable Precondition precondition,
+    @Nullable Long sentMillis) {
   public Author(String name, @Nullable String secretSha256) {
-    this(name, secretSha256, null);
+    this(name, secretSha256, null, null, null);
   }
 
   /** A part of the cluster, such as a policy. It has no token that could be revoked. */

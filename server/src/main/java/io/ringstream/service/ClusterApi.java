@@ -4,6 +4,7 @@ import io.ringstream.api.Alert;
 import io.ringstream.api.Answer;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Backup;
+import io.ringstream.api.ConfirmedTime;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Holds;
@@ -62,6 +63,9 @@ public interface ClusterApi {
 
   /** Asks the controller for the token that goes with a change of {@code subject}. */
   CompletableFuture<FencingToken> fence(String subject);
+
+  /** The revision of {@code subject}. It covers every change that was accepted before the call. */
+  CompletableFuture<Long> revision(String subject);
 
   /** Never fails: a node that cannot reach the controller says so. */
   CompletableFuture<Status> status();
@@ -188,6 +192,11 @@ public interface ClusterApi {
     /** Sets a policy, or removes it if {@code policy} is null. Returns all that are now set. */
     CompletableFuture<Map<String, Policy>> setPolicy(
         String id, @Nullable Policy policy, Author author);
+
+    /**
+     * Lets policies go by the cluster's time, if that agrees with the admin's {@code nowMillis}.
+     */
+    CompletableFuture<ConfirmedTime> confirmTime(long nowMillis, Author author);
   }
 
   /** Standing questions, and the alerts that they raise. Each change is idempotent. */

@@ -6,13 +6,5 @@ package io.ringstream.service;
  *
  * @param subject what the change is about, such as one hold
  * @param term the Raft term of the controller that issued it
- * @param issuedMillis by that controller's monotonic clock
- * @param sentAfterMillis by the same clock: the client sent the request no earlier than this
  */
-public record FencingToken(
-    String subject, long term, long number, long issuedMillis, long sentAfterMillis) {
-  /** For a request that may have been on its way for this long. */
-  public FencingToken olderBy(long millis) {
-    return new FencingToken(subject, term, number, issuedMillis, issuedMillis - millis);
-  }
-}
+public record FencingToken(String subject, long term, long number) {}

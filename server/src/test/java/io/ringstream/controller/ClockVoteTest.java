@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three members, of which node 2 has a wrong clock. */
 class ClockVoteTest {
@@ -221,16 +220,22 @@ class ClockVoteTest {
     return new ClockReading(now(), now() - Duration.ofDays(5).toMillis(), true);
   }
 
-  @Test
-  @ExpectedToFail("Clocks that are wrong alike from the first start are believed")
-  void clocksThatAreWrongAlikeFromTheFirstStartAreNotBelieved() {
-    errorMillis = Duration.ofDays(40).toMillis();
-    leadersErrorMillis = errorMillis;
-    ClusterClock[] clocks = {ofNode2, clock(() -> errorMillis), clock(() -> errorMillis)};
+  @ParameterizedTest
+  @ValueSource(ints = {-40, 40})
+  void aJumpThatAnAdminHasConfirmedIsAgreedButTheNextOneIsNot(int days) {
+    ClusterClock sole = clock(() -> errorMillis);
+    beat(sole);
+    errorMillis += Duration.ofDays(days).toMillis();
+    beat(sole);
 
-    beat(clocks);
+    vote.accept(vote.majorityMillis(List.of(0)));
+    beat(sole);
+    assertThat(sole.isAgreed()).isTrue();
+    assertThat(sole.millis()).isEqualTo(now() + errorMillis);
 
-    assertThat(clocks).noneMatch(it -> it.isAgreed() && it.millis() != now());
+    errorMillis += Duration.ofDays(days).toMillis();
+    beat(sole);
+    assertThat(sole.isAgreed()).isFalse();
   }
 
   @Test

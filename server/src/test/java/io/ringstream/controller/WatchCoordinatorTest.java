@@ -43,7 +43,7 @@ class WatchCoordinatorTest implements CommitBatcher.Listener, GroupLookup {
   private final WatchCoordinator watches =
       new WatchCoordinator(
           rounds,
-          new ChangeFence(log, loop::nowMillis),
+          new ChangeFence(log, loop.nowMillis()),
           loop,
           InstantSource.fixed(Instant.EPOCH),
           new WatchEnvironment(this, null, new Random(1)));

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.api.Refusal;
 import io.ringstream.gateway.admission.GatewayFixture;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A change goes to the controller only if its client can still be waiting for it. */
 class ChangeGateTest extends GatewayFixture {
@@ -42,30 +42,30 @@ class ChangeGateTest extends GatewayFixture {
   }
 
   @Test
-  void aChangeIsAsOldAsTheSilenceOnItsConnectionWhichItsRefusalEnds() throws Exception {
+  void aChangeCarriesTheRevisionAndTheTimeThatItsClientStates() throws Exception {
     start();
-    RawHttpClient client = connect();
-    client.get("/v1/holds");
-    Thread.sleep(Duration.ofSeconds(2));
-    cluster.gate = CompletableFuture.failedFuture(Refusal.unavailable("Overtaken."));
+    var missing = connect().get("/v1/holds/case");
+    assertThat(missing.status()).isEqualTo(404);
 
-    assertThat(client.call("DELETE /v1/holds/case", "").status()).isEqualTo(503);
+    connect()
+        .call(
+            "DELETE /v1/holds/case",
+            "",
+            "If-Match: W/" + missing.headers().get("etag"),
+            "Ringstream-Sent: 9");
 
-    assertThat(cluster.lastFence.sentAfterMillis()).isLessThan(-500);
-    assertThat(client.isHungUpOn()).isTrue();
+    assertThat(cluster.lastAuthor.precondition().revision()).isEqualTo(7);
+    assertThat(cluster.lastAuthor.sentMillis()).isEqualTo(9);
   }
 
-  @Test
-  void aChangeThatAProxyHeldIsAsOldAsItsClientSays() throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"If-Match: 7", "If-Match: *", "If-Match: \"6\", \"7\"", "Ringstream-Sent: soon"})
+  void aChangeWithAMalformedHeaderIsNotMade(String header) throws Exception {
     start();
-    long sent = cluster.nowMillis() - 9_000;
 
-    var reply = connect().call("DELETE /v1/holds/case", "", "Ringstream-Sent: " + sent);
-
-    assertThat(cluster.lastFence.sentAfterMillis()).isLessThanOrEqualTo(-9_000);
-    assertThat(Long.parseLong(reply.headers().get("ringstream-time"))).isGreaterThan(sent);
-    assertThat(connect().call("DELETE /v1/holds/case", "", "Ringstream-Sent: soon").status())
-        .isEqualTo(422);
+    assertThat(connect().call("DELETE /v1/holds/case", "", header).status()).isEqualTo(422);
+    assertThat(cluster.calls).isEmpty();
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.ringstream.api.Answer;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Backup;
+import io.ringstream.api.ConfirmedTime;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Holds;
@@ -86,7 +87,7 @@ public final class FakeCluster
   public volatile Runnable duringSave = () -> {};
 
   public final List<String> fencedSubjects = new CopyOnWriteArrayList<>();
-  public volatile FencingToken lastFence;
+  public volatile Author lastAuthor;
   public volatile CompletableFuture<Void> fenceGate = CompletableFuture.completedFuture(null);
   public final List<Batch> batches = new CopyOnWriteArrayList<>();
   public final List<List<Object>> calls = new CopyOnWriteArrayList<>();
@@ -106,7 +107,12 @@ public final class FakeCluster
   @Override
   public CompletableFuture<FencingToken> fence(String subject) {
     fencedSubjects.add(subject);
-    return fenceGate.thenApply(_ -> new FencingToken(subject, 1, 1, 0, 0));
+    return fenceGate.thenApply(_ -> new FencingToken(subject, 1, 1));
+  }
+
+  @Override
+  public CompletableFuture<Long> revision(String subject) {
+    return completedFuture(7L);
   }
 
   @Override
@@ -158,7 +164,18 @@ public final class FakeCluster
     var shard = new Status.Shard(0, List.of(0), null, 1);
     return answer(
         new Status(
-            true, 0, 0, 42, 9, 0, false, List.of(), List.of(node), List.of(shard), List.of(ring)),
+            true,
+            0,
+            0,
+            42,
+            9,
+            0,
+            false,
+            List.of(),
+            List.of(node),
+            List.of(shard),
+            List.of(ring),
+            List.of()),
         "status");
   }
 
@@ -365,7 +382,7 @@ public final class FakeCluster
 
   @Override
   public CompletableFuture<Holds> liftHold(String id, Author author) {
-    lastFence = author.fence();
+    lastAuthor = author;
     return answer(new Holds(Map.of(), List.of()), "liftHold", id, author.name());
   }
 
@@ -387,6 +404,11 @@ public final class FakeCluster
   @Override
   public CompletableFuture<DryRun> dryRun(String predicate) {
     return answer(new DryRun(WATERMARK, 5, 4, 1, true), "dryRun", predicate);
+  }
+
+  @Override
+  public CompletableFuture<ConfirmedTime> confirmTime(long nowMillis, Author author) {
+    return answer(new ConfirmedTime(TIME), "confirmTime", nowMillis, author.name());
   }
 
   @Override

@@ -485,7 +485,13 @@ class MinimumAgeTest {
             calendar);
     var runner =
         new PolicyRunner(
-            loop, metadataCache, service, () -> completedFuture(fullDisk()), calendar, () -> true);
+            loop,
+            metadataCache,
+            service,
+            () -> completedFuture(fullDisk()),
+            calendar,
+            () -> true,
+            _ -> false);
     loop.runFor(0);
     peers.reply(
         ReadFinalWatermark.class, _ -> true, new ReadResponse(9, new long[] {stored.size()}, 1));

@@ -254,7 +254,13 @@ class PolicyRunnerTest {
     service = new JobService(endpoint, loop, metadataCache, control, calendar);
     var runner =
         new PolicyRunner(
-            loop, metadataCache, service, () -> completedFuture(usage), calendar, () -> true);
+            loop,
+            metadataCache,
+            service,
+            () -> completedFuture(usage),
+            calendar,
+            () -> true,
+            _ -> false);
     loop.runFor(0);
     return runner;
   }

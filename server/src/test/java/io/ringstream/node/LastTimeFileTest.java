@@ -16,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that has run at one time, and starts again at another by its clock. */
 class LastTimeFileTest {
@@ -36,12 +35,12 @@ class LastTimeFileTest {
 
   @ParameterizedTest
   @ValueSource(ints = {-1, 40})
-  void aJumpOutlastsRestartsUntilTheFileIsDeleted(int days) throws IOException {
+  void aJumpOutlastsRestartsUntilTheNewTimeIsAgreed(int days) {
     start(days);
     start(days);
     assertThat(hasJumped()).isTrue();
 
-    Files.delete(data.resolve(ClusterClock.LAST_TIME_FILE));
+    clock.adopt(new ClusterTime(now.toEpochMilli(), true));
     file.update();
     assertThat(hasJumped()).isFalse();
 
@@ -65,7 +64,7 @@ class LastTimeFileTest {
     start(5);
     assertThat(hasJumped()).isFalse();
 
-    Files.write(data.resolve(ClusterClock.LAST_TIME_FILE), new byte[] {0, -1});
+    Files.write(data.resolve(LastTimeFile.NAME), new byte[] {0, -1});
     start(40);
     assertThat(hasJumped()).isFalse();
   }
@@ -75,19 +74,11 @@ class LastTimeFileTest {
     start(1);
     assertThat(clock.reading().fitsLastRun()).isTrue();
 
-    Files.delete(data.resolve(ClusterClock.LAST_TIME_FILE));
+    Files.delete(data.resolve(LastTimeFile.NAME));
     start(40);
     start(40);
 
     assertThat(clock.reading().fitsLastRun()).isFalse();
-  }
-
-  @Test
-  @ExpectedToFail("A clock that is up to a week ahead at a start passes for the time of the stop")
-  void aSmallerJumpAtARestartIsNoticedToo() {
-    start(5);
-
-    assertThat(hasJumped()).isTrue();
   }
 
   private void start(int daysLater) {

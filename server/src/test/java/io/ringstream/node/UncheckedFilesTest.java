@@ -2,7 +2,6 @@ package io.ringstream.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.metadata.ClusterId;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.node.check.DataFolderChecker;
@@ -43,9 +42,9 @@ class UncheckedFilesTest {
   @Test
   @ExpectedToFail("The last time is not checked")
   void soIsALastTimeThatIsCutShort() throws IOException {
-    Files.writeString(data.resolve(ClusterClock.LAST_TIME_FILE), "0000000176");
+    Files.writeString(data.resolve(LastTimeFile.NAME), "0000000176");
 
-    assertReported(ClusterClock.LAST_TIME_FILE);
+    assertReported(LastTimeFile.NAME);
   }
 
   private void assertReported(String name) throws IOException {

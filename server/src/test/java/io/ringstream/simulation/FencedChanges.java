@@ -51,7 +51,7 @@ final class FencedChanges {
         host,
         node -> node.fence(subject),
         token -> {
-          var author = new Author(name, null, token);
+          var author = new Author(name, null, token, null, null);
           if (fleet.isStormy() && world.chance(0.5)) {
             world.after(world.around(5 * SECOND), () -> deliverAgain(author, change));
           }

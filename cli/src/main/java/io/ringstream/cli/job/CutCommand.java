@@ -2,9 +2,7 @@ package io.ringstream.cli.job;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.DryRun;
-import io.ringstream.api.Holds;
 import io.ringstream.api.Job;
-import io.ringstream.api.PredicateText;
 import io.ringstream.api.Refusal;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Formatting;
@@ -12,10 +10,7 @@ import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.client.Jobs;
 import io.ringstream.client.Ringstream;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Optional;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -32,7 +27,6 @@ import picocli.CommandLine.Parameters;
       "  ringstream cut --where 'sensor == \"s-17\"' --dry-run%n"
     })
 public final class CutCommand extends JobCommand {
-  private static final Duration MAX_CLOCK_DIFFERENCE = Duration.ofMinutes(10);
 
   @Option(names = "--dry-run", description = "Only say how many links would go and stay.")
   private boolean dryRunOnly;
@@ -58,12 +52,6 @@ public final class CutCommand extends JobCommand {
         remote.show(dryRun, out -> out.print(describe(dryRun)));
         return Exit.OK;
       }
-      requireSameTime(
-          cluster.clockDifference(),
-          () ->
-              Stream.concat(
-                  Stream.of(selection.predicate()),
-                  cluster.holds().holds().values().stream().map(Holds.Hold::keep)));
       terminal.note("Drop: " + selection.predicate());
       terminal.note(describe(dryRun));
       Long limit = limit(cluster, dryRun);
@@ -92,19 +80,6 @@ public final class CutCommand extends JobCommand {
   @Override
   Jobs jobs(Ringstream cluster) {
     return cluster.cuts();
-  }
-
-  /** The nodes cannot notice that their clocks are all wrong alike, but this machine's can. */
-  static void requireSameTime(Duration clusterAhead, Supplier<Stream<String>> predicates) {
-    if (clusterAhead.abs().compareTo(MAX_CLOCK_DIFFERENCE) > 0
-        && predicates.get().anyMatch(PredicateText::usesNow)) {
-      throw new Refusal(
-          Code.CONFLICT,
-          "This cut or a hold depends on the time, and the cluster's clocks are %s minutes %s this machine's. Nothing was ordered: set the wrong ones right."
-              .formatted(
-                  Formatting.number(clusterAhead.abs().toMinutes()),
-                  clusterAhead.isNegative() ? "behind" : "ahead of"));
-    }
   }
 
   /**

@@ -58,7 +58,9 @@ class TokenCommandTest {
           String refusal =
               "{\"type\":\"about:blank\",\"status\":409,\"code\":\"conflict\",\"detail\":\"Too many.\"}";
           exchange.sendResponseHeaders(isRead ? 200 : 409, 0);
-          exchange.getResponseBody().write((isRead ? "{\"tokens\":[]}" : refusal).getBytes(UTF_8));
+          exchange
+              .getResponseBody()
+              .write((isRead ? "{\"tokens\":[],\"etag\":\"0\"}" : refusal).getBytes(UTF_8));
           exchange.close();
         });
     node.start();

@@ -22,7 +22,7 @@ class WatchCommandTest {
         exchange -> {
           methods.add(exchange.getRequestMethod());
           exchange.sendResponseHeaders(200, 0);
-          exchange.getResponseBody().write("{\"watches\":[]}".getBytes(UTF_8));
+          exchange.getResponseBody().write("{\"watches\":[],\"etag\":\"0\"}".getBytes(UTF_8));
           exchange.close();
         });
     node.start();

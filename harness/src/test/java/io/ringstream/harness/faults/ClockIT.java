@@ -26,15 +26,7 @@ class ClockIT {
 
   @Test
   void noPromiseRestsOnTheTimeOfDay() {
-    ClusterSpec spec =
-        Saboteur.preloading(
-            Drill.FIVE_NODES,
-            LIBFAKETIME,
-            "FAKETIME_TIMESTAMP_FILE=clock",
-            "FAKETIME_CACHE_DURATION=1",
-            "FAKETIME_DONT_FAKE_MONOTONIC=1",
-            "FAKETIME_FORCE_MONOTONIC_FIX=0",
-            "NO_FAKE_STAT=1");
+    ClusterSpec spec = withSettableClocks(Drill.FIVE_NODES);
     try (var drill = Drill.underLoad(clusters, spec)) {
       for (List<Integer> hours :
           List.of(List.of(9, -7, 3, -30, 200), List.of(-9, 7, -200, 30, 0))) {
@@ -49,14 +41,29 @@ class ClockIT {
     }
   }
 
-  private static void setClock(Drill drill, int node, int hours) {
-    Path folder = drill.nodes.folder(node);
+  static ClusterSpec withSettableClocks(ClusterSpec spec) {
+    return Saboteur.preloading(
+        spec,
+        LIBFAKETIME,
+        "FAKETIME_TIMESTAMP_FILE=clock",
+        "FAKETIME_CACHE_DURATION=1",
+        "FAKETIME_DONT_FAKE_MONOTONIC=1",
+        "FAKETIME_FORCE_MONOTONIC_FIX=0",
+        "NO_FAKE_STAT=1");
+  }
+
+  /** Sets the clock of the node with that folder so many hours ahead. */
+  static void setClock(Path folder, int hours) {
     Io.run(
         () ->
             Files.move(
                 Files.writeString(folder.resolve("clock.new"), "%+dh\n".formatted(hours)),
                 folder.resolve("clock"),
                 StandardCopyOption.ATOMIC_MOVE));
+  }
+
+  private static void setClock(Drill drill, int node, int hours) {
+    setClock(drill.nodes.folder(node), hours);
     Instant wanted = Instant.now().plus(Duration.ofHours(hours));
     drill.await(
         "node " + node + " to be " + hours + " hours off",

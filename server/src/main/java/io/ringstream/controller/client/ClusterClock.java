@@ -15,13 +15,9 @@ import org.jspecify.annotations.Nullable;
  * thread may read it.
  *
  * <p>If all clocks of that majority have jumped, nobody can tell whether they went wrong or were
- * put right. No time counts as agreed then, until they jump back or an operator accepts the new
- * one.
+ * put right. No time counts as agreed then, until they jump back or an admin confirms the new one.
  */
 public final class ClusterClock implements InstantSource {
-  /** A file in the data folder. Deleting it accepts the node's clock after a jump. */
-  public static final String LAST_TIME_FILE = "last-time";
-
   private static final long CLOSE_MILLIS = 60_000;
 
   /** The node's own clock is the more exact, as long as it is within a heartbeat's delays. */

@@ -1,6 +1,7 @@
 package io.ringstream.controller.protocol;
 
 import io.ringstream.api.AuditEntry;
+import io.ringstream.api.ConfirmedTime;
 import io.ringstream.api.Job;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Roll;
@@ -51,6 +52,11 @@ public final class ControllerMessages {
 
   /** Precedes every {@link Change} that a client asks for. */
   public record IssueFence(String subject) implements RpcRequest<FencingToken> {}
+
+  /** A linearizable read of a subject's revision. */
+  public record ReadRevision(String subject) implements RpcRequest<CurrentRevision> {}
+
+  public record CurrentRevision(long number) {}
 
   /**
    * Sent by every node. The reply is held briefly, unless the controller has newer metadata than
@@ -340,6 +346,9 @@ public final class ControllerMessages {
       implements Change<Policies> {}
 
   public record RemovePolicy(String id, Author author) implements Change<Policies> {}
+
+  /** An admin vouches that it is {@code nowMillis}. */
+  public record ConfirmTime(long nowMillis, Author author) implements Change<ConfirmedTime> {}
 
   public record ListPolicies() implements RpcRequest<Policies> {}
 

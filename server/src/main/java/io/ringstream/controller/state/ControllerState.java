@@ -33,10 +33,14 @@ public record ControllerState(
     List<AuditEntry> audit,
     WatchState watches,
     long auditArchived,
-    ControllerHistory history) {
+    ControllerHistory history,
+    Revisions revisions,
+    TimeTrust timeTrust) {
   /** A snapshot of version 0.1 has no watches, and one from before 0.3 has no history. */
   public ControllerState {
     watches = Objects.requireNonNullElse(watches, WatchState.EMPTY);
+    revisions = Objects.requireNonNullElse(revisions, Revisions.EMPTY);
+    timeTrust = Objects.requireNonNullElse(timeTrust, TimeTrust.AFTER_UPGRADE);
     history = Objects.requireNonNullElse(history, ControllerHistory.FOUNDING);
   }
 
@@ -46,7 +50,16 @@ public record ControllerState(
       Ledger ledger,
       List<AuditEntry> audit,
       WatchState watches) {
-    this(round, metadata, ledger, audit, watches, 0, ControllerHistory.FOUNDING);
+    this(
+        round,
+        metadata,
+        ledger,
+        audit,
+        watches,
+        0,
+        ControllerHistory.FOUNDING,
+        Revisions.EMPTY,
+        TimeTrust.OF_NEW_CLUSTER);
   }
 
   /**

@@ -34,6 +34,7 @@ public final class ControllerStateMachine implements ReplicatedStateMachine<Bool
    * A log entry with the outcome of one round. It is applied only if it directly follows the state
    * from which it was computed.
    *
+   * @param timeTrust null if the round leaves it as it is
    * @param revision the whole metadata. A cluster's first round has it, as do the rounds in which
    *     versions before 0.3 changed the metadata.
    * @param newTenure only in the first round of an active controller
@@ -47,7 +48,9 @@ public final class ControllerStateMachine implements ReplicatedStateMachine<Bool
       List<AuditEntry> recorded,
       List<WatchLogRecord> watchChanges,
       long auditArchived,
-      @Nullable Tenure newTenure) {
+      @Nullable Tenure newTenure,
+      List<Revisions.Accepted> accepted,
+      @Nullable TimeTrust timeTrust) {
     /** An entry of version 0.1 has no changes to watches. */
     public Round {
       watchChanges = Objects.requireNonNullElse(watchChanges, List.of());
@@ -63,7 +66,9 @@ public final class ControllerStateMachine implements ReplicatedStateMachine<Bool
           List.of(),
           List.of(),
           0,
-          null);
+          null,
+          List.of(),
+          TimeTrust.OF_NEW_CLUSTER);
     }
   }
 
@@ -106,7 +111,10 @@ public final class ControllerStateMachine implements ReplicatedStateMachine<Bool
                 before == null ? List.of() : before.audit(), next.recorded(), next.auditArchived()),
             watches,
             next.auditArchived(),
-            tenure == null ? history : history.with(tenure));
+            tenure == null ? history : history.with(tenure),
+            (before == null ? Revisions.EMPTY : before.revisions()).with(next.accepted()),
+            Objects.requireNonNullElse(
+                next.timeTrust(), before == null ? TimeTrust.AFTER_UPGRADE : before.timeTrust()));
     return true;
   }
 

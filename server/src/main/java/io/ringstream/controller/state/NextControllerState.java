@@ -29,8 +29,10 @@ public final class NextControllerState {
   private final Map<Long, RingCheckpoint> checkpoints;
   private final List<LogEntryId> acknowledged;
   private final AuditEntryBuilder audit;
+  private final PendingRevisions revisions;
   private final List<WatchLogRecord> watchChanges = new ArrayList<>();
   private WatchState watches;
+  private TimeTrust timeTrust;
   private ClusterMetadata metadata;
   private long watermark;
   private long emptyBatches;
@@ -45,7 +47,9 @@ public final class NextControllerState {
     this.metadata = before.metadata();
     this.auditArchived = before.auditArchived();
     this.watches = before.watches();
+    this.timeTrust = before.timeTrust();
     this.audit = new AuditEntryBuilder(before.audit());
+    this.revisions = new PendingRevisions(before.revisions());
     this.watermark = before.ledger().watermark();
     this.emptyBatches = before.ledger().emptyBatches();
     this.freeze = before.ledger().freeze();
@@ -69,6 +73,10 @@ public final class NextControllerState {
 
   public AuditEntryBuilder audit() {
     return audit;
+  }
+
+  public PendingRevisions revisions() {
+    return revisions;
   }
 
   /** Drops the audit entries up to that one, which the nodes have on disk. */
@@ -124,6 +132,15 @@ public final class NextControllerState {
           "The policies, and the jobs that have yet to end or be purged, leave no room for this: wait for them, or withdraw some.");
     }
     revise(next);
+  }
+
+  public TimeTrust timeTrust() {
+    return timeTrust;
+  }
+
+  public void trustTime(TimeTrust next) {
+    timeTrust = next;
+    changed = true;
   }
 
   public WatchState watches() {
@@ -228,7 +245,7 @@ public final class NextControllerState {
   }
 
   public boolean isChanged() {
-    return changed || !audit.entries().isEmpty();
+    return changed || !audit.entries().isEmpty() || !revisions.accepted().isEmpty();
   }
 
   public ControllerStateMachine.Round toRound() {
@@ -241,7 +258,9 @@ public final class NextControllerState {
         audit.entries(),
         watchChanges,
         auditArchived,
-        newTenure);
+        newTenure,
+        revisions.accepted(),
+        timeTrust.equals(before.timeTrust()) ? null : timeTrust);
   }
 
   private ControllerState.Ledger ledger() {

@@ -1,11 +1,13 @@
 package io.ringstream.gateway.endpoints;
 
+import io.ringstream.api.ConfirmedTime;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Holds;
 import io.ringstream.api.Job;
 import io.ringstream.api.Job.Kind;
 import io.ringstream.api.Link;
 import io.ringstream.api.Policy;
+import io.ringstream.api.Refusal;
 import io.ringstream.gateway.request.AdmittedRequest;
 import io.ringstream.gateway.request.JsonBody;
 import io.ringstream.gateway.request.Route;
@@ -14,6 +16,7 @@ import io.ringstream.service.ClusterApi;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -70,6 +73,11 @@ public final class JobEndpoints {
     return cluster.jobs().dryRun(call.json().only("drop").text("drop"));
   }
 
+  public CompletableFuture<Holds.Hold> hold(AdmittedRequest call) {
+    String id = call.id();
+    return cluster.jobs().holds().thenApply(all -> find(all.holds(), "hold", id));
+  }
+
   public CompletableFuture<Holds> setHold(AdmittedRequest call) {
     return cluster.jobs().setHold(call.id(), call.json().only("keep").text("keep"), call.author());
   }
@@ -80,6 +88,11 @@ public final class JobEndpoints {
 
   public CompletableFuture<Policies> policies() {
     return cluster.jobs().policies().thenApply(Policies::new);
+  }
+
+  public CompletableFuture<Policy> policy(AdmittedRequest call) {
+    String id = call.id();
+    return cluster.jobs().policies().thenApply(all -> find(all, "policy", id));
   }
 
   public CompletableFuture<Policies> setPolicy(AdmittedRequest call) {
@@ -96,6 +109,16 @@ public final class JobEndpoints {
 
   public CompletableFuture<Policies> removePolicy(AdmittedRequest call) {
     return cluster.jobs().setPolicy(call.id(), null, call.author()).thenApply(Policies::new);
+  }
+
+  public CompletableFuture<ConfirmedTime> confirmTime(AdmittedRequest call) {
+    long nowMillis =
+        call.json().only("now_millis").whole("now_millis", 0, StrictDecoding.MAX_WHOLE);
+    return cluster.jobs().confirmTime(nowMillis, call.author());
+  }
+
+  private static <T> T find(Map<String, T> all, String kind, String id) {
+    return Optional.ofNullable(all.get(id)).orElseThrow(() -> Refusal.notFound(kind + " " + id));
   }
 
   private static Policy schedule(JsonBody body) {

@@ -1,5 +1,6 @@
 package io.ringstream.gateway.endpoints;
 
+import io.ringstream.api.Refusal;
 import io.ringstream.api.Roll;
 import io.ringstream.api.Upgrade;
 import io.ringstream.gateway.request.AdmittedRequest;
@@ -10,6 +11,14 @@ import java.util.concurrent.CompletableFuture;
 /** Serves the HTTP endpoints that change the members, and the feature level at which they run. */
 public record MembershipEndpoints(ClusterApi cluster) {
   private static final int MAX_ID = 999_999_999;
+
+  public CompletableFuture<Roll.Node> find(AdmittedRequest call) {
+    int id = id(call);
+    return cluster
+        .nodes()
+        .roll()
+        .thenApply(roll -> roll.node(id).orElseThrow(() -> Refusal.notFound("node " + id)));
+  }
 
   public CompletableFuture<Roll> set(AdmittedRequest call) {
     return switch (call.json().only("state").text("state")) {

@@ -1,6 +1,7 @@
 package io.ringstream.gateway.endpoints;
 
 import io.ringstream.api.Link;
+import io.ringstream.api.Refusal;
 import io.ringstream.api.Secrets;
 import io.ringstream.api.Token;
 import io.ringstream.gateway.request.AdmittedRequest;
@@ -32,6 +33,15 @@ public final class TokenEndpoints {
 
   public CompletableFuture<Listing> list() {
     return cluster.tokens().list().thenApply(Listing::new);
+  }
+
+  public CompletableFuture<Token> find(AdmittedRequest call) {
+    String name = call.id();
+    return cluster
+        .tokens()
+        .list()
+        .thenApply(all -> all.stream().filter(token -> token.name().equals(name)).findFirst())
+        .thenApply(found -> found.orElseThrow(() -> Refusal.notFound("token named " + name)));
   }
 
   public CompletableFuture<Listing> set(AdmittedRequest call) {

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import io.ringstream.api.ConfirmedTime;
 import io.ringstream.api.Link;
+import io.ringstream.api.Revision;
 import io.ringstream.api.Token;
 import io.ringstream.gateway.admission.AdmissionControl;
 import io.ringstream.platform.fair.ClientKey;
@@ -14,6 +16,7 @@ import io.ringstream.service.ReplyMemory;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +46,7 @@ public final class AdmittedRequest {
   private final RawBody body = new RawBody();
   private @Nullable RequestDeadline deadline;
   private @Nullable FencingToken fence;
+  private volatile @Nullable Revision revision;
 
   /** Judges a request by its head alone, and throws the refusal if it can go no further. */
   public AdmittedRequest(
@@ -137,7 +141,15 @@ public final class AdmittedRequest {
 
   /** Only for a {@linkplain Route#isChange change}. */
   public Author author() {
-    return new Author(caller.name(), requireNonNull(caller.secretSha256()), requireNonNull(fence));
+    String sent = header(ConfirmedTime.SENT_HEADER);
+    return new Author(
+        caller.name(),
+        requireNonNull(caller.secretSha256()),
+        requireNonNull(fence),
+        RevisionHeaders.precondition(this).orElse(null),
+        sent == null
+            ? null
+            : StrictDecoding.whole(ConfirmedTime.SENT_HEADER, sent, 0, StrictDecoding.MAX_WHOLE));
   }
 
   /** What a change is about. Two routes that change the same thing have the same subject. */
@@ -150,6 +162,15 @@ public final class AdmittedRequest {
 
   public void fenced(FencingToken token) {
     fence = token;
+  }
+
+  /** Makes the reply state that revision in its {@code ETag}, also if it is a refusal. */
+  public void replyWith(Revision read) {
+    revision = read;
+  }
+
+  public Optional<Revision> revision() {
+    return Optional.ofNullable(revision);
   }
 
   /** What the token may send, as of the request's end. */

@@ -1,6 +1,7 @@
 package io.ringstream.gateway.request;
 
 import io.ringstream.api.LinkFilter;
+import io.ringstream.api.Revision;
 import io.ringstream.gateway.admission.AdmissionControl;
 import io.vertx.core.http.HttpMethod;
 import java.util.List;
@@ -28,8 +29,14 @@ public record Route(
     CompletableFuture<?> serve(AdmittedRequest call);
   }
 
-  /** A path is costly only with a filter. Without one, the forest can always answer it. */
+  /**
+   * A path is costly only with a filter. Without one, the forest can always answer it. A revision
+   * precedes a change, which other users' listings must not hold up.
+   */
   AdmissionControl.Cost costOf(QueryParameters query) {
+    if ("true".equals(query.optional(Revision.ONLY_PARAMETER))) {
+      return AdmissionControl.Cost.LIGHT;
+    }
     return cost == AdmissionControl.Cost.PLAIN_PATH && !query.filter().equals(LinkFilter.NONE)
         ? AdmissionControl.Cost.COSTLY
         : cost;

@@ -4,6 +4,7 @@ import io.ringstream.api.Refusal;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -12,6 +13,7 @@ import java.util.function.Supplier;
  */
 public final class LeaderClient {
   private static final long PAUSE_MILLIS = 40;
+  private static final Set<Integer> NO_EFFECT_STATUSES = Set.of(401, 412, 429);
 
   private final LoopRpc endpoint;
   private final Supplier<List<Integer>> members;
@@ -87,7 +89,7 @@ public final class LeaderClient {
       if (!(failure instanceof RpcException peer)) {
         boolean claimsNoEffect =
             failure instanceof Refusal refusal
-                && (refusal.code().status() == 429 || refusal.code().status() == 401);
+                && NO_EFFECT_STATUSES.contains(refusal.code().status());
         result.completeExceptionally(
             inDoubt && claimsNoEffect
                 ? RpcException.unknown("an earlier try is in doubt")

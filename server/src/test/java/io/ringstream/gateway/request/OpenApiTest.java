@@ -31,6 +31,19 @@ import org.junit.jupiter.api.Test;
 class OpenApiTest extends GatewayFixture {
   private static final SchemaRegistry SCHEMAS =
       SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12);
+
+  /** The ids of what the fake cluster lists. It finds everything else under any id. */
+  private static final Map<String, String> KNOWN_IDS =
+      Map.of(
+          "/v1/holds/{id}",
+          "h",
+          "/v1/policies/{id}",
+          "full",
+          "/v1/tokens/{id}",
+          "admin",
+          "/v1/nodes/{id}",
+          "0");
+
   private static JsonNode file;
   private RawHttpClient wire;
 
@@ -54,7 +67,7 @@ class OpenApiTest extends GatewayFixture {
               .filter(parameter -> parameter.path("required").asBoolean())
               .map(given -> given.path("name").asText() + "=" + given.path("example").asText())
               .collect(joining("&"));
-      return method + " " + path.replace("{id}", "52") + "?" + query;
+      return method + " " + path.replace("{id}", KNOWN_IDS.getOrDefault(path, "52")) + "?" + query;
     }
   }
 

@@ -60,7 +60,7 @@ class ShardLeaderTest {
   private ManualLog<List<AppendResult>> log;
   private ControllerClient controller;
   private ShardLeader leader;
-  private final FencingToken fence = new FencingToken("progress", 1, 1, 0, 0);
+  private final FencingToken fence = new FencingToken("progress", 1, 1);
   private long batchesSent;
   private long memoryBytes = 1 << 20;
   private DiskCredit room = DiskCredit.UNLIMITED;

@@ -91,9 +91,10 @@ function pause(millis) {
 async function request(method, path, body, tries, change = `${method} ${path()}`) {
   await signedIn();
   const isChange = method !== "GET" && !POSTED_QUESTION.test(path());
+  const condition = ["PUT", "DELETE"].includes(method) ? await conditionFor(path(), tries) : null;
   for (;;) {
     const used = token();
-    const { status, json } = await exchange(method, path(), body, used);
+    const { status, json } = await exchange(method, path(), body, used, condition);
     if (isChange && (!status || status >= 500)) inDoubt.add(change);
     if (status < 300) {
       inDoubt.delete(change);
@@ -112,26 +113,32 @@ async function request(method, path, body, tries, change = `${method} ${path()}`
   }
 }
 
-let clusterAheadMillis = 0;
+/**
+ * The headers that all tries of one change share, so that none of them can undo a newer change.
+ * @param {string} path
+ * @param {number} tries
+ * @returns {Promise<Record<string, string>>}
+ */
+async function conditionFor(path, tries) {
+  const { etag } = await call("GET", `${path.split("?")[0]}?revision_only=true`, undefined, tries);
+  const key = crypto.getRandomValues(new BigUint64Array(2)).join("-");
+  return { "if-match": etag, "idempotency-key": key };
+}
 
-async function exchange(method, path, body, bearer) {
+async function exchange(method, path, body, bearer, condition) {
   const isUpload = body instanceof Upload;
-  // A change says when it was sent, so that it cannot undo a newer one if a proxy holds it.
-  const sent = ["PUT", "DELETE"].includes(method) && String(Date.now() + clusterAheadMillis);
   try {
     const reply = await fetch(`v1/${path}`, {
       method,
       headers: {
         ...(bearer && { authorization: `Bearer ${bearer}` }),
-        ...(sent && { "ringstream-sent": sent }),
+        ...(condition && { ...condition, "ringstream-sent": String(Date.now()) }),
         ...(isUpload ? body.headers : body && { "content-type": "application/json" }),
       },
       body: isUpload ? body.file : body && JSON.stringify(body),
       cache: "no-store",
       signal: AbortSignal.timeout(isUpload ? UPLOAD_MILLIS : TIMEOUT_MILLIS),
     });
-    const told = Number(reply.headers.get("ringstream-time"));
-    if (told > 0) clusterAheadMillis = told - Date.now();
     return { status: reply.status, json: await reply.json() };
   } catch {
     return { json: { code: "no_reply", detail: `No reply came from ${location.host}.` } };

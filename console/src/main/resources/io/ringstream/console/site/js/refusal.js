@@ -27,6 +27,7 @@ const MEANINGS = {
   invalid_predicate: ["This predicate cannot be used", "Nothing was ordered."],
   invalid_request: ["This cannot succeed as written", "Nothing was done."],
   conflict: ["This conflicts with what is set already", "Nothing was changed."],
+  precondition_failed: ["This was changed meanwhile", "That newer change stands."],
   forbidden: ["Your token may not do this", "Nothing was done."],
 };
 
@@ -38,7 +39,8 @@ export function explain(refusal, retry) {
   if (!(refusal instanceof Refusal)) throw refusal;
   const { code, status, title, detail } = refusal.problem;
   const [heading, usual] = MEANINGS[code] ?? [title];
-  const meaning = refusal.afterDoubt && code !== "no_reply" ? IN_DOUBT : usual;
+  const saysEnough = code === "no_reply" || code === "precondition_failed";
+  const meaning = refusal.afterDoubt && !saysEnough ? IN_DOUBT : usual;
   return el(
     "div.refusal",
     { role: "alert", "data-code": code },

@@ -1,0 +1,190 @@
+package io.ringstream.harness;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import io.ringstream.api.Refusal;
+import io.ringstream.client.Ringstream;
+import io.ringstream.harness.cluster.ClusterSpec;
+import io.ringstream.harness.cluster.LocalCluster;
+import io.ringstream.harness.http.Client;
+import io.ringstream.harness.http.Reply;
+import io.ringstream.harness.http.Request;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A change that states a revision cannot undo a newer one, however late it arrives. */
+class RevisionsIT {
+  @RegisterExtension static final Clusters clusters = new Clusters();
+
+  private static final Map<String, String> KEEP = Map.of("keep", "true");
+  private static LocalCluster cluster;
+  private static Client client;
+
+  /** Passes requests on, except the first DELETE, whose client gets no reply. */
+  private record Proxy(HttpServer server) implements AutoCloseable {
+    static Proxy divertingTo(Consumer<Request> diversion) throws IOException {
+      var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+      var isFirst = new AtomicBoolean(true);
+      server.createContext(
+          "/",
+          exchange -> {
+            try (exchange) {
+              var headers = new HashMap<String, String>();
+              for (String name : List.of("If-Match", "Idempotency-Key", "Ringstream-Sent")) {
+                headers.computeIfAbsent(name, exchange.getRequestHeaders()::getFirst);
+              }
+              var request =
+                  new Request(
+                      exchange.getRequestMethod(),
+                      exchange.getRequestURI().toString(),
+                      headers,
+                      ByteBuffer.allocate(0));
+              if (request.method().equals("DELETE") && isFirst.getAndSet(false)) {
+                diversion.accept(request);
+                return;
+              }
+              Reply reply = client.send(request);
+              exchange.sendResponseHeaders(reply.status(), 0);
+              exchange.getResponseBody().write(reply.body().getBytes(UTF_8));
+            }
+          });
+      server.start();
+      return new Proxy(server);
+    }
+
+    URI url() {
+      return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    }
+
+    Ringstream connect(Duration timeout) {
+      return Ringstream.at(List.of(url())).token(cluster.token()).timeout(timeout).connect();
+    }
+
+    @Override
+    public void close() {
+      server.stop(0);
+    }
+  }
+
+  @BeforeAll
+  static void start() {
+    cluster = clusters.start(ClusterSpec.ofNodes(3));
+    client = cluster.client();
+  }
+
+  @Test
+  void everyKindOfSubjectHasARevisionThatOnlyAnAcceptedChangeOutdates() {
+    Map<String, Object> subjects =
+        Map.of(
+            "holds/h", KEEP,
+            "policies/p", Map.of("kind", "schedule", "drop", "false", "every_seconds", 86_400),
+            "cuts/c", Map.of("drop", "sensor == 'x'"),
+            "mutes/m", Map.of("where", "sensor == 'x'"),
+            "taggings/t", Map.of("tag", "t", "where", "sensor == 'x'"),
+            "watches/w", Map.of("a", List.of("host:a")),
+            "tokens/t", Map.of("role", "viewer", "sha256", "a".repeat(64)),
+            "nodes/1", Map.of("state", "working"),
+            "webhook-prefixes", Map.of("prefixes", List.of()));
+    subjects.forEach(
+        (subject, body) -> {
+          String path = "/v1/" + subject;
+          // The second time, the change finds nothing to do.
+          for (int time = 0; time < 2; time++) {
+            String etag = etagOf(path);
+            assertThat(client.send(Request.put(path, Map.of())).status()).isEqualTo(422);
+            assertThat(etagOf(path)).as(path).isEqualTo(etag);
+            Request change = Request.put(path, body).header("If-Match", etag);
+            Request keyed = change.header("Idempotency-Key", "key-" + time);
+
+            assertThat(client.send(keyed).status()).as(path).isIn(200, 202);
+            assertThat(client.send(keyed).status()).as("a retry of %s", path).isIn(200, 202);
+            assertThat(client.send(change).status()).as(path).isEqualTo(412);
+            assertThat(client.send(Request.get(path)).status()).as(path).isEqualTo(200);
+          }
+        });
+  }
+
+  @Test
+  void aLiftThatAProxyHeldUndoesTheNewerHoldOnlyIfItStatesNoRevision() throws IOException {
+    String path = "/v1/holds/legal";
+    var held = new AtomicReference<Request>();
+    client.send(Request.put(path, KEEP));
+    try (var proxy = Proxy.divertingTo(held::set);
+        var admin = proxy.connect(Duration.ZERO)) {
+      assertThatThrownBy(() -> admin.liftHold("legal")).isInstanceOf(Refusal.class);
+    }
+    client.send(Request.put(path, KEEP));
+
+    assertThat(client.send(held.get()).status()).isEqualTo(412);
+    assertThat(client.send(Request.get(path)).status()).isEqualTo(200);
+
+    assertThat(client.send(Request.delete(path)).status()).isEqualTo(200);
+    assertThat(client.send(Request.get(path)).status()).isEqualTo(404);
+  }
+
+  @Test
+  void aRetryAfterALostReplyLeavesANewerHoldAlone() throws IOException {
+    Request set = Request.put("/v1/holds/again", KEEP);
+    client.send(set);
+    try (var proxy = Proxy.divertingTo(lift -> List.of(lift, set).forEach(client::send));
+        var admin = proxy.connect(Duration.ofMinutes(1))) {
+      assertThatThrownBy(() -> admin.liftHold("again")).hasMessageContaining("was changed");
+      assertThat(admin.holds().holds()).containsKey("again");
+    }
+  }
+
+  @Test
+  void aRetryAfterALostReplySucceedsUnderANewLeader() throws IOException {
+    client.send(Request.put("/v1/holds/brief", KEEP));
+    int leader = client.status().controlLeader();
+    try (var proxy =
+            Proxy.divertingTo(
+                lift -> {
+                  client.send(lift);
+                  cluster.kill(leader);
+                });
+        var admin = proxy.connect(Duration.ofMinutes(2))) {
+      assertThat(admin.liftHold("brief").holds()).doesNotContainKey("brief");
+    }
+    assertThat(client.status().controlLeader()).isNotEqualTo(leader);
+    cluster.restart(leader);
+    client.awaitHealthy();
+  }
+
+  @Test
+  void changesToAStolenTokenDoNotPreventItsRevocation() {
+    String path = "/v1/tokens/stolen";
+    Request set = Request.put(path, Map.of("role", "admin", "sha256", "b".repeat(64)));
+    String beforeCreation = etagOf(path);
+    client.send(set);
+    String afterCreation = etagOf(path);
+    client.send(set);
+
+    assertThat(client.send(Request.delete(path).header("If-Match", beforeCreation)).status())
+        .isEqualTo(412);
+    assertThat(client.send(Request.delete(path).header("If-Match", afterCreation)).status())
+        .isEqualTo(200);
+  }
+
+  private static String etagOf(String path) {
+    Map<String, String> headers = client.send(Request.get(path)).headers();
+    assertThat(headers).as(path).containsKey("etag");
+    return headers.get("etag");
+  }
+}

@@ -1,0 +1,154 @@
+package io.ringstream.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ringstream.api.Job;
+import io.ringstream.api.Policy;
+import io.ringstream.controller.client.ClusterClock;
+import io.ringstream.controller.job.HoldUpdater;
+import io.ringstream.controller.job.PolicyUpdater;
+import io.ringstream.controller.protocol.ControllerMessages.ClusterTime;
+import io.ringstream.controller.protocol.ControllerMessages.ConfirmTime;
+import io.ringstream.controller.protocol.ControllerMessages.PolicyDecision;
+import io.ringstream.controller.protocol.ControllerMessages.SetHold;
+import io.ringstream.controller.protocol.ControllerMessages.SetPolicy;
+import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
+import io.ringstream.controller.state.ControllerStateMachine;
+import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.metadata.JobAndAuditArchive;
+import io.ringstream.metadata.JobSpec;
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.predicate.Formula;
+import io.ringstream.service.Author;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A new cluster with three policies, which were set by a client that stated no time. */
+class TimeGuardTest {
+  private static final String BY_AGE = "time < now - duration('720h')";
+  private static final long FIVE_DAYS = Duration.ofDays(5).toMillis();
+
+  private long now = Instant.parse("2026-05-05T00:00:00Z").toEpochMilli();
+  private final ControllerStateMachine machine = CommitBatcherTest.founded(1);
+  private final ClusterClock clock = new ClusterClock(() -> Instant.ofEpochMilli(now), () -> 0);
+  private final TimeGuard guard = new TimeGuard(clock);
+
+  @BeforeEach
+  void setPolicies() {
+    pass(0);
+    set("aging", new Policy.Aging(0.8, 0.5, List.of(), 3600L), null);
+    set("by-age", new Policy.Schedule(BY_AGE, 60), null);
+    set("by-sensor", new Policy.Schedule("sensor == 'lab'", 60), null);
+  }
+
+  @Test
+  void afterTheFirstStartOnlyPoliciesThatNeedTheDateWait() {
+    assertThat(waiting()).containsExactly("by-age");
+
+    commit(round -> HoldUpdater.set(round, new SetHold("h", "time > now", 9, admin(null), now)));
+    assertThat(waiting()).containsExactly("aging", "by-age", "by-sensor");
+  }
+
+  @Test
+  void settingAPolicyConfirmsTheTimeOnlyFromAClockThatAgrees() {
+    set("by-sensor", new Policy.Schedule("false", 60), now - FIVE_DAYS);
+    assertThatThrownBy(() -> set("by-age", new Policy.Schedule(BY_AGE, 9), now - FIVE_DAYS))
+        .hasMessageContaining("2026-04-30T00:00:00Z by the client's");
+    assertThat(waiting()).containsExactly("by-age");
+
+    set("by-age", new Policy.Schedule(BY_AGE, 60), now + 120_000);
+    assertThat(waiting()).isEmpty();
+  }
+
+  @Test
+  void aConfirmationOutlastsShortStopsButNotALongOne() {
+    confirm(now);
+    for (int stop = 0; stop < 5; stop++) {
+      pass(Duration.ofMinutes(8).toMillis());
+    }
+    assertThat(waiting()).isEmpty();
+
+    pass(FIVE_DAYS);
+    pass(60_000);
+    assertThatThrownBy(() -> confirm(now - FIVE_DAYS)).hasMessageContaining("Nothing was changed");
+    assertThat(waiting()).containsExactly("aging", "by-age");
+
+    confirm(now);
+    assertThat(waiting()).isEmpty();
+  }
+
+  @Test
+  void aPolicysCutIsRefusedEvenBeforeTheGapIsCommitted() {
+    confirm(now);
+    now += FIVE_DAYS;
+    var decision =
+        new PolicyDecision("aging", machine.state().metadata().policies().get("aging"), 0);
+
+    assertThatThrownBy(() -> cut("true", Map.of(), null, decision))
+        .hasMessageContaining("yet to be confirmed");
+  }
+
+  @Test
+  void aCutThatDependsOnTheTimeIsRefusedIfItsClientHasAnother() {
+    assertThatThrownBy(() -> cut(BY_AGE, Map.of(), now - FIVE_DAYS, null))
+        .hasMessageContaining("depends on the time");
+    assertThatThrownBy(() -> cut("true", Map.of("h", "time > now"), now + FIVE_DAYS, null))
+        .hasMessageContaining("depends on the time");
+
+    cut("sensor == 'unknown'", Map.of(), now - FIVE_DAYS, null);
+    cut(BY_AGE, Map.of(), now - 120_000, null);
+  }
+
+  @Test
+  void aCutIsBelievedIfItsClientStatesNoTimeOrTheSameWrongOne() {
+    pass(FIVE_DAYS);
+
+    assertThatCode(() -> cut(BY_AGE, Map.of(), null, null)).doesNotThrowAnyException();
+    assertThatCode(() -> cut(BY_AGE, Map.of(), now, null)).doesNotThrowAnyException();
+  }
+
+  private List<String> waiting() {
+    return guard.waitingPolicies(machine.state());
+  }
+
+  private void pass(long millis) {
+    now += millis;
+    clock.adopt(new ClusterTime(now, true));
+    commit(guard::observe);
+  }
+
+  private void confirm(long adminsMillis) {
+    commit(round -> TimeGuard.confirm(round, new ConfirmTime(adminsMillis, admin(null)), now));
+  }
+
+  private void set(String id, Policy policy, Long sentMillis) {
+    var request = new SetPolicy(id, policy, admin(sentMillis), now);
+    commit(
+        round -> TimeGuard.settingPolicy(round, request, () -> PolicyUpdater.set(round, request)));
+  }
+
+  private void cut(
+      String drop, Map<String, String> holds, Long sentMillis, PolicyDecision decision) {
+    var spec = new JobSpec(Job.Kind.CUT, "c", drop, new Formula.Constant(true), null, "admin", now);
+    TimeGuard.requireTrustedTime(
+        new NextControllerState(machine.state()),
+        new SubmitJob(spec, holds, JobAndAuditArchive.Lookup.NOTHING, admin(sentMillis), decision));
+  }
+
+  private static Author admin(Long sentMillis) {
+    return new Author("admin", null, null, null, sentMillis);
+  }
+
+  private void commit(Consumer<NextControllerState> decision) {
+    var round = new NextControllerState(machine.state());
+    decision.accept(round);
+    machine.apply(CborCodec.encode(round.toRound()));
+  }
+}
