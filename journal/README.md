@@ -54,6 +54,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | Decision | Stands | Evidence |
 |---|---|---|
 | [A restarted member is suspect until it has caught up](old-disks.md) | Yes | Tests |
+| [Every node witnesses the controller's history](witnesses.md) | Yes | Tests |
 | [The controller lets two members of a shard begin a new epoch](shard-epochs.md) | Yes | Tests |
 | [A late heartbeat prompts a probe](failure-detection.md) | Yes | Before and after |
 | [Batches wait out a loss at their shard](after-a-loss.md) | In part | Before and after |

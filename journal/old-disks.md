@@ -1,7 +1,7 @@
 # A member that comes back with an old disk
 
 - **Decision:** every restarted Raft member is suspect until it has caught up, and an election then needs a vote to spare.
-- **Stands:** yes. [Shard epochs](shard-epochs.md) have since removed its cost on five nodes or more.
+- **Stands:** yes. [Shard epochs](shard-epochs.md) have since removed its cost on five nodes or more, and [witnesses](witnesses.md) cover several old disks at once.
 - **Evidence:** reasoned, and shown by fault tests.
 - **Repeat it:** `ForgetfulVoterIT` and `WrongDiskIT`.
 

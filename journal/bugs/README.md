@@ -411,7 +411,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [The console missed a quoted cell that followed a stray quote](console-misses-a-quoted-cell-after-a-stray-quote.md)
 - [A replica that was away when 0.2.0 lost a tag disagreed about later taggings (open for cuts of 0.2.0)](replica-that-missed-the-lost-tag-still-splits.md)
 - [A node that was away at its removal got later tokens and predicates](node-that-missed-its-removal-gets-later-secrets.md)
-- [A node that waits to be added already gets the metadata (open)](node-that-is-no-member-gets-the-metadata.md)
+- [A node that waits to be added already gets the metadata](node-that-is-no-member-gets-the-metadata.md)
 - [The console left out readings of a long list in silence](console-drops-readings-of-a-long-list-in-silence.md)
 - [A search refused the beginning of a real name](search-refuses-the-beginning-of-a-real-name.md)
 - [A question's `--where` took a name as it was printed, and found nothing](questions-take-a-name-as-shown-and-find-nothing.md)

@@ -1,4 +1,7 @@
-# A node that waits to be added already gets the metadata (open)
+# A node that waits to be added already gets the metadata
+
+**Fixed in 0.3.** Such a node gets what a removed node gets, and no archive. Asked for newer metadata, it declines, except that it tells a cluster of one that it has not grown (`PeerMetadata`).
+That meets all three objections below. `FirstGrowthIT.aWaitingNodeGivesTheStatusButStoresNoSecret` searches its files.
 
 **Found by:** a review of [the fix for removed nodes](removed-node-copies-the-metadata.md).
 

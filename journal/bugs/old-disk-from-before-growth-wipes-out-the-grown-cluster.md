@@ -1,5 +1,7 @@
 # One older disk, from when the cluster had one node, replaced the grown cluster
 
+**Since 0.3,** [the first node must list the second](../witnesses.md) before the cluster grows. What is left below now needs older settings as well as an older disk.
+
 **Found by** an independent test of recovery.
 
 **How it showed.** A cluster grew from one node to three. All stopped, and node 0 came back first, with a disk from before. It answered without the later links and acknowledged new ones, and the others then went over to its state.

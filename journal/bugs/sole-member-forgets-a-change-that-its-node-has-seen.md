@@ -1,5 +1,7 @@
 # A cluster of one forgot a hold that its own copy of the metadata still had
 
+**Superseded in 0.3:** [the witnesses](../witnesses.md) make this comparison for a controller of any size, and `plan` need not be deleted.
+
 **Found by** a review of [the proof that nothing witnesses the controller's last entry](upgrade-cuts-acknowledged-entries-behind-one-lost-sector.md).
 
 **How it showed.** The last entry in the log of a cluster of one of 0.2.0 set a hold, and lost a sector. After the upgrade that passed for an unfinished write, and the cluster answered without the hold, or in one run gave no fresh answer.

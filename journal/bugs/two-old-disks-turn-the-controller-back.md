@@ -1,5 +1,7 @@
 # Two old disks and an absent member turned the controller back
 
+**Superseded in 0.3:** [any node that has seen more](../witnesses.md) now stops such a controller, also after snapshots.
+
 **Fixed for copied folders. It is open for snapshots of volumes,** which no node can tell from the original.
 
 **Found by** an independent test of recovery.

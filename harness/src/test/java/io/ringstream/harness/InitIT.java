@@ -7,6 +7,7 @@ import io.ringstream.harness.cluster.Command;
 import io.ringstream.harness.cluster.Io;
 import io.ringstream.harness.cluster.PortBlock;
 import io.ringstream.harness.http.Await;
+import io.ringstream.platform.config.ConfigFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,6 +53,10 @@ class InitIT {
       launch(id);
     }
 
+    asAdmin("nodes").requireSuccess();
+    ConfigFile.load(dir.resolve("node-0/node.conf"))
+        .withMembers(ConfigFile.read(dir.resolve("node-1/node.conf")).members())
+        .write();
     asAdmin("nodes add 1").requireSuccess();
     String secret = asAdmin("token create desk --role viewer").output().strip();
     assertThat(Secrets.isWellFormed(secret)).isTrue();

@@ -1,12 +1,16 @@
 package io.ringstream.controller;
 
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
 import io.ringstream.controller.protocol.ControllerMessages.GetMetadata;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.MetadataUpdate;
 import io.ringstream.metadata.ReplicaPlacement;
+import io.ringstream.platform.config.ConfigFile;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.config.StartupException;
 import io.ringstream.platform.loop.FatalExit;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.raft.RaftReplicaHandle;
@@ -23,8 +27,12 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps an older disk, from when its node was the controller's only member, from leading a cluster
  * that has grown since. Such a member needs nobody's vote. So after a start it first asks every
- * other node that it knows of for newer metadata. It may know of none, so the nodes of a cluster
- * that has grown from one keep calling each other, and it waits a moment for such a call.
+ * other node that it knows of for newer metadata. The cluster grows only once that member's
+ * settings list the newcomer, so it has somebody to ask.
+ *
+ * <p>An image of a whole machine brings back the older settings too, and the other nodes send their
+ * heartbeats only to their own leader. So the nodes of a cluster that has grown from one keep
+ * calling each other, and it waits a moment for such a call.
  */
 final class SoleMemberGuard {
   private static final Logger LOG = LoggerFactory.getLogger(SoleMemberGuard.class);
@@ -64,8 +72,21 @@ final class SoleMemberGuard {
     this.passed = config.trustDisk();
     this.startedEmpty = metadataCache.latest() == null;
     this.isCopy = !passed && !startedEmpty && replica.isCopyOfOneMember();
+    requireOthersListed();
     endpoint.answer(ClusterHasGrown.class, this::heard);
     endpoint.loop().every(CALL_EVERY_MILLIS, this::callTheOthers);
+  }
+
+  /** Refuses a second node that the settings lack. The file counts, so no restart is needed. */
+  void requireListed(int newcomer) {
+    if (newcomer != config.id()
+        && metadataCache.metadata().members().size() == 1
+        && listedNow().stream().noneMatch(listed -> listed.id() == newcomer)) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "First add node %d to the members setting of node %d, which needs no restart. Otherwise that node would lead alone if it came back with an older or empty disk."
+              .formatted(newcomer, config.id()));
+    }
   }
 
   /** Whether the controller's log may be opened. Asks the others, until it may. */
@@ -108,11 +129,38 @@ final class SoleMemberGuard {
         && replica.taken().isEmpty();
   }
 
+  private List<NodeAddress> listedNow() {
+    try {
+      return ConfigFile.read(config.file()).members();
+    } catch (StartupException unreadable) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "First correct the settings of node %d. %s"
+              .formatted(config.id(), unreadable.getMessage()));
+    }
+  }
+
+  private void requireOthersListed() {
+    ClusterMetadata metadata = metadataCache.latest();
+    if (metadata != null
+        && wasFoundedAlone(metadata)
+        && metadata.members().size() > 1
+        && config.members().size() == 1) {
+      throw new StartupException(
+          "This cluster has grown to nodes %s, but the members setting in %s lists only this one, which would lead alone with an older or empty disk: add the others there."
+              .formatted(metadata.memberIds(), config.file()));
+    }
+  }
+
   /** A cluster that was founded by one node has one shard for good. */
+  private static boolean wasFoundedAlone(ClusterMetadata metadata) {
+    return metadata.shards().size() == 1;
+  }
+
   private void callTheOthers() {
     ClusterMetadata metadata = metadataCache.latest();
     if (metadata == null
-        || metadata.shards().size() > 1
+        || !wasFoundedAlone(metadata)
         || metadata.control().holders().size() == 1) {
       return;
     }

@@ -166,6 +166,7 @@ class DataFolderTest {
 
   private static NodeConfig limitedTo(long bytes, Path data) {
     return new NodeConfig(
+        Path.of("node.conf"),
         "c",
         0,
         TestMetadata.members(1),

@@ -141,6 +141,11 @@ public final class InitCommand implements Callable<Integer> {
     List<NodeAddress> added = members.subList(known.size(), members.size());
     ConfigFile model = known.lastEntry().getValue().with(ConfigKey.TRUST_DISK, "");
     issue(added.stream().map(member -> settingsOf(member, model, members)).toList(), terminal);
+    if (known.size() == 1) {
+      terminal.print(
+          "Copy the line \"members\" from the new settings to those of node %d. That needs no restart."
+              .formatted(known.firstKey()));
+    }
     added.forEach(
         member -> terminal.print("Start it, and then run: ringstream nodes add " + member.id()));
   }

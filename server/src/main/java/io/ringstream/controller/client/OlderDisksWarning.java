@@ -65,19 +65,16 @@ final class OlderDisksWarning {
   private void heard(List<Integer> members, int member, List<Integer> witnesses) {
     witnessesByMember.put(member, witnesses);
     witnessesByMember.values().removeIf(List::isEmpty);
-    if (2 * witnessesByMember.size() <= members.size()) {
+    List<Integer> aheadOfAll =
+        witnessesByMember.values().stream()
+            .reduce((some, others) -> some.stream().filter(others::contains).toList())
+            .orElse(List.of());
+    if (2 * witnessesByMember.size() <= members.size() || aheadOfAll.isEmpty()) {
       sentence = Optional.empty();
       return;
     }
     raise(
         "The controller elects no leader, because its logs on nodes %s lack changes that nodes %s have seen. Some of those disks are older ones: start all of nodes %s, each with its latest disk. If those are gone for good, see the trust-disk setting."
-            .formatted(
-                witnessesByMember.keySet(),
-                witnessesByMember.values().stream()
-                    .flatMap(List::stream)
-                    .distinct()
-                    .sorted()
-                    .toList(),
-                members.stream().sorted().toList()));
+            .formatted(witnessesByMember.keySet(), aheadOfAll, members.stream().sorted().toList()));
   }
 }

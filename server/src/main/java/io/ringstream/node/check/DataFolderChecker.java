@@ -1,5 +1,6 @@
 package io.ringstream.node.check;
 
+import io.ringstream.controller.client.Witness;
 import io.ringstream.directory.ForestFolders;
 import io.ringstream.forest.file.CorruptPageException;
 import io.ringstream.forest.file.ForestFileId;
@@ -44,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  * Verifies a node's data folder in one pass.
  *
  * <pre>
- * identity, cluster-id, plan, audit-mark, lock, probe, disk-ballast
+ * identity, cluster-id, plan, witness, audit-mark, lock, probe, disk-ballast
  * control/log/…                      a Raft log, its vote and its snapshot
  * history/orders/…, history/audit/…  settled jobs, and the audit log
  * shard-N/log/…, links/…, purged     the same, and the segments up to that snapshot
@@ -97,6 +98,7 @@ public final class DataFolderChecker {
         data.resolve("identity"),
         file -> identity = DataFolderIdentity.read(file),
         "If you are sure that the folder is this node's, delete that file and start the node.");
+    check(data.resolve(Witness.FILE), Witness::read, "Start the node: it repairs that.");
     check(data.resolve(ClusterId.FILE), ClusterId::read, "Start the node: it repairs that.");
     check(
         data.resolve("plan"),

@@ -82,6 +82,7 @@ public final class ConfigFile {
     List<NodeAddress> members = required(ConfigKey.MEMBERS, ConfigFile::members);
     NodeAddress self = required(ConfigKey.ID, id -> find(id, members));
     return new NodeConfig(
+        file,
         required(ConfigKey.CLUSTER, name -> name),
         self.id(),
         members,

@@ -7,6 +7,7 @@ import java.util.List;
 /**
  * A node's configuration.
  *
+ * @param file where these settings were read, and will be read again at the next start
  * @param cluster a name that all members share, and no other cluster
  * @param members this node, and the others that it knows of; at the first start, the founders
  * @param listen the address to bind
@@ -17,6 +18,7 @@ import java.util.List;
  *     although some of its peers are gone
  */
 public record NodeConfig(
+    Path file,
     String cluster,
     int id,
     List<NodeAddress> members,

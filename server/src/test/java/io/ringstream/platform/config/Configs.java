@@ -16,6 +16,7 @@ public final class Configs {
       Duration replaceAfter,
       Duration scrubEvery) {
     return new NodeConfig(
+        Path.of("node.conf"),
         cluster,
         id,
         members,
