@@ -102,7 +102,7 @@ paths:
       parameters:
         - name: Ringstream-Producer
           in: header
-          description: Who sends, in 1 to 128 bytes. Each token has its own, and each is remembered for a week after its last batch.
+          description: Who sends, in 1 to 128 bytes. Each token has its own. A batch that is sent again within a week of its saving never counts twice. A sender may take a new name at every start.
           schema: {type: string, minLength: 1, maxLength: 128}
         - name: Ringstream-Sequence
           in: header
