@@ -48,7 +48,12 @@ ran alternately, three times each, in a small driver like `FormatBenchmark`. The
 | JSON links, unchanged | 4.42, 3.91, 3.37 | 4.20, 3.48, 3.38 |
 
 Edges without times had become much slower, because every address was matched against the pattern for times.
-Short cells and addresses are now spared that.
+Two changes won back part of that. **Edge lists are still slower than in 0.2.1,** by about 10% with times and 30% without, going by the medians.
+
+| Change | With times | 0.2.1 beside it | Without times | 0.2.1 beside it |
+|---|---|---|---|---|
+| Addresses and short cells skip the pattern. | 1.05, 1.33, 1.42 | 1.89, 2.00, 1.74 | 1.59, 1.18, 1.35 | 2.57, 1.92, 2.66 |
+| Whole seconds skip decimal arithmetic, and numbers skip the lists of words. | 1.40, 1.42, 1.63 | 1.53, 2.15, 1.57 | 1.42, 1.35, 1.97 | 2.07, 1.91, 2.00 |
 
 ## What failed
 

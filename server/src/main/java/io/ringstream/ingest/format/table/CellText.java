@@ -2,6 +2,7 @@ package io.ringstream.ingest.format.table;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Longs;
 import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.field.TimestampParser;
 import java.math.BigDecimal;
@@ -13,6 +14,7 @@ public final class CellText {
   public static final String BARE_RETURN = "a line must end with LF or CRLF, and not with CR alone";
 
   private static final int SHOWN_CHARACTERS = 60;
+  private static final int DIGITS_OF_SECONDS = 10;
 
   private static final Set<String> NO_VALUE_IN_ANY_CASE =
       Set.of(
@@ -72,12 +74,13 @@ public final class CellText {
   /** Whether this is what some program writes in place of a value that it does not have. */
   public static boolean meansNoValue(String text) {
     return text.length() <= LONGEST_NO_VALUE
+        && !beginsWithDigit(text)
         && (NO_VALUE.contains(text) || NO_VALUE_IN_ANY_CASE.contains(Ascii.toLowerCase(text)));
   }
 
   /** Whether these two cells are a word such as "Total" and its number. */
   public static boolean isTotal(String label, String number) {
-    return !isNumber(label) && isNumber(number) && TOTAL.matcher(label).matches();
+    return !beginsWithDigit(label) && isNumber(number) && TOTAL.matcher(label).matches();
   }
 
   public static boolean isNumber(String text) {
@@ -92,11 +95,15 @@ public final class CellText {
   public static boolean looksLikeTime(String text) {
     // The pattern costs more than the rest of a row, so short cells and addresses are spared it.
     return text.length() >= "1/1/26".length()
-        && !(isNumber(text) && CharMatcher.is('.').countIn(text) > 2)
+        && !isLikeAnAddress(text)
         && LIKE_A_TIME.matcher(text.strip()).matches();
   }
 
   public static long timeMillis(String text) throws BadRecordException {
+    Long seconds = text.length() == DIGITS_OF_SECONDS ? Longs.tryParse(text) : null;
+    if (seconds != null) {
+      return 1000 * seconds; // The usual form needs no decimal arithmetic.
+    }
     if (text.isEmpty() || meansNoValue(text)) {
       throw new BadRecordException(
           "time is missing, as its cell is %s: fill it in, or send such rows without a column of times"
@@ -125,6 +132,19 @@ public final class CellText {
         .limit(SHOWN_CHARACTERS)
         .forEach(point -> start.appendCodePoint(Character.isISOControl(point) ? ' ' : point));
     return "'" + start + (start.length() < text.length() ? "...'" : "'");
+  }
+
+  private static boolean isLikeAnAddress(String text) {
+    int dots = 0;
+    for (int at = 0; at < text.length(); at++) {
+      char next = text.charAt(at);
+      if (next == '.') {
+        dots++;
+      } else if (next < '0' || next > '9') {
+        return false;
+      }
+    }
+    return dots > 2;
   }
 
   private static BadRecordException badTime(String cause, String text) {
