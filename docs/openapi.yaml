@@ -116,6 +116,19 @@ paths:
         - name: format
           in: query
           schema: {enum: [links, zeek, suricata, ocsf, ecs, csv, edges], default: links}
+        - name: columns
+          in: query
+          description: >-
+            What the columns of CSV or of an edge list hold. For a table without a header, list the
+            fields in order, with a dash for a column to ignore, as in `src,dst,-,time`. For a
+            header of unknown titles, name them, as in `src=User,dst=Host`.
+          schema: {type: string}
+        - name: separator
+          in: query
+          description: >-
+            What separates the cells of CSV. By default the header shows it, and a table without
+            one has commas.
+          schema: {enum: [comma, semicolon, tab, pipe, space]}
         - name: on_error
           in: query
           description: What an unreadable record does in the links format. Log formats skip it.
