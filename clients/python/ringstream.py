@@ -40,11 +40,14 @@ _MEMBERS = {
     "status": ("whole", "nodes"),
     "dry-runs": ("watermark", "would_drop"),
     "policies": ("policies",),
+    "clock": ("now",),
     "holds": ("holds",),
     "watches": ("watches",),
     "alerts": ("alerts",),
 }
 _JOBS = ("cuts", "mutes", "taggings")
+_CHANGES = ("PUT", "DELETE")
+_REVISION_ONLY = "?revision_only=true"
 
 
 class UnknownEntity(UserWarning):
@@ -346,6 +349,10 @@ class Client:
     def remove_policy(self, id):
         return self._call("DELETE", _path("policies", id))["policies"]
 
+    def confirm_time(self) -> str:
+        """Vouches for this machine's clock, so that waiting policies go on. Returns the cluster's time."""
+        return self._call("PUT", "/v1/clock", body=_encode({"now_millis": int(1000 * time.time())}))["now"]
+
     def holds(self):
         """The holds that are in force, by id."""
         return self._call("GET", "/v1/holds")["holds"]
@@ -491,7 +498,7 @@ if hasattr(os, "register_at_fork"):
 class _Nodes:
     """Takes a request from node to node until one serves it.
 
-    That is always safe: questions change nothing, cuts have ids, and batches have sequences.
+    That is always safe: questions change nothing, changes have revisions, and batches have sequences.
     """
 
     def __init__(self, urls, token, ca_file, timeout):
@@ -506,13 +513,41 @@ class _Nodes:
         self._untrusted = set()
         self._has_had_reply = False
         self._upload_seconds = 0
-        self._cluster_ahead = 0
 
     def call(self, method, target, body=None, headers=None):
         if len(body or b"") > _MAX_BODY_BYTES:  # A node may hang up before its refusal is read.
             detail = "A body may have 16 MiB. Send it in smaller parts."
             raise Refusal(413, {"code": "too_large", "detail": detail})
         deadline = time.monotonic() + self._timeout
+        if method in _CHANGES:
+            return self._change(method, target, body, deadline)
+        return self._retry(method, target, body, headers, deadline)
+
+    def _change(self, method: str, target: str, body: "bytes | None", deadline: float) -> dict:
+        """Sends a change with the revision of its subject, so that a try which arrives late undoes nothing.
+
+        If another change comes first, it starts over, unless a try may have been accepted before that.
+        """
+        key = {"Idempotency-Key": secrets.token_hex(16)}
+        while True:
+            try:
+                return self._retry(method, target, body, key | self._if_match(target, deadline), deadline)
+            except Refusal as refusal:
+                if refusal.status != 412 or refusal.is_in_doubt or time.monotonic() >= deadline:
+                    raise
+
+    def _if_match(self, target: str, deadline: float) -> dict[str, str]:
+        """Empty if the path has no revision, or the token may not read it and so not change it either."""
+        try:
+            revision = self._retry("GET", target.partition("?")[0] + _REVISION_ONLY, None, None, deadline)
+        except Refusal as refusal:
+            if not refusal.is_temporary:
+                return {}
+            refusal.is_in_doubt = False
+            raise
+        return {"If-Match": revision["etag"]}
+
+    def _retry(self, method: str, target: str, body: "bytes | None", headers: "dict | None", deadline: float) -> dict:
         backoff, has_had_doubt = 0.02, False
         while True:
             seconds = self._seconds_for(body or b"", deadline)
@@ -540,16 +575,12 @@ class _Nodes:
             connection.sock.settimeout(seconds)
             parts = body and (body[at : at + (1 << 16)] for at in range(0, len(body), 1 << 16))
             length = {"Content-Length": str(len(body))} if body else {}
-            if method in ("PUT", "DELETE"):
-                # It keeps a change that a proxy has held from undoing a newer one.
-                sent = max(0, int(1000 * (time.time() + self._cluster_ahead)))
-                headers = headers | {"Ringstream-Sent": str(sent)}
+            if method in _CHANGES:
+                headers = headers | {"Ringstream-Sent": str(int(1000 * time.time()))}
             # In parts, because the limit is on each write: an upload that moves is never cut off.
             path = url.path.rstrip("/") + target
             connection.request(method, path, parts, headers | length | self._headers)
             response = connection.getresponse()
-            if (told := response.getheader("Ringstream-Time", "")).isdecimal():
-                self._cluster_ahead = int(told[:15]) / 1000 - time.time()
             reply = _decode(response, _members_of(method, target))
             if reply is None or response.getheader("Ringstream-Slow"):
                 self._shunned_until[url] = time.monotonic() + _SHUN_SECONDS
@@ -563,7 +594,7 @@ class _Nodes:
             return response.status, wait, reply
         except (OSError, http.client.HTTPException) as silence:
             self._shunned_until[url] = time.monotonic() + _SHUN_SECONDS
-            if connection.sock and method in ("PUT", "DELETE"):
+            if connection.sock and method in _CHANGES:
                 # Otherwise the kernel would go on sending a change that a newer one may replace.
                 with contextlib.suppress(OSError):
                     no_linger = struct.pack("ii", 1, 0)
@@ -715,6 +746,8 @@ def _as_json(value):
 def _members_of(method, target):
     """The members by which a node's reply to this request is known."""
     collection, *id = target.partition("?")[0].split("/")[2:]
+    if target.endswith(_REVISION_ONLY):
+        return ("etag",)
     if (method, collection) == ("POST", "links"):
         return "watermark", "links"
     if (method, collection) == ("PUT", "watches"):

@@ -53,6 +53,12 @@ class Relay(http.server.BaseHTTPRequestHandler):
             self.end_headers()
             self.wfile.write(text)
 
+    def do_DELETE(self):
+        """Loses the reply to the first try, which follows the read of its revision."""
+        self.server.replies_to_lose = 2 if len(self.server.seen) == 1 else 0
+        self.do_GET()
+        self.server.after_delete()
+
     do_POST = do_GET
 
     def log_message(self, *_):
@@ -214,6 +220,29 @@ class ClientTest(unittest.TestCase):
 
         self.assertEqual([status for _, status in relay.seen].count(200), 3)
         self.assertEqual(self.client.summary()["links"], before + 1)
+
+    def test_a_change_whose_reply_is_lost_succeeds_but_undoes_no_newer_one(self):
+        self.addCleanup(self.client.lift_hold, "lost")
+
+        def lift(after_delete):
+            self.client.set_hold("lost", "false")
+            relay = self.relay()
+            relay.after_delete = after_delete
+            Client(f"http://127.0.0.1:{relay.server_port}").lift_hold("lost")
+
+        lift(lambda: None)
+        self.assertNotIn("lost", self.client.holds())
+        with self.assertRaises(Refusal) as conflict:
+            lift(lambda: self.client.set_hold("lost", "false"))
+        self.assertEqual((conflict.exception.status, conflict.exception.is_in_doubt), (412, True))
+        self.assertIn("lost", self.client.holds())
+
+    def test_a_wrong_clock_neither_cuts_by_age_nor_confirms_the_time(self):
+        with unittest.mock.patch("time.time", return_value=time.time() - 3600):
+            with self.assertRaisesRegex(Refusal, "depends on the time"):
+                self.client.cut("early", "time < now - duration('720h')")
+            self.assertRaises(Refusal, self.client.confirm_time)
+        self.assertRegex(self.client.confirm_time(), "Z$")
 
     def test_a_node_that_says_it_is_slow_is_avoided(self):
         relay = self.relay()

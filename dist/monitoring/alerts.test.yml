@@ -228,3 +228,13 @@ tests:
         exp_alerts:
           - exp_labels: {job: ringstream, instance: a, severity: warning}
             exp_annotations: {summary: "A node spends over a quarter of its time collecting garbage."}
+  - interval: 1m
+    input_series:
+      - {series: 'ringstream_policies_waiting{job="ringstream",instance="a"}', values: '0x5 1x20'}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: RingstreamPolicyWaiting}
+      - eval_time: 12m
+        alertname: RingstreamPolicyWaiting
+        exp_alerts:
+          - exp_labels: {job: ringstream, severity: warning}
+            exp_annotations: {summary: "A policy deletes nothing, and the status says why. If it waits for the time, run: ringstream clock confirm"}

@@ -97,6 +97,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "Senders have used half of the producer names that a shard accepts."}
+      - alert: RingstreamPolicyWaiting
+        expr: max by (job) (ringstream_policies_waiting) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A policy deletes nothing, and the status says why. If it waits for the time, run: ringstream clock confirm"}
       - alert: RingstreamCutFailed
         expr: max by (job) (delta(ringstream_cuts{state="failed"}[1h])) > 0
         labels: {severity: warning}

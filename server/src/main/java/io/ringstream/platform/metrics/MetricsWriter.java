@@ -76,6 +76,7 @@ public final class MetricsWriter {
     page.put(Metric.CLUSTER_WATERMARK, status.watermark());
     page.putTotal(Metric.CLUSTER_LINKS_SAVED_TOTAL, status.linksSaved());
     page.put(Metric.CLUSTER_THROTTLED, status.throttled());
+    page.put(Metric.POLICIES_WAITING, status.waitingPolicies().size());
     page.put(
         Metric.CLUSTER_REPLICAS_MISSING,
         status.shards().stream().mapToLong(shard -> shard.members().size() - shard.copies()).sum());
