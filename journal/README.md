@@ -61,6 +61,8 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [The head avoids replicas that fail slowly](sources.md) | Yes | Tests |
 | [A third node relays requests round a broken connection](detours.md) | Yes | Before and after |
 | [Work moves off a node that is slow but alive](slow-nodes.md) | Yes | Before and after |
+| [A change states the revision that its client has read](revisions.md) | Yes | Tests |
+| [Policies wait until an outside clock confirms the time](confirming-the-time.md) | Yes | Tests |
 
 ## Load
 

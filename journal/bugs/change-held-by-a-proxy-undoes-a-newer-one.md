@@ -1,5 +1,7 @@
 # A change that a proxy held undid a newer one
 
+**Superseded** by [revisions](../revisions.md).
+
 - **Found by:** the project's own review of [the fix for requests that the network held](request-held-by-the-network-lifts-a-newer-hold.md)
 - **How it showed:** A proxy held a `DELETE` of a hold. The client gave up, the hold was set anew, and the proxy then sent the request over a new connection. It lifted the hold.
 - **Cause:** A node knew a request's age only from the silence on its connection.

@@ -1,5 +1,7 @@
 # A hold that was confirmed over an idle connection was lifted by an older request
 
+**Superseded** by [revisions](../revisions.md).
+
 **Found by:** an independent test of [the fix for requests that the network held](request-held-by-the-network-lifts-a-newer-hold.md).
 
 **How it showed:** A client gave up on a `DELETE`, set the hold again over an idle connection to another node, and got 200. The old request then lifted the hold.

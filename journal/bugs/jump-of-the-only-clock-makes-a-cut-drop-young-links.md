@@ -1,5 +1,7 @@
 # A jump of the only clock, or of most clocks, made a cut by age drop young links
 
+**Superseded in part** by [confirming the time](../confirming-the-time.md).
+
 - **Found by:** the review of [the fix for one wrong clock](wrong-clock-deletes-held-links.md)
 - **How it showed:** The clock of a cluster of one jumped 40 days ahead, and its schedule dropped links that were seconds old. After a jump back, new links were saved as old ones.
 - **Cause:** A majority of clocks was believed, whatever they had said a moment before.

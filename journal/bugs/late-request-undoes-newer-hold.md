@@ -1,5 +1,7 @@
 # Requests that a paused node held undid newer changes
 
+**Superseded in part** by [revisions](../revisions.md). The fence stands, without its margin of a second.
+
 - **Found by:** an independent test of deletion
 - **How it showed:** Clients sent to a paused node, hung up, and made newer changes through another. When the node woke, an old
   DELETE lifted the newer hold, and a cut dropped 100 held links. A mute, a policy, a webhook prefix and a revoked admin token

@@ -1,5 +1,7 @@
 # A request that a short partition held back lifted a newer hold
 
+**Superseded** by [revisions](../revisions.md).
+
 **Found by:** an independent test of the clients.
 
 **How it showed:** A client lost one node for nine seconds. It hung up on its `DELETE`, repeated that elsewhere, and set the hold anew. When the network healed, its kernel delivered the old request. The hold was lifted, and a cut dropped 100 held links.

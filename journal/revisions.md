@@ -1,0 +1,35 @@
+# A change states the revision that its client has read
+
+- **Decision:** Changes use compare-and-set through `If-Match`, and the controller replicates the revisions. Nothing estimates how long a request was on its way to a node.
+- **Stands:** Yes.
+- **Evidence:** Tests. The other options were reasoned about, and not built.
+- **Repeat it:** `bin/mvn verify -pl harness -am -Dtest=RevisionsTest -Dsurefire.failIfNoSpecifiedTests=false -Dfailsafe.failIfNoSpecifiedTests=false -Dit.test=RevisionsIT`
+
+## The problem
+
+Version 0.2.1 ordered changes by their estimated age, with margins of 0.5, 1 and 4.5 seconds. A test had a proxy hold `hold lift`, ended the command after a second,
+and set the hold again with another token. The old request then lifted the hold, and a cut dropped 100 of 100 held links. Each of three earlier fixes had left a smaller window of this kind.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| Smaller margins | A window remains, and a flood of changes to a stolen token can prevent its revocation. |
+| A hash of the content as the revision | Setting a hold again as it stands would not stop the late lift. |
+| Revisions in the leader's memory | This was the first plan, because the fence already has such a table. After an election every revision is unknown. A client must then either report a false conflict, or read again and perhaps undo a newer change. |
+| Revisions in the cluster's metadata | Every change that changes nothing would send new metadata to all nodes. |
+| Revisions in the controller's log, beside the metadata | Chosen. A change costs one more read, and is logged even if it changes nothing. |
+
+## The details
+
+**A retry needs a key.** If the reply to a change is lost, its retry finds that the revision has moved. So the table also holds a hash of the last change's `Idempotency-Key`, and lets that change through again.
+If another change came after it, the retry gets 412, which is a true conflict. A node that repeats a request to the controller turns such a 412 into 503, so that its client knows of the doubt.
+
+**The libraries read again after a 412,** but only if no try can have been accepted and their caller still waits. Two programs that order the same cut at once therefore both succeed, as they did before. The console shows the conflict instead.
+
+**The table holds 10,000 subjects.** The obvious revision of a forgotten subject is the highest forgotten number. But that moves with every new job once the table is full, which would give false conflicts.
+So a revision is a point in one sequence of all changes, and a read never gives a point that is more than 5,000 changes old.
+
+**`revision_only=true` exists because a watch can have 12 MiB of names,** and reading those is rationed. `HEAD` would do too, but its refusals have no body by which a client can tell a node from a proxy.
+
+**A refusal does not move a revision.** So cancelling a job that has not arrived yet, which gets 404, does not stop an order that a proxy still holds. The estimate of age did stop that, outside its margins. The fence still stops one that a node holds.
