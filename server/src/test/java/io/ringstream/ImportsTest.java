@@ -48,6 +48,7 @@ class ImportsTest {
             "..directory",
             "..job",
             "..metadata",
+            "..migration",
             "..watch")
         .check(PRODUCT);
   }

@@ -224,8 +224,8 @@ class BackupIT {
     long second = Instant.now().getEpochSecond() + 10;
     String keep = "int(now) + %d > 0".formatted(Long.MAX_VALUE - second + 1);
     assertThat(client.send(Request.put("/v1/holds/h", Map.of("keep", keep))).isSuccess()).isTrue();
-    Request byOldCommand = Request.get("/v1/backup").header("User-Agent", "Java-http-client/25");
-    assertThat(client.send(byOldCommand).toString()).contains("an older command");
+    Request byOldCommand = Request.get("/v1/backup");
+    assertThat(client.send(byOldCommand).toString()).contains("Upgrade the command");
     backup(old).requireSuccess();
     LocalCluster fresh = clusters.start(ClusterSpec.ofNodes(1));
     Await.until("that second", Instant::now, now -> now.getEpochSecond() > second);
@@ -240,7 +240,10 @@ class BackupIT {
   void pagesIgnoreWhatComesAfterTheirWatermarkUntilACutOvertakesThem() {
     Client client = clusters.start(ClusterSpec.ofNodes(1)).client();
     client.save(Handmade.lines(10, i -> Handmade.line("a", "b" + i)));
-    Backup point = client.send(Request.get("/v1/backup")).as(Backup.class);
+    Backup point =
+        client
+            .send(Request.get("/v1/backup").header(Backup.FORMAT_HEADER, Backup.FORMAT))
+            .as(Backup.class);
     Backup.Page before = page(client, point).as(Backup.Page.class);
 
     client.save(Handmade.line("a", "late"));

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.AfterEachCallback;
@@ -52,11 +53,12 @@ public final class Clusters implements BeforeEachCallback, AfterEachCallback, Af
   }
 
   /** Starts the cluster in a folder that {@code fill} has given its settings and data. */
-  public LocalCluster reopen(ClusterSpec spec, PortBlock ports, Consumer<Path> fill)
+  public LocalCluster reopen(
+      ClusterSpec spec, PortBlock ports, Set<Integer> absent, Consumer<Path> fill)
       throws IOException {
     Path dir = Files.createTempDirectory(Files.createDirectories(HOME), "cluster-");
     fill.accept(dir.toAbsolutePath());
-    LocalCluster cluster = LocalCluster.reopen(spec, dir, ports);
+    LocalCluster cluster = LocalCluster.reopen(spec, dir, ports, absent);
     running.add(cluster);
     return cluster;
   }

@@ -11,34 +11,34 @@ import io.ringstream.harness.http.Request;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Opens what release 0.2.0 left for {@code src/test/fixtures/record-crash.py}: a node that lags, a
- * cut and a tagging that are not purged, a tagging that runs, and a cut and a mute behind it.
+ * Opens what releases 0.2.0 and 0.2.1 left for {@code src/test/fixtures/record-crash.py}: a node
+ * that lags, a cut and a tagging that are not purged, a tagging that runs, and a cut and a mute
+ * behind it.
  */
 class CrashUpgradeIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
 
-  @TempDir static Path files;
-  private static RecordedRelease release;
+  @TempDir Path files;
 
-  @BeforeAll
-  static void unpack() throws IOException {
-    release = RecordedRelease.unpack("0.2.0-crashed", 11_200, files);
-  }
-
-  @Test
-  void theJobsEndAsTheyDidUnderTheirOwnReleaseAndTheWatchGoesOn() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"0.2.0-crashed, 11200, true", "0.2.1-crashed, 22600, false"})
+  void theJobsEndAsTheyDidUnderTheirOwnReleaseAndTheWatchGoesOn(
+      String name, int basePort, boolean isRebuilt) throws Exception {
+    RecordedRelease release = RecordedRelease.unpack(name, basePort, files);
     LocalCluster cluster = release.open(clusters);
     Client client = cluster.client();
 
     Await.until("the last mute", client::summary, summary -> summary.mutes().contains("last"));
     client.awaitCut("last", Job::purged);
-    assertThat(client.awaitCut(RecordedRelease.REBUILD, Job::purged).dropped()).isZero();
+    if (isRebuilt) {
+      assertThat(RecordedRelease.awaitRebuild(client).dropped()).isZero();
+    }
     release.replay(cluster, "graph", Set.of("watermark"));
     // How many links were left is an estimate.
     release.replay(cluster, "cluster", Set.of("watermark", "kept"));
@@ -53,8 +53,10 @@ class CrashUpgradeIT {
         "domain:later.example"::equals);
   }
 
-  @Test
-  void theBackupRestoresWithTheSameAnswers() {
+  @ParameterizedTest
+  @CsvSource({"0.2.0-crashed, 11200", "0.2.1-crashed, 22600"})
+  void theBackupRestoresWithTheSameAnswers(String name, int basePort) throws IOException {
+    RecordedRelease release = RecordedRelease.unpack(name, basePort, files);
     LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(1));
 
     release.restoreInto(cluster);

@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.ringstream.api.Job;
 import io.ringstream.api.Json;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.cluster.PortBlock;
+import io.ringstream.harness.http.Await;
+import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Reply;
 import io.ringstream.harness.http.Request;
 import java.io.IOException;
@@ -29,7 +32,7 @@ import java.util.Set;
  * @param basePort the stored metadata holds the members' addresses
  */
 record RecordedRelease(Path files, JsonNode recorded, int basePort) {
-  static final String REBUILD = "rebuild-after-upgrade";
+  private static final String REBUILD = "rebuild-after-upgrade~";
 
   private static final int NODES = 3;
 
@@ -43,11 +46,30 @@ record RecordedRelease(Path files, JsonNode recorded, int basePort) {
 
   /** Starts nodes on copies of the folders, which {@code check} must find sound. */
   LocalCluster open(Clusters clusters) throws IOException, InterruptedException {
+    return open(clusters, Set.of(), "");
+  }
+
+  /** The same, without starting the absent nodes, and with further lines of settings. */
+  LocalCluster open(Clusters clusters, Set<Integer> absent, String moreSettings)
+      throws IOException, InterruptedException {
     for (int node = 0; node < NODES; node++) {
       Script.run("check", "--data", files.resolve("cluster/node-" + node + "/data"))
           .requireSuccess();
     }
-    return clusters.reopen(ClusterSpec.ofNodes(NODES), awaitPorts(), this::install);
+    return clusters.reopen(
+        ClusterSpec.ofNodes(NODES), awaitPorts(), absent, dir -> install(dir, moreSettings));
+  }
+
+  /** Waits until the cut with which the upgrade builds the groups again is purged. */
+  static Job awaitRebuild(Client client) {
+    return Await.until(
+            "the rebuild",
+            () ->
+                client.cuts().stream()
+                    .filter(cut -> cut.id().startsWith(REBUILD) && cut.purged())
+                    .findFirst(),
+            Optional::isPresent)
+        .orElseThrow();
   }
 
   void restoreInto(LocalCluster cluster) {
@@ -66,9 +88,9 @@ record RecordedRelease(Path files, JsonNode recorded, int basePort) {
     throw new IllegalStateException("The ports from " + basePort + " stay in use");
   }
 
-  private void install(Path dir) {
+  private void install(Path dir, String moreSettings) {
     try {
-      String settings = Files.readString(files.resolve("cluster/node-0/node.conf"));
+      String settings = Files.readString(files.resolve("cluster/node-0/node.conf")) + moreSettings;
       var nodes = new ArrayList<Map<String, Object>>();
       for (int id = 0; id < NODES; id++) {
         Path node = dir.resolve("node-" + id);
@@ -122,7 +144,7 @@ record RecordedRelease(Path files, JsonNode recorded, int basePort) {
     } else if (then.isArray()) {
       // The audit log may have grown, and the upgrade may have ordered one cut.
       if (!where.matches("GET /v1/audit \\.\\w+")) {
-        int added = now.path(then.size()).path("id").asText().equals(REBUILD) ? 1 : 0;
+        int added = now.path(then.size()).path("id").asText().startsWith(REBUILD) ? 1 : 0;
         assertThat(now.size()).as("length of " + where).isEqualTo(then.size() + added);
       }
       for (int index = 0; index < then.size(); index++) {

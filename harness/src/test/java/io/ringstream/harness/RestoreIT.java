@@ -99,8 +99,8 @@ class RestoreIT {
     assertThat(fresh.client().summary().links()).isEqualTo(2);
     assertThat(restored.output()).contains("lacks the tag case of the tagging t");
     restored.requireSuccess();
-    Request byOldCommand = Request.get("/v1/backup").header("User-Agent", "Java-http-client/25");
-    assertThat(old.client().send(byOldCommand).toString()).contains("an older command");
+    Request byOldCommand = Request.get("/v1/backup");
+    assertThat(old.client().send(byOldCommand).toString()).contains("Upgrade the command");
   }
 
   /** As a page of a backup, which saves five hundred taggings. */

@@ -9,7 +9,6 @@ import io.ringstream.api.Refusal;
 import io.ringstream.api.Roll;
 import io.ringstream.api.Status;
 import io.ringstream.controller.client.ClusterClock;
-import io.ringstream.controller.job.InheritedJobs;
 import io.ringstream.controller.job.JobLogger;
 import io.ringstream.controller.job.JobScheduler;
 import io.ringstream.controller.protocol.ControllerMessages.AddNode;
@@ -107,7 +106,7 @@ final class ActiveController implements CommitBatcher.Listener {
   private final EventLoop loop;
   private final SecurityConfig security;
   private final InstantSource calendar;
-  private final JobAndAuditArchive archive;
+  private final BiConsumer<NextControllerState, NodeLiveness> migration;
   private final CommitBatcher rounds;
   private final NodeLiveness liveness;
   private final FailureDetector detector;
@@ -139,12 +138,12 @@ final class ActiveController implements CommitBatcher.Listener {
       NodeConfig config,
       long startedMillis,
       ClusterClock calendar,
-      JobAndAuditArchive archive,
+      BiConsumer<NextControllerState, NodeLiveness> migration,
       WatchEnvironment watchEnvironment) {
     this.security = config.security();
     this.calendar = calendar;
     this.timeGuard = new TimeGuard(calendar);
-    this.archive = archive;
+    this.migration = migration;
     int shards = requireNonNull(machine.state()).metadata().shards().size();
     this.self = endpoint.self();
     this.tenureId = watchEnvironment.random().nextLong();
@@ -438,7 +437,9 @@ final class ActiveController implements CommitBatcher.Listener {
   /** The floor includes the reports that have been counted, and are yet to be committed. */
   CompletableFuture<LogEntryId> floor(ReadFloor request) {
     progressFence.noteOpened(request);
-    return rounds.afterNextRound(state -> state.ledger().acknowledged().get(request.shard()));
+    return rounds.afterNextRound(
+        state ->
+            ShardQuorumRecovery.entryToApply(liveness, state, request.shard(), request.node()));
   }
 
   CompletableFuture<Status> status(GetStatus asker) {
@@ -463,7 +464,7 @@ final class ActiveController implements CommitBatcher.Listener {
           .ifPresent(
               time -> pendingState.revise(metadata.withUpgradedMillis(Math.max(1, time.millis()))));
     }
-    InheritedJobs.takeOver(pendingState, archive, calendar.millis());
+    migration.accept(pendingState, liveness);
     pendingState.advance(reported);
   }
 

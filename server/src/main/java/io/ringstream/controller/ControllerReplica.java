@@ -48,6 +48,8 @@ import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.AuditEntryBuilder;
 import io.ringstream.controller.state.ControllerStateMachine;
+import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.ReplicaPlacement;
@@ -68,6 +70,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -94,10 +97,11 @@ public final class ControllerReplica {
   private final Supplier<Label> newKey;
   private final WatchEnvironment watches;
   private final RaftReplicaHandle<Boolean, ControllerStateMachine> replicaHandle;
+  private final BiConsumer<NextControllerState, NodeLiveness> migration;
   private final SoleMemberGuard soleMemberGuard;
   private final WitnessCheck witnesses;
   private @Nullable ActiveController activeController;
-  private volatile Supplier<List<String>> policyWarnings = List::of;
+  private volatile Supplier<List<String>> moreWarnings = List::of;
   private volatile BooleanSupplier isUnreachable = () -> false;
   private boolean mayFound;
   private boolean asking;
@@ -113,7 +117,9 @@ public final class ControllerReplica {
       ControllerClient client,
       ClusterClock calendar,
       Supplier<Label> newKey,
-      WatchEnvironment watches) {
+      WatchEnvironment watches,
+      BiConsumer<NextControllerState, NodeLiveness> migration) {
+    this.migration = migration;
     this.calendar = calendar;
     this.config = config;
     this.startedMillis = endpoint.loop().nowMillis();
@@ -237,15 +243,17 @@ public final class ControllerReplica {
         request ->
             activeController()
                 .status(request)
-                .thenApply(status -> status.withMoreWarnings(policyWarnings.get())));
+                .thenApply(status -> status.withMoreWarnings(moreWarnings.get())));
     endpoint.loop().every(CHECK_EVERY_MILLIS, this::check);
     endpoint.loop().afterEvery(config.scrubEvery().toMillis(), replicaHandle::scrub);
     endpoint.loop().afterEvery(config.scrubEvery().toMillis(), metadataCache::scrub);
   }
 
-  /** Policies run beside the active controller, whose status includes their warnings. */
-  public void reportPolicyWarnings(Supplier<List<String>> warnings) {
-    policyWarnings = warnings;
+  /**
+   * Policies and the migration run beside the active controller, whose status has their warnings.
+   */
+  public void reportWarnings(Supplier<List<String>> warnings) {
+    moreWarnings = warnings;
   }
 
   /**
@@ -416,7 +424,7 @@ public final class ControllerReplica {
               config,
               startedMillis,
               calendar,
-              metadataCache.archive(),
+              migration,
               watches);
     }
   }

@@ -162,11 +162,9 @@ public final class JobService implements ClusterApi.Jobs {
       JobSpec spec, Author author, @Nullable PolicyDecision decision) {
     return onceMoreIfBehind(
         () -> {
-          Map<String, String> holds =
-              spec.kind() == Job.Kind.CUT
-                  ? StoredHold.predicates(metadataCache.metadata().holds())
-                  : Map.of();
-          return compileHolds(holds.values(), spec.atMillis())
+          Map<String, StoredHold> holds =
+              spec.kind() == Job.Kind.CUT ? metadataCache.metadata().holds() : Map.of();
+          return compileHolds(holds, null, spec.atMillis())
               .thenCompose(
                   held ->
                       one(
@@ -175,7 +173,7 @@ public final class JobService implements ClusterApi.Jobs {
                           earlier ->
                               new SubmitJob(
                                   spec.sparing(held.orElse(null)),
-                                  holds,
+                                  StoredHold.predicates(holds),
                                   earlier,
                                   author,
                                   decision)));
@@ -197,11 +195,16 @@ public final class JobService implements ClusterApi.Jobs {
                     : failedFuture(failure));
   }
 
-  /** What the holds spare from a cut that is submitted at that time, if there are any. */
+  /**
+   * What the holds and {@code spared} keep from a cut that is submitted at that time, if anything.
+   */
   private CompletableFuture<Optional<Formula>> compileHolds(
-      Collection<String> holds, long nowMillis) {
-    CompletableFuture<List<Formula>> all = completedFuture(List.of());
-    for (String keep : holds) {
+      Map<String, StoredHold> holds, @Nullable String spared, long nowMillis) {
+    CompletableFuture<List<Formula>> all =
+        completedFuture(
+            holds.values().stream().flatMap(hold -> Stream.ofNullable(hold.alsoKeeps())).toList());
+    Collection<String> predicates = StoredHold.predicates(holds).values();
+    for (String keep : Stream.concat(predicates.stream(), Stream.ofNullable(spared)).toList()) {
       all =
           all.thenCompose(
               earlier ->
@@ -340,12 +343,7 @@ public final class JobService implements ClusterApi.Jobs {
                     .thenCompose(
                         present ->
                             holdsAt(present)
-                                .thenApply(
-                                    holds ->
-                                        Stream.concat(
-                                                holds.values().stream(), Stream.ofNullable(spared))
-                                            .toList())
-                                .thenCompose(holds -> compileHolds(holds, now))
+                                .thenCompose(holds -> compileHolds(holds, spared, now))
                                 .thenCompose(
                                     held ->
                                         countMatchesAll(
@@ -356,13 +354,11 @@ public final class JobService implements ClusterApi.Jobs {
                                             spared != null))));
   }
 
-  private CompletableFuture<Map<String, String>> holdsAt(ReadResponse present) {
+  private CompletableFuture<Map<String, StoredHold>> holdsAt(ReadResponse present) {
     ClusterMetadata metadata = metadataCache.metadata();
     return metadata.version() >= present.metadataVersion()
-        ? completedFuture(StoredHold.predicates(metadata.holds()))
-        : controller
-            .call(new ListHolds(), TIMEOUT_MILLIS)
-            .thenApply(list -> StoredHold.predicates(list.holds()));
+        ? completedFuture(metadata.holds())
+        : controller.call(new ListHolds(), TIMEOUT_MILLIS).thenApply(HoldList::holds);
   }
 
   private CompletableFuture<Findings> countMatchesAll(

@@ -11,9 +11,7 @@ import io.ringstream.platform.codec.StoredFormat;
 import io.ringstream.platform.config.MemoryBudget;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.rpc.RpcException;
-import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.ZoneOffsets;
-import io.ringstream.predicate.ZonePinner;
 import io.ringstream.predicate.eval.LinkPredicate;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -50,9 +48,10 @@ import org.jspecify.annotations.Nullable;
  *     as received then; 0 until the controller has heard the members' clocks
  * @param failedTaggings the numbers of those that nobody has ordered again or dismissed yet
  * @param retiredFailures those of them that an earlier release had retired, in a short form
- * @param inheritedZones the rules of the time zones that the jobs of earlier releases only name;
- *     null until the controller has taken those jobs over
- * @param inheritedJobs how many of the first jobs had ended by then
+ * @param inheritedZones the rules of the time zones that jobs from before 0.2.1 only name, or null
+ *     in metadata from before 0.2.1. Only the migration reads it.
+ * @param inheritedJobs how many of the first jobs ended before 0.2.1. Only the migration reads it.
+ * @param migration what became of the jobs from before 0.3
  */
 @StoredFormat
 @MovedFields(
@@ -79,7 +78,8 @@ public record ClusterMetadata(
     List<Integer> failedTaggings,
     List<JobRecord> retiredFailures,
     @Nullable Map<String, ZoneOffsets> inheritedZones,
-    int inheritedJobs) {
+    int inheritedJobs,
+    Migration migration) {
 
   /** The number of the controller's group; each shard's group has the shard's number. */
   public static final int CONTROLLER_GROUP = -1;
@@ -99,6 +99,7 @@ public record ClusterMetadata(
     slow = slow == null ? List.of() : slow;
     featureLevel = Math.max(featureLevel, FeatureLevels.FIRST);
     FeatureLevels.SUPPORTED.require(featureLevel);
+    migration = Objects.requireNonNullElse(migration, Migration.NOT_BEGUN);
   }
 
   /** A new cluster: one shard for each founder, led by it and replicated to the next two. */
@@ -128,7 +129,8 @@ public record ClusterMetadata(
         List.of(),
         List.of(),
         Map.of(),
-        0);
+        0,
+        Migration.NONE);
   }
 
   public static ReplicaPlacement foundingPlacement(List<NodeAddress> founders, int first) {
@@ -328,7 +330,7 @@ public record ClusterMetadata(
     var inForce = new LinkedHashMap<String, JobRecord>();
     for (JobRecord job : jobs(0, jobsThrough)) {
       if (job.counts() && job.kind() == Job.Kind.MUTE) {
-        inForce.put(job.spec().id(), job);
+        inForce.put(job.spec().id(), migration.muteAfter(jobsThrough, job));
       } else if (job.counts() && job.kind() == Job.Kind.UNMUTE) {
         inForce.remove(job.spec().id());
       }
@@ -385,6 +387,7 @@ public record ClusterMetadata(
           copy.jobs = List.of();
           copy.failedTaggings = List.of();
           copy.retiredFailures = List.of();
+          copy.migration = migration.withoutPredicates();
           copy.holds = Map.of();
           copy.policies = Map.of();
         });
@@ -496,15 +499,21 @@ public record ClusterMetadata(
     return edit(copy -> copy.inheritedJobs = jobs);
   }
 
-  /** How many of the first jobs ended under an earlier release. */
-  public int jobsEndedBeforeUpgrade() {
-    return inheritedZones == null ? endedJobs() : inheritedJobs;
+  public ClusterMetadata withMigration(Migration next) {
+    return edit(copy -> copy.migration = next);
   }
 
-  /** A stored job's formula or holds, with the same meaning on every node. */
-  public LinkPredicate predicateOf(Formula stored) {
-    return LinkPredicate.of(
-        ZonePinner.pin(stored, Objects.requireNonNullElse(inheritedZones, Map.of())));
+  /** How many of the first jobs only the migration applies to stored links. */
+  public int migratedJobs() {
+    return migration.hasBegun() ? migration.jobs() : endedJobs();
+  }
+
+  /** The position before which those jobs could touch that shard's links. */
+  public long migratedEnd(int shard) {
+    if (!migration.hasBegun()) {
+      return lastDone(endedJobs()).map(job -> job.positions()[shard]).orElse(0L);
+    }
+    return shard < migration.ends().size() ? migration.ends().get(shard) : 0;
   }
 
   public ClusterMetadata withUpgradedMillis(long millis) {

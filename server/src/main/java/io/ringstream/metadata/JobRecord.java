@@ -73,6 +73,10 @@ public record JobRecord(
     return new JobRecord(number, spec, scope, positions, next);
   }
 
+  public JobRecord with(JobSpec other) {
+    return new JobRecord(number, other, scope, positions, state);
+  }
+
   public Job.Kind kind() {
     return spec.kind();
   }

@@ -63,6 +63,11 @@ public record JobSpec(
         kind, id, predicate, formula, tag, by, atMillis, shorter, maxDropped, firstTry, zones);
   }
 
+  public JobSpec withFormula(Formula other) {
+    return new JobSpec(
+        kind, id, predicate, other, tag, by, atMillis, held, maxDropped, firstTry, heldZones);
+  }
+
   public JobSpec repeating(int first) {
     return new JobSpec(
         kind, id, predicate, formula, tag, by, atMillis, held, maxDropped, first, heldZones);

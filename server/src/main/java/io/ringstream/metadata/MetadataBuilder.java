@@ -31,6 +31,7 @@ final class MetadataBuilder {
   List<JobRecord> retiredFailures;
   @Nullable Map<String, ZoneOffsets> inheritedZones;
   int inheritedJobs;
+  Migration migration;
 
   MetadataBuilder(ClusterMetadata from) {
     version = from.version();
@@ -54,6 +55,7 @@ final class MetadataBuilder {
     retiredFailures = from.retiredFailures();
     inheritedZones = from.inheritedZones();
     inheritedJobs = from.inheritedJobs();
+    migration = from.migration();
   }
 
   void place(int group, ReplicaPlacement placement) {
@@ -88,6 +90,7 @@ final class MetadataBuilder {
         failedTaggings,
         retiredFailures,
         inheritedZones,
-        inheritedJobs);
+        inheritedJobs,
+        migration);
   }
 }

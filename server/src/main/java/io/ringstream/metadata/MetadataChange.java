@@ -41,6 +41,8 @@ public sealed interface MetadataChange {
 
   record UpgradeTime(long millis) implements MetadataChange {}
 
+  record MigrationState(Migration migration) implements MetadataChange {}
+
   record InheritedJobs(@Nullable Map<String, ZoneOffsets> zones, int count)
       implements MetadataChange {}
 }

@@ -81,6 +81,7 @@ public final class MetadataChanges {
       case MetadataChange.Policy it -> next.policies = with(next.policies, it.id(), it.policy());
       case MetadataChange.Tokens it -> next.accessTokens = it.tokens();
       case MetadataChange.UpgradeTime it -> next.upgradedMillis = it.millis();
+      case MetadataChange.MigrationState it -> next.migration = it.migration();
       case MetadataChange.InheritedJobs it -> {
         next.inheritedZones = it.zones();
         next.inheritedJobs = it.count();
@@ -105,6 +106,7 @@ public final class MetadataChanges {
     compareWhole(it -> new MetadataChange.Tokens(it.accessTokens()));
     compareWhole(it -> new MetadataChange.UpgradeTime(it.upgradedMillis()));
     compareWhole(it -> new MetadataChange.InheritedJobs(it.inheritedZones(), it.inheritedJobs()));
+    compareWhole(it -> new MetadataChange.MigrationState(it.migration()));
     return found;
   }
 

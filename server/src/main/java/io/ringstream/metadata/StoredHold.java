@@ -6,6 +6,7 @@ import io.ringstream.predicate.ZonePinner;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A hold, and who set it when.
@@ -13,9 +14,22 @@ import java.util.TreeMap;
  * @param keep the predicate as it was written. It is compiled for each cut, with that cut's time.
  * @param bytes about how much it adds to each cut
  * @param cancelled the ids of the cuts that setting it cancelled, for the reply to a retry
+ * @param alsoKeeps further links that it keeps, because it kept them before an upgrade
  */
 public record StoredHold(
-    String keep, int bytes, String by, long sinceMillis, List<String> cancelled) {
+    String keep,
+    int bytes,
+    String by,
+    long sinceMillis,
+    List<String> cancelled,
+    @Nullable Formula alsoKeeps) {
+  public StoredHold(String keep, int bytes, String by, long sinceMillis, List<String> cancelled) {
+    this(keep, bytes, by, sinceMillis, cancelled, null);
+  }
+
+  public StoredHold alsoKeeping(Formula more) {
+    return new StoredHold(keep, bytes, by, sinceMillis, cancelled, more);
+  }
 
   /** A cut has the rules of each time zone once, so those count for no hold. */
   public static int bytesOf(String keep, Formula formula) {

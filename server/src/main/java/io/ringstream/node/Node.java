@@ -28,6 +28,8 @@ import io.ringstream.job.PolicyRunner;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.Forest;
 import io.ringstream.metadata.MetadataCache;
+import io.ringstream.migration.ClusterMigration;
+import io.ringstream.migration.LocalMigrations;
 import io.ringstream.model.Label;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.loop.EventLoops;
@@ -93,6 +95,7 @@ public final class Node implements ClusterApi {
     this.controller = new ControllerClient(config, main, metadataCache);
     world.peers().identify(metadataCache::clusterId, this::refuseFolder);
     metadataCache.watch(loops.main(), it -> world.peers().requireFeatureLevel(it.featureLevel()));
+    var migration = new ClusterMigration(main, metadataCache, clock, config.replaceAfter());
     this.replicaHandle =
         new ControllerReplica(
             config,
@@ -105,7 +108,8 @@ public final class Node implements ClusterApi {
             clock,
             () -> new Label(random.nextLong(), random.nextLong()),
             new WatchEnvironment(
-                new WatchedNameLookup(main, metadataCache), world.webhooks(), random));
+                new WatchedNameLookup(main, metadataCache), world.webhooks(), random),
+            migration::reconcile);
     this.shards =
         new LocalShardReplicas(
             config,
@@ -118,7 +122,8 @@ public final class Node implements ClusterApi {
             world.forest(),
             world.dedup(),
             world.disk(),
-            world.ledger());
+            world.ledger(),
+            new LocalMigrations(new LoopRpc(world.peers(), loops.maintenance()), metadataCache));
     world.counters().gauge(Metric.INDEX_LAG_LINKS, shards::unindexedLinks);
     world.counters().gauge(Metric.PRODUCER_FILL_RATIO, shards::producerFill);
     world.counters().gauge(Metric.PRODUCER_DISK_BYTES, shards::producerFileBytes);
@@ -169,7 +174,8 @@ public final class Node implements ClusterApi {
             clock,
             replicaHandle::isActive,
             replicaHandle::waitsForTime);
-    replicaHandle.reportPolicyWarnings(policies::warnings);
+    replicaHandle.reportWarnings(
+        () -> Stream.concat(migration.warnings().stream(), policies.warnings().stream()).toList());
     metadataCache.watch(loops.main(), this::advise);
     this.tokens = new TokenService(config, loops.main(), metadataCache, controller, clock);
     var inbound =

@@ -66,7 +66,7 @@ public sealed interface Formula extends FormulaNode {
 
   enum Relation {
     EQUALS,
-    /** By UTF-16 units. Only the jobs of earlier releases have it. */
+    /** A stored name that the compiler no longer writes. The package {@code migration} reads it. */
     PRECEDES,
     /** By code points, as CEL orders strings. */
     SORTS_BEFORE,

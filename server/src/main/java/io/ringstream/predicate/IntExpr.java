@@ -21,7 +21,7 @@ public sealed interface IntExpr extends FormulaNode {
   /**
    * A part of the link's time, as read in a {@link java.time.ZoneId}.
    *
-   * @param offsets null if the zone is itself an offset, and in formulas from before version 0.2.1
+   * @param offsets null if the zone's offset never changes, or a cut keeps the rules for its holds
    */
   record TimePart(Part part, String zone, @Nullable ZoneOffsets offsets) implements IntExpr {}
 

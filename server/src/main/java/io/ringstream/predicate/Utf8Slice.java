@@ -85,21 +85,6 @@ public record Utf8Slice(byte[] bytes, int start, int end) {
     return Arrays.compareUnsigned(bytes, start, end, other.bytes, other.start, other.end) < 0;
   }
 
-  /** Orders by UTF-16 units, as the jobs of earlier releases do. */
-  public boolean precedes(Utf8Slice other) {
-    int common = Arrays.mismatch(bytes, start, end, other.bytes, other.start, other.end);
-    if (common < 0 || common == length() || common == other.length()) {
-      return length() < other.length();
-    }
-    return rank(bytes[start + common]) < rank(other.bytes[other.start + common]);
-  }
-
-  /** EE and EF begin U+E000 to U+FFFF, which UTF-16 alone puts after the supplementary planes. */
-  private static int rank(byte unit) {
-    int value = Byte.toUnsignedInt(unit);
-    return value == 0xEE || value == 0xEF ? value + 0x100 : value;
-  }
-
   private boolean has(Utf8Slice other, int at) {
     return Arrays.equals(bytes, at, at + other.length(), other.bytes, other.start, other.end);
   }

@@ -1,14 +1,14 @@
 package io.ringstream.predicate;
 
-import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves time zones' rules into and out of a formula. Those from before version 0.2.1 only name
- * their zones, and so do a cut's holds, which share one copy of each.
+ * Moves time zones' rules into and out of a formula. A cut's holds only name their zones, and share
+ * one copy of the rules of each.
  */
 public final class ZonePinner {
   private final BiFunction<String, @Nullable ZoneOffsets, @Nullable ZoneOffsets> rules;
@@ -46,36 +46,17 @@ public final class ZonePinner {
   }
 
   private Formula pinned(Formula formula) {
-    return switch (formula) {
-      case Formula.Not not -> new Formula.Not(pinned(not.operand()));
-      case Formula.And and -> new Formula.And(pinned(and.operands()));
-      case Formula.Or or -> new Formula.Or(pinned(or.operands()));
-      case Formula.Xor xor -> new Formula.Xor(pinned(xor.left()), pinned(xor.right()));
-      case Formula.Choice choice ->
-          new Formula.Choice(
-              pinned(choice.condition()), pinned(choice.then()), pinned(choice.otherwise()));
-      case Formula.Less less -> new Formula.Less(pinned(less.left()), pinned(less.right()));
-      case Formula.Equal equal -> new Formula.Equal(pinned(equal.left()), pinned(equal.right()));
-      default -> formula;
-    };
+    return new FormulaRewriter(UnaryOperator.identity(), this::withRules).rewrite(formula);
   }
 
-  private List<Formula> pinned(List<Formula> formulas) {
-    return formulas.stream().map(this::pinned).toList();
-  }
-
-  private IntExpr pinned(IntExpr number) {
+  private IntExpr withRules(IntExpr number) {
     return switch (number) {
       case IntExpr.TimePart part ->
           new IntExpr.TimePart(part.part(), part.zone(), rules.apply(part.zone(), part.offsets()));
       case IntExpr.ReceivedPart part ->
           new IntExpr.ReceivedPart(
               part.part(), part.zone(), rules.apply(part.zone(), part.offsets()));
-      case IntExpr.Count count -> new IntExpr.Count(pinned(count.formulas()));
-      case IntExpr.TagCount count -> new IntExpr.TagCount(count.variable(), pinned(count.where()));
-      case IntExpr.Arithmetic sum ->
-          new IntExpr.Arithmetic(pinned(sum.left()), sum.operator(), pinned(sum.right()));
-      case IntExpr.Whole _, IntExpr.Length _ -> number;
+      default -> number;
     };
   }
 }

@@ -29,6 +29,7 @@ import io.ringstream.shard.read.ShardReadService;
 import io.ringstream.shard.read.WatermarkLinkReader;
 import io.ringstream.shard.scan.ScanService;
 import io.ringstream.shard.state.AppendResult;
+import io.ringstream.shard.state.ReplicaMigration;
 import io.ringstream.shard.state.ShardStateMachine;
 import io.ringstream.shard.write.AppendQueue;
 import io.ringstream.shard.write.ShardLeader;
@@ -66,6 +67,7 @@ public final class LocalShardReplicas {
   private final ReplicatedLog.Factory logs;
   private final MetadataCache metadataCache;
   private final ControllerClient controller;
+  private final ReplicaMigration.Factory migrations;
   private final AppendQueue.MemoryPool memoryPool;
   private final DedupSettings dedup;
   private final DiskLedger ledger;
@@ -81,6 +83,7 @@ public final class LocalShardReplicas {
     @Nullable ReplicaMaintenance maintenance;
     @Nullable ProducerMaintenance producerMaintenance;
     @Nullable ShardLeader shardLeader;
+    boolean hasIndexer;
     int leaderlessTicks;
     long opening;
 
@@ -100,9 +103,11 @@ public final class LocalShardReplicas {
       ForestMemoryLimits forest,
       DedupSettings dedup,
       Supplier<NodeReport.Disk> disk,
-      DiskLedger ledger) {
+      DiskLedger ledger,
+      ReplicaMigration.Factory migrations) {
     this.ledger = ledger;
     this.diskReporter = new DiskReporter(disk);
+    this.migrations = migrations;
     this.config = config;
     this.incarnation = incarnation;
     this.main = new LoopRpc(peers, loops.main());
@@ -195,7 +200,9 @@ public final class LocalShardReplicas {
     boolean lost =
         replica.producerMaintenance != null && replica.producerMaintenance.isLostEverywhere();
     return NodeReport.ReplicaStatus.of(
-            shard, taken.log(), canServeAll(machine) && (machine.archive().isComplete() || lost))
+            shard,
+            taken.log(),
+            canServeAll(shard, machine) && (machine.archive().isComplete() || lost))
         .with(new NodeReport.Producers(producerFillOf(machine), lost));
   }
 
@@ -225,22 +232,42 @@ public final class LocalShardReplicas {
   }
 
   /** Reads apply only the jobs in the metadata, so a replica must have purged the retired ones. */
-  private boolean canServeAll(ShardStateMachine replica) {
-    return replica.store().gaps().isEmpty()
+  private boolean canServeAll(int shard, ShardStateMachine replica) {
+    return !missedTheMigration(shard, replica)
+        && replica.store().gaps().isEmpty()
         && replica.purgedThrough() >= metadataCache.metadata().retiredJobs();
+  }
+
+  /** Such a replica may have other links than the rest, until it has copied theirs. */
+  private boolean missedTheMigration(int shard, ShardStateMachine replica) {
+    return awaitsMigration(shard, replica)
+        && !metadataCache.metadata().migration().trustsOldLinksOf(config.id());
+  }
+
+  private boolean awaitsMigration(int shard, ShardStateMachine replica) {
+    return ReplicaMigration.pendingEnd(metadataCache.metadata(), shard, replica.store()) > 0;
+  }
+
+  /** The migration purges the segments, but no damaged file. */
+  private int purgedThrough(int shard, ShardStateMachine replica) {
+    int purged = replica.purgedThrough();
+    boolean keepsOldFiles =
+        purged == metadataCache.metadata().migratedJobs() && replica.store().damagedBytes() > 0;
+    return keepsOldFiles || awaitsMigration(shard, replica) ? 0 : purged;
   }
 
   /** How many of the metadata's first jobs every replica on this node has purged. */
   public int purgedThrough(ClusterMetadata metadata) {
     return arrangedVersion != metadata.version()
         ? 0
-        : replicas.values().stream()
+        : replicas.entrySet().stream()
             .mapToInt(
                 replica ->
                     replica
+                        .getValue()
                         .replicaHandle
                         .taken()
-                        .map(taken -> taken.machine().purgedThrough())
+                        .map(taken -> purgedThrough(replica.getKey(), taken.machine()))
                         .orElse(0))
             .reduce(metadata.endedJobs(), Math::min);
   }
@@ -266,8 +293,8 @@ public final class LocalShardReplicas {
 
   /**
    * A copy of a running node can have segments from before a purge, and the record of that purge.
-   * So a copy purges all jobs again, unless it is alone and has lost some of those. It repeats none
-   * that an earlier release has purged, since those could have another outcome now.
+   * So a copy purges all jobs again, unless it is alone and has lost some of those. The jobs that
+   * were migrated are not repeated, since the store has its own record of those.
    */
   private ShardStateMachine newMachine(int shard) {
     ClusterMetadata metadata = metadataCache.metadata();
@@ -275,9 +302,9 @@ public final class LocalShardReplicas {
     boolean canGetAllJobs =
         metadata.members().size() > 1
             || metadataCache.archive().jobs().last() >= metadata.retiredJobs();
-    boolean knowsInheritedJobs = metadata.inheritedZones() != null;
-    if (canGetAllJobs && knowsInheritedJobs && logs.isCopy(folder(shard).resolve("log"))) {
-      machine.forgetPurgesAfter(metadata.jobsEndedBeforeUpgrade());
+
+    if (canGetAllJobs && logs.isCopy(folder(shard).resolve("log"))) {
+      machine.forgetPurgesAfter(metadata.migratedJobs());
     }
     return machine;
   }
@@ -318,8 +345,16 @@ public final class LocalShardReplicas {
                         replica.replicaHandle,
                         taken,
                         config.scrubEvery(),
-                        ledger);
+                        ledger,
+                        migrations);
                 replica.producerMaintenance = maintainProducers(shard, replica, taken);
+                replica.hasIndexer = false;
+              }
+              // The migration can add links to a span, which an indexer would not notice.
+              if (!replica.hasIndexer
+                  && metadataCache.metadata().migration().hasBegun()
+                  && !awaitsMigration(shard, taken.machine())) {
+                replica.hasIndexer = true;
                 new Indexer(
                     indexLoop,
                     taken.machine().store(),
@@ -466,6 +501,7 @@ public final class LocalShardReplicas {
                     .log()
                     .isReadableIn(metadataCache.metadata().placement(shard).epoch().number()))
         .map(RaftReplicaHandle.Open::machine)
+        .filter(replica -> !missedTheMigration(shard, replica))
         .orElseThrow(() -> RpcException.declined("this node has no replica of shard " + shard));
   }
 

@@ -1,5 +1,7 @@
 package io.ringstream.shard;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
@@ -14,6 +16,7 @@ import io.ringstream.shard.protocol.ShardMessages.FetchRange;
 import io.ringstream.shard.protocol.ShardMessages.RangeResponse;
 import io.ringstream.shard.read.ReadFilter;
 import io.ringstream.shard.state.AppendResult;
+import io.ringstream.shard.state.ReplicaMigration;
 import io.ringstream.shard.state.ShardStateMachine;
 import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.MissingLinksException;
@@ -54,6 +57,7 @@ final class ReplicaMaintenance {
   private final ShardStateMachine machine;
   private final LinkStore store;
   private final SetAsideLinks setAside;
+  private final ReplicaMigration migration;
   private final long scrubEveryMillis;
   private final BooleanSupplier isCurrent;
   private final StepReservation room;
@@ -62,6 +66,7 @@ final class ReplicaMaintenance {
   private long scrubbedTo = Long.MAX_VALUE;
   private long nextScrubMillis;
   private int lender;
+  private boolean isOldLogErased;
   private long replacedDamagedBytes;
 
   /** The purge of the cuts and taggings among the first {@code through} jobs. */
@@ -86,7 +91,8 @@ final class ReplicaMaintenance {
       RaftReplicaHandle<List<AppendResult>, ShardStateMachine> replicaHandle,
       RaftReplicaHandle.Open<List<AppendResult>, ShardStateMachine> taken,
       Duration scrubEvery,
-      DiskLedger ledger) {
+      DiskLedger ledger,
+      ReplicaMigration.Factory migrations) {
     this.room = new StepReservation(ledger);
     this.shard = shard;
     this.maintenance = maintenance;
@@ -96,6 +102,7 @@ final class ReplicaMaintenance {
     this.store = machine.store();
     this.setAside = new SetAsideLinks(folder.resolve(RaftReplicaHandle.ASIDE));
     this.isCurrent = () -> replicaHandle.taken().orElse(null) == taken;
+    this.migration = migrations.open(shard, folder, machine, isCurrent);
     this.scrubEveryMillis = scrubEvery.toMillis();
     this.nextScrubMillis = maintenance.loop().nowMillis() + scrubEveryMillis;
     maintenance.loop().execute(this::step);
@@ -118,14 +125,23 @@ final class ReplicaMaintenance {
         metadata.placement(shard).holders().stream()
             .filter(node -> node != maintenance.self())
             .toList();
-    List<PositionRange> gaps = store.gaps();
+    long pendingEnd = pendingEnd();
+    List<PositionRange> gaps =
+        store.gaps().stream().filter(gap -> gap.from() >= pendingEnd).toList();
 
     // A sole replica has only what it set aside, and must go on with its other work if that fails.
+    // A replica that is about to be migrated also takes its own links back first.
     Optional<PositionRange> restorable =
-        others.isEmpty()
-            ? gaps.stream().filter(gap -> !readOwnCopy(gap).isEmpty()).findFirst()
-            : Optional.empty();
-    if (restorable.isPresent() && room.tryTake(Priority.PURGE, RANGE_BYTES)) {
+        store.gaps().stream()
+            .filter(
+                gap ->
+                    others.isEmpty()
+                        || (gap.from() < pendingEnd
+                            && metadata.migration().trustsOldLinksOf(maintenance.self())))
+            .filter(gap -> !readOwnCopy(gap).isEmpty())
+            .findFirst();
+    if (restorable.isPresent()
+        && (others.isEmpty() ? room.tryTake(Priority.PURGE, RANGE_BYTES) : takeRoomForRange())) {
       restore(restorable.get());
     } else if (!gaps.isEmpty() && !others.isEmpty() && takeRoomForRange()) {
       // Each failure moves on to the next source, of which the last is this replica's own disk.
@@ -137,6 +153,8 @@ final class ReplicaMaintenance {
       } else {
         restore(gap);
       }
+    } else if (pendingEnd > 0) {
+      migrate(metadata, pendingEnd);
     } else if (log.isCaughtUp() && machine.purgedThrough() < metadata.endedJobs()) {
       try {
         purge(metadata);
@@ -151,6 +169,43 @@ final class ReplicaMaintenance {
       discardAside(metadata);
       rest();
     }
+  }
+
+  private long pendingEnd() {
+    return ReplicaMigration.pendingEnd(metadataCache.metadata(), shard, store);
+  }
+
+  private void migrate(ClusterMetadata metadata, long end) {
+    if (!metadata.migration().hasBegun() || !log.isCaughtUp() || store.end() < end) {
+      rest();
+    } else if (!isOldLogErased || store.closedEnd() < end) {
+      eraseLog(() -> isOldLogErased = true);
+    } else if (!room.tryTake(Priority.PURGE, migration.bytesToWrite())) {
+      maintenance.loop().after(NO_ROOM_MILLIS, this::step);
+    } else {
+      maintenance
+          .loop()
+          .when(
+              maintenance
+                  .loop()
+                  .submit(
+                      () -> isCurrent.getAsBoolean() ? migration.step() : completedFuture(false)),
+              goesOn -> maintenance.loop().after(goesOn ? 0 : IDLE_MILLIS, this::step),
+              _ -> rest());
+    }
+  }
+
+  /** This also closes the open segment. It comes first, so that no replay can undo the rest. */
+  private void eraseLog(Runnable noteErased) {
+    maintenance
+        .loop()
+        .when(
+            log.erase(),
+            _ -> {
+              noteErased.run();
+              step();
+            },
+            _ -> rest());
   }
 
   /**
@@ -207,7 +262,12 @@ final class ReplicaMaintenance {
 
   private List<StoredChunk> readOwnCopy(PositionRange gap) {
     List<StoredChunk> chunks = store.readDamaged(gap);
-    return chunks.isEmpty() ? setAside.read(gap, machine.history()) : chunks;
+    if (!chunks.isEmpty()) {
+      return chunks;
+    }
+    return store.isMigrated() && gap.from() < metadataCache.metadata().migratedEnd(shard)
+        ? setAside.readMigrated(gap, machine.history())
+        : setAside.read(gap, machine.history());
   }
 
   private void fill(PositionRange gap, RangeResponse rangeResponse) {
@@ -234,6 +294,9 @@ final class ReplicaMaintenance {
       }
     }
     var span = new PositionRange(gap.from(), Math.min(gap.to(), chunks.getLast().to()));
+    if (span.from() < pendingEnd()) {
+      migration.startOver();
+    }
     long bytesBefore = store.bytes();
     store.fill(span, chunks);
     replacedDamagedBytes += store.damagedBytes() > 0 ? Math.max(0, store.bytes() - bytesBefore) : 0;
@@ -257,16 +320,7 @@ final class ReplicaMaintenance {
     if (store.end() < end) {
       rest();
     } else if (end > 0 && (!now.logErased || store.closedEnd() < end)) {
-      // This also closes the open segment. It comes first, so that no replay can undo the rest.
-      maintenance
-          .loop()
-          .when(
-              log.erase(),
-              _ -> {
-                now.logErased = true;
-                step();
-              },
-              _ -> rest());
+      eraseLog(() -> now.logErased = true);
     } else {
       nextToPurge(now)
           .ifPresentOrElse(segment -> purgeSegment(now, segment), () -> finishPurge(now, metadata));
@@ -288,6 +342,7 @@ final class ReplicaMaintenance {
       noteRetiredJobs(now, metadata);
       rest();
     } else {
+      migration.purgeReport();
       machine.notePurged(now.through);
       purge = null;
       rest();

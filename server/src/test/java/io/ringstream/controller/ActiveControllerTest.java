@@ -69,7 +69,7 @@ class ActiveControllerTest {
             Configs.of("c", 0, TestMetadata.members(SHARDS), data, day, day),
             0,
             new ClusterClock(InstantSource.fixed(Instant.EPOCH), loop::nowMillis),
-            new JobAndAuditArchive(data),
+            (_, _) -> {},
             new WatchEnvironment(null, null, new Random(1)));
     for (int shard = 0; shard < SHARDS; shard++) {
       var first = report(shard, new LogEntryId(1, 0), 0, null);

@@ -7,8 +7,10 @@ import io.ringstream.api.Link;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
+import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.ReplicaPlacement;
 import io.ringstream.metadata.TestMetadata;
+import io.ringstream.migration.LocalMigrations;
 import io.ringstream.model.Chunks;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.disk.TestLedgers;
@@ -348,15 +350,17 @@ class DiscardedReplicaTest {
             0, own, Long.MAX_VALUE, DiscardedReplicaTest::idleLog, loop, () -> replica);
     handle.take(List.of(0, 1, 2), RecoveryEpoch.FIRST);
     loop.runFor(0);
+    MetadataCache metadataCache = TestMetadata.metadataCache(folder, metadata);
     new ReplicaMaintenance(
         0,
         own,
         new LoopRpc(peers, loop),
-        TestMetadata.metadataCache(folder, metadata),
+        metadataCache,
         handle,
         handle.taken().orElseThrow(),
         Duration.ofDays(1),
-        TestLedgers.of(() -> hasRoom ? 1L << 40 : 0));
+        TestLedgers.of(() -> hasRoom ? 1L << 40 : 0),
+        new LocalMigrations(new LoopRpc(peers, loop), metadataCache));
     for (int round = 0; round < 20; round++) {
       loop.runFor(500);
       for (FetchRange fetch : peers.waiting(FetchRange.class)) {

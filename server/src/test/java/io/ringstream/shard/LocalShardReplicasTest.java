@@ -11,8 +11,10 @@ import io.ringstream.forest.ForestMemoryLimits;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.MetadataUpdate;
+import io.ringstream.metadata.Migration;
 import io.ringstream.metadata.ReplicaPlacement;
 import io.ringstream.metadata.TestMetadata;
+import io.ringstream.migration.LocalMigrations;
 import io.ringstream.platform.config.Configs;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.disk.ChecksummedFile;
@@ -37,7 +39,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LocalShardReplicasTest {
   private final ManualEventLoop loop = new ManualEventLoop();
@@ -65,7 +66,8 @@ class LocalShardReplicasTest {
         new ForestMemoryLimits(4, 0, 0, 1_000),
         DedupSettings.standard(loop::nowMillis),
         () -> new NodeReport.Disk(0, false),
-        DiskLedger.unlimited());
+        DiskLedger.unlimited(),
+        new LocalMigrations(new LoopRpc(peers, loop), metadataCache));
 
     loop.runFor(500);
     assertThat(replica).as("before control has answered").exists();
@@ -83,36 +85,19 @@ class LocalShardReplicasTest {
   @CsvSource({"true, 0", "false, 7"})
   void aCopiedReplicaPurgesAllJobsAgain(boolean isCopy, long expected, @TempDir Path data)
       throws IOException {
-    ClusterMetadata metadata = TestMetadata.founding(3).retiring(5).withInheritedZones(Map.of());
+    ClusterMetadata metadata = TestMetadata.founding(3).retiring(5);
 
     assertThat(purgedAtOpening(metadata, isCopy, data)).isEqualTo(expected);
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 4, 4", "true, 9, 7", "false, 0, 7"})
-  void aCopiedReplicaRepeatsNoJobOfAnEarlierRelease(
-      boolean isTakenOver, int inherited, long expected, @TempDir Path data) throws IOException {
-    ClusterMetadata metadata =
-        TestMetadata.founding(3)
-            .retiring(5)
-            .withInheritedZones(isTakenOver ? Map.of() : null)
-            .withInheritedJobs(inherited);
+  @CsvSource({"4, 4", "9, 7"})
+  void aCopiedReplicaRepeatsNoJobOfAnEarlierRelease(int migrated, long expected, @TempDir Path data)
+      throws IOException {
+    var migration = new Migration(migrated, List.of(), Map.of(), new Migration.Finished());
+    ClusterMetadata metadata = TestMetadata.founding(3).retiring(5).withMigration(migration);
 
     assertThat(purgedAtOpening(metadata, true, data)).isEqualTo(expected);
-  }
-
-  @Test
-  @ExpectedToFail("A replica whose record of purges is damaged repeats the jobs of 0.2.0")
-  void norDoesOneWhoseRecordOfPurgesIsDamaged(@TempDir Path replica) throws IOException {
-    new ShardStateMachine(replica, 3).notePurged(7);
-    byte[] record = Files.readAllBytes(replica.resolve("purged"));
-    record[record.length - 1] ^= 1;
-    Files.write(replica.resolve("purged"), record);
-
-    new ShardStateMachine(replica, 3).forgetPurgesAfter(4);
-
-    byte[] purged = ChecksummedFile.read(replica.resolve("purged"), ShardStateMachine.PURGED_MAGIC);
-    assertThat(ByteBuffer.wrap(purged).getLong()).isEqualTo(4);
   }
 
   /** What a replica that had purged seven jobs has on record when its log is opened. */
@@ -152,7 +137,8 @@ class LocalShardReplicasTest {
         new ForestMemoryLimits(4, 0, 0, 1_000),
         DedupSettings.standard(loop::nowMillis),
         () -> new NodeReport.Disk(0, false),
-        DiskLedger.unlimited());
+        DiskLedger.unlimited(),
+        new LocalMigrations(new LoopRpc(peers, loop), metadataCache));
 
     assertThatThrownBy(() -> loop.runFor(500)).hasMessageContaining("opening");
 

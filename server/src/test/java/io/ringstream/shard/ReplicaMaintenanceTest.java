@@ -15,6 +15,7 @@ import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.ReplicaPlacement;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.TestMetadata;
+import io.ringstream.migration.LocalMigrations;
 import io.ringstream.model.Chunk;
 import io.ringstream.model.Chunks;
 import io.ringstream.platform.disk.DiskLedger;
@@ -255,7 +256,8 @@ class ReplicaMaintenanceTest {
         replicaHandle,
         replicaHandle.taken().orElseThrow(),
         Duration.ofDays(1),
-        ledger);
+        ledger,
+        new LocalMigrations(maintenance, metadataCache));
     loop.runFor(1_000);
   }
 

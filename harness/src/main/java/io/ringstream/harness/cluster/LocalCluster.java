@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLContext;
@@ -55,15 +56,23 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private LocalCluster(ClusterSpec spec, Path dir, PortBlock ports) {
+  private LocalCluster(ClusterSpec spec, Path dir, PortBlock ports, Set<Integer> absent) {
     this.spec = spec;
     this.dir = dir;
     this.ports = ports;
     Runtime.getRuntime().addShutdownHook(reaper);
     try {
-      launchAll();
+      if (absent.isEmpty()) {
+        launchAll();
+      } else {
+        listing().nodes().stream()
+            .filter(node -> !absent.contains(node.id()))
+            .forEach(node -> launch("restart", List.of("--node", Integer.toString(node.id()))));
+      }
       this.client = new Client(listing().nodes().stream().map(this::reach).toList());
-      client.awaitHealthy();
+      if (absent.isEmpty()) {
+        client.awaitHealthy();
+      }
     } catch (RuntimeException e) {
       close();
       throw new IllegalStateException("The cluster in " + dir + " did not start", e);
@@ -78,12 +87,13 @@ public final class LocalCluster implements AutoCloseable {
   /** The same on these ports, which it gives up when it is closed. */
   public static LocalCluster start(ClusterSpec spec, Path parent, PortBlock ports) {
     Path dir = Io.get(() -> Files.createTempDirectory(Files.createDirectories(parent), "cluster-"));
-    return new LocalCluster(spec, dir.toAbsolutePath(), ports);
+    return new LocalCluster(spec, dir.toAbsolutePath(), ports, Set.of());
   }
 
   /** Starts the cluster whose settings and data are in {@code dir} already. */
-  public static LocalCluster reopen(ClusterSpec spec, Path dir, PortBlock ports) {
-    return new LocalCluster(spec, dir.toAbsolutePath(), ports);
+  public static LocalCluster reopen(
+      ClusterSpec spec, Path dir, PortBlock ports, Set<Integer> absent) {
+    return new LocalCluster(spec, dir.toAbsolutePath(), ports, absent);
   }
 
   public ClusterSpec spec() {

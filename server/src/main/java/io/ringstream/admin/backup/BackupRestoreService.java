@@ -52,6 +52,10 @@ public record BackupRestoreService(
 
   @Override
   public CompletableFuture<Backup> begin(String by) {
+    if (!metadataCache.metadata().migration().areLinksFinal()) {
+      throw Refusal.unavailable(
+          "The upgrade is still comparing the replicas. Make the backup once the status no longer says so.");
+    }
     return controller
         .call(new ReadFinalWatermark(), TIMEOUT_MILLIS)
         .thenCompose(

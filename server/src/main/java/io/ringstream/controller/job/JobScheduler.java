@@ -178,7 +178,7 @@ public final class JobScheduler {
     ClusterMetadata metadata = pendingState.metadata();
     freedSpace.observe(metadata);
     JobRecord next = metadata.currentJob().orElse(null);
-    if (next != null) {
+    if (next != null && metadata.migration().areLinksFinal()) {
       ForestGeneration building = metadata.building();
       Optional<Integer> nodeWithoutRoom =
           Optional.ofNullable(building).flatMap(new PausedForests(liveness)::blockingNode);

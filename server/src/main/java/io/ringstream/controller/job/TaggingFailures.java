@@ -20,8 +20,8 @@ import java.util.stream.Stream;
  * behind the tagging end with it. If it failed, nobody may have noticed, so later cuts are refused
  * too, until someone orders it again or dismisses it.
  */
-final class TaggingFailures {
-  static final int MAX_UNDISMISSED = 64;
+public final class TaggingFailures {
+  public static final int MAX_UNDISMISSED = 64;
 
   private TaggingFailures() {}
 
@@ -105,7 +105,7 @@ final class TaggingFailures {
   }
 
   /** With {@code now} in it, the same text may tag other links at a later time. */
-  static boolean replaces(JobSpec spec, JobRecord tagging) {
+  public static boolean replaces(JobSpec spec, JobRecord tagging) {
     return repeats(spec, tagging) && !PredicateText.usesNow(spec.predicate());
   }
 
@@ -119,7 +119,7 @@ final class TaggingFailures {
   }
 
   /** A mute deletes nothing, and follows the tags as they change. */
-  static boolean needs(JobSpec spec, JobRecord tagging) {
+  public static boolean needs(JobSpec spec, JobRecord tagging) {
     String tag = Objects.requireNonNull(tagging.spec().tag());
     return (spec.kind() == Job.Kind.CUT || spec.kind() == Job.Kind.TAGGING)
         && (LinkPredicate.mayDependOnTag(spec.formula(), tag)

@@ -33,7 +33,7 @@ public final class ShardQuorumRecovery {
   public void reconcile(NextControllerState pendingState) {
     for (int shard = 0; shard < pendingState.metadata().shards().size(); shard++) {
       ReplicaPlacement placement = pendingState.metadata().placement(shard);
-      Optional<LogEntryId> floor = pendingState.acknowledged(shard);
+      Optional<LogEntryId> floor = floorOf(pendingState, shard);
       List<MemberElectionState> survivors = stuckSurvivors(liveness, placement, shard);
       if (floor.isPresent() && reach(survivors, floor.get())) {
         begin(pendingState, shard, floor.get());
@@ -41,6 +41,62 @@ public final class ShardQuorumRecovery {
         liveness.noteShort(shard, true);
       }
     }
+  }
+
+  /**
+   * The entry through which that member of a shard may apply its log without a leader.
+   *
+   * <p>Until a shard's first report after an upgrade from 0.1, the controller knows how many
+   * positions were acknowledged, but not in which entry. The survivor with the longer log is then
+   * given the last entry of the shorter one. It applies only an entry that it has too, which is
+   * therefore on a majority.
+   */
+  public static LogEntryId entryToApply(
+      NodeLiveness liveness, ControllerState state, int shard, int node) {
+    return state
+        .ledger()
+        .acknowledgedOf(shard)
+        .orElseGet(
+            () -> {
+              ReplicaPlacement placement = state.metadata().placement(shard);
+              List<LogEntryId> ends = lastEntries(stuckSurvivors(liveness, placement, shard));
+              boolean hasLongestLog =
+                  !ends.isEmpty()
+                      && reach(
+                          candidacies(liveness, placement, shard, List.of(node)), ends.getLast());
+              return hasLongestLog ? ends.getFirst() : LogEntryId.NONE;
+            });
+  }
+
+  /** If no entry is on record, a survivor that has applied every acknowledged position will do. */
+  private Optional<LogEntryId> floorOf(NextControllerState pendingState, int shard) {
+    return pendingState
+        .acknowledged(shard)
+        .or(
+            () -> {
+              ReplicaPlacement placement = pendingState.metadata().placement(shard);
+              long acknowledged = pendingState.positions()[shard];
+              List<Integer> complete =
+                  placement.holders().stream()
+                      .filter(
+                          node ->
+                              liveness
+                                  .nodeReport(node)
+                                  .filter(
+                                      report ->
+                                          report.disk().sizeOf(shard).positions() >= acknowledged)
+                                  .isPresent())
+                      .toList();
+              return lastEntries(candidacies(liveness, placement, shard, complete))
+                  .reversed()
+                  .stream()
+                  .findFirst();
+            });
+  }
+
+  /** The shortest log comes first. */
+  private static List<LogEntryId> lastEntries(List<MemberElectionState> members) {
+    return members.stream().map(MemberElectionState::lastEntry).sorted().toList();
   }
 
   /** Whether the shard is stuck, and none of its surviving disks has all that was acknowledged. */

@@ -19,41 +19,19 @@ import java.util.concurrent.CompletableFuture;
 
 /** Serves the HTTP endpoints for backups and restores. */
 public record BackupEndpoints(ClusterApi cluster) {
-  private static final String OLD_COMMANDS_AGENT = "Java-http-client";
 
   public static final List<String> PAGE_PARAMETERS =
       List.of("from", "to", "watermark", "plan_version");
 
-  /** The command of version 0.1 would leave holds and watches out, and report success. */
+  /** A caller that knows another format would leave things out, and report success. */
   public CompletableFuture<Backup> begin(AdmittedRequest call) {
-    String agent = Objects.requireNonNullElse(call.header("User-Agent"), "");
-    if (call.header(Backup.FORMAT_HEADER) != null || !agent.startsWith(OLD_COMMANDS_AGENT)) {
-      return cluster.backups().begin(call.caller());
-    }
-    return cluster
-        .watches()
-        .list()
-        .thenCombine(
-            cluster.jobs().holds(), (watches, holds) -> watches.size() + holds.holds().size())
-        .thenCompose(
-            count -> {
-              requireNone(count, "holds or watches");
-              return cluster.backups().begin(call.caller());
-            })
-        .thenApply(
-            point -> {
-              requireNone(point.unfinishedTaggings().size(), "failed or unfinished taggings");
-              return point;
-            });
-  }
-
-  private static void requireNone(int count, String what) {
-    if (count > 0) {
+    if (!Backup.FORMAT.equals(call.header(Backup.FORMAT_HEADER))) {
       throw new Refusal(
           Code.INVALID_REQUEST,
-          "This cluster has %s, which an older command may leave out of a backup. Upgrade the command, or send the header %s: %s."
-              .formatted(what, Backup.FORMAT_HEADER, Backup.FORMAT));
+          "A backup must include the holds, the watches and the unfinished taggings. Upgrade the command, or send the header %s: %s if your program saves those."
+              .formatted(Backup.FORMAT_HEADER, Backup.FORMAT));
     }
+    return cluster.backups().begin(call.caller());
   }
 
   public CompletableFuture<Backup.Restoring> beginRestore(AdmittedRequest call) {

@@ -332,7 +332,16 @@ public final class DataFolderChecker {
   }
 
   private void checkEntries(Path folder, int group) throws IOException {
-    for (CorruptFileException minor : LogRecovery.plan(folder, isAlone(group)).repairable()) {
+    LogRecovery recovery = LogRecovery.plan(folder, isAlone(group));
+    if (group == ClusterMetadata.CONTROLLER_GROUP
+        && isAlone(group)
+        && recovery.mayHaveLostItsLastEntry()) {
+      damage.add(
+          new CheckReport.Damage(
+              "The last entry of the log in " + folder + " is incomplete.",
+              LogRecovery.LAST_ENTRY_REMEDY));
+    }
+    for (CorruptFileException minor : recovery.repairable()) {
       damage.add(
           new CheckReport.Damage(minor.getMessage() + ".", "Start the node: it repairs that."));
     }

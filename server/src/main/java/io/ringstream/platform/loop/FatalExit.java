@@ -1,6 +1,7 @@
 package io.ringstream.platform.loop;
 
 import com.google.common.base.Throwables;
+import io.ringstream.platform.config.StartupException;
 import io.ringstream.platform.disk.NewerFormatException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +22,8 @@ public final class FatalExit {
     for (Throwable link : Throwables.getCausalChain(cause)) {
       if (link instanceof NewerFormatException newer) {
         throw refusing(newer.sentence());
+      } else if (link instanceof StartupException refusal) {
+        throw refusing(String.valueOf(refusal.getMessage()));
       }
     }
     LOG.error("Stopping, because {}", why, cause);

@@ -32,6 +32,10 @@ import org.slf4j.LoggerFactory;
  * interrupted write explains.
  */
 public final class LogRecovery {
+  /** What to do about {@link #mayHaveLostItsLastEntry}, if no other node or log can tell. */
+  public static final String LAST_ENTRY_REMEDY =
+      "If the node crashed or lost power, that write was never acknowledged. Otherwise the disk has lost the last change, so check the holds, watches, tokens and jobs afterwards. To go on without that entry, start the node once with trust-disk.";
+
   private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
   private static final String REWRITTEN = "rewritten";
 
@@ -85,6 +89,14 @@ public final class LogRecovery {
   /** The damage that costs no entry, and that the node repairs when it opens the log. */
   public List<CorruptFileException> repairable() {
     return List.copyOf(repairable);
+  }
+
+  /**
+   * Whether the last entry is incomplete in a log without a mark. A write that was interrupted and
+   * a sector that was lost after the entry had been acknowledged leave the same bytes.
+   */
+  public boolean mayHaveLostItsLastEntry() {
+    return mark.isEmpty() && !kept.isEmpty() && kept.getLast().tail() != LogFile.Tail.CLEAN;
   }
 
   /** The index of the last entry in the log or its snapshot, or -1 if there is none. */

@@ -3,6 +3,7 @@ package io.ringstream.platform.raft;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.base.Throwables;
+import io.ringstream.platform.config.StartupException;
 import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.disk.DurableFiles;
@@ -231,6 +232,16 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
     CopiedLog copy = null;
     for (Path own : RaftLogVerifier.foldersIn(folder)) {
       LogRecovery recovery = plan(group, own, members);
+      if (epoch.kind() == RecoveryEpoch.Kind.UNWITNESSED
+          && members.size() == 1
+          && !trustDisk
+          && recovery.mayHaveLostItsLastEntry()) {
+        throw new StartupException(
+            "The last entry of the log in "
+                + folder
+                + " is incomplete. "
+                + LogRecovery.LAST_ENTRY_REMEDY);
+      }
       // A witness allows for any number of old disks.
       if (epoch.kind() == RecoveryEpoch.Kind.UNWITNESSED && CopiedLog.isIn(own)) {
         LOG.info("The log in {} is a copy, so its vote counts less until it has caught up", folder);

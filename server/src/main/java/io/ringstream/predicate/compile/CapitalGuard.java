@@ -7,8 +7,7 @@ import java.util.regex.Pattern;
 /**
  * Works around a bug of RE2/J 1.8. When it factors a common first letter out of neighbouring
  * alternatives, it takes {@code W} and {@code [Ww]} for the same. It compares classes correctly, so
- * each capital becomes a class, with a surrogate that no text has. That adds no instruction. A
- * formula says whether it needs this, so that a job that is already stored keeps its meaning.
+ * each capital becomes a class, with a surrogate that no text has. That adds no instruction.
  */
 final class CapitalGuard {
   /** The bug needs a capital letter, which may be written as an escape. */

@@ -17,6 +17,7 @@ import dev.cel.parser.CelStandardMacro;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.predicate.Formula;
+import io.ringstream.predicate.StringExpr;
 import java.time.Instant;
 import java.util.Map;
 
@@ -69,6 +70,11 @@ public final class PredicateCompiler {
       CelIssue first = invalid.getErrors().getFirst();
       throw refusal(first.getMessage(), first.getSourceLocation());
     }
+  }
+
+  /** The formula of {@code text.matches(regex)}, for a pattern that has been accepted before. */
+  public static Formula.Matches matches(StringExpr text, String regex) {
+    return FunctionTranslator.matches(text, regex);
   }
 
   /**

@@ -78,8 +78,7 @@ final class RowEvaluator {
       Function<RowCursor, Utf8Slice> right) {
     return switch (relation) {
       case EQUALS -> row -> left.apply(row).equals(right.apply(row));
-      case PRECEDES -> row -> left.apply(row).precedes(right.apply(row));
-      case SORTS_BEFORE -> row -> left.apply(row).sortsBefore(right.apply(row));
+      case PRECEDES, SORTS_BEFORE -> row -> left.apply(row).sortsBefore(right.apply(row));
       case STARTS_WITH -> row -> left.apply(row).startsWith(right.apply(row));
       case ENDS_WITH -> row -> left.apply(row).endsWith(right.apply(row));
       case CONTAINS -> row -> left.apply(row).contains(right.apply(row));

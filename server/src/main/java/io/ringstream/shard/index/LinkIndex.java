@@ -145,6 +145,12 @@ public final class LinkIndex implements AutoCloseable {
     runs.stream().filter(this::isObsolete).forEach(this::remove);
   }
 
+  /** Deletes the runs over links that are about to change. No {@link Indexer} may be running. */
+  public synchronized void deleteRunsIn(PositionRange span) {
+    runs.stream().filter(run -> run.span().overlaps(span)).forEach(this::remove);
+    DurableFiles.syncDirectory(directory);
+  }
+
   /** No file is created or deleted after this, so the directory may be. */
   @Override
   public synchronized void close() {

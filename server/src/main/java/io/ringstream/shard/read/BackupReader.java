@@ -28,7 +28,6 @@ record BackupReader(
     var rules =
         new ReadFilter(
             metadata,
-            metadataCache.archive(),
             request.shard(),
             metadata.jobsInEffectAt(request.watermark()),
             replica.purgedThrough());

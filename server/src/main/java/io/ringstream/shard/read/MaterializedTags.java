@@ -6,10 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 
 /**
  * The tags that a purge has written into stored links. Each keeps the number of the tagging that
@@ -26,11 +23,9 @@ import java.util.regex.Pattern;
  * <p>Only its place after the separator makes an entry an added tag: a sender may use the same
  * text.
  */
-final class MaterializedTags {
+public final class MaterializedTags {
   /** No sender can forge it, because it is longer than a tag may be. */
   private static final String SEPARATOR = "#".repeat(Link.MAX_TAG_BYTES + 1);
-
-  private static final Pattern NUMBERED = Pattern.compile("[1-9][0-9]{0,8} ");
 
   private final Chunk stored;
 
@@ -40,7 +35,7 @@ final class MaterializedTags {
   private final int highest;
   private final boolean isRewritten;
 
-  MaterializedTags(Chunk stored) {
+  public MaterializedTags(Chunk stored) {
     this.stored = stored;
     this.lastTagging = new int[stored.tagSets().size()];
     int max = 0;
@@ -49,7 +44,7 @@ final class MaterializedTags {
       List<String> tags = stored.tagSets().get(set);
       int separator = tags.indexOf(SEPARATOR);
       hasSeparator |= separator >= 0;
-      // Version 0.2.0 could leave nothing after the separator.
+
       lastTagging[set] = separator < 0 || separator == tags.size() - 1 ? 0 : number(tags.getLast());
       max = Math.max(max, lastTagging[set]);
     }
@@ -58,51 +53,38 @@ final class MaterializedTags {
   }
 
   /** The stored form of those links, once that tagging has added its tag to {@code rows}. */
-  static Chunk add(Chunk stored, BitSet rows, int number, String tag) {
+  public static Chunk add(Chunk stored, BitSet rows, int number, String tag) {
     return stored.withTagsOf(rows, tags -> with(tags, number, tag));
   }
 
   /** The stored form of those links, without what those jobs have added to {@code rows}. */
-  static Chunk remove(Chunk stored, BitSet rows, int firstJob, int lastJob) {
+  public static Chunk remove(Chunk stored, BitSet rows, int firstJob, int lastJob) {
     return stored.withTagsOf(
         rows,
         tags -> {
+          List<String> sent = sent(tags);
           var kept = new ArrayList<>(tags);
-          kept.subList(tags.indexOf(SEPARATOR) + 1, tags.size())
+          kept.subList(Math.min(sent.size() + 1, tags.size()), tags.size())
               .removeIf(added -> number(added) >= firstJob && number(added) <= lastJob);
-          return List.copyOf(kept);
+          return kept.size() > sent.size() + 1 ? List.copyOf(kept) : sent;
         });
   }
 
-  /** The numbers in those sent tags that look like added ones, on links that a purge has tagged. */
-  SortedSet<Integer> imitatedNumbers() {
-    var numbers = new TreeSet<Integer>();
-    for (List<String> tags : isRewritten ? stored.tagSets() : List.<List<String>>of()) {
-      for (String sent : tags.subList(0, Math.max(0, tags.indexOf(SEPARATOR)))) {
-        if (NUMBERED.matcher(sent).lookingAt()) {
-          numbers.add(number(sent));
-        }
-      }
-    }
-    return numbers;
-  }
-
-  /** The rows that a purge has tagged, and that were sent with that tagging's entry as a tag. */
-  BitSet rowsThatImitate(int number, String tag) {
-    String entry = entry(number, tag);
-    return rowsWhere(
-        stored, tags -> tags.contains(entry) && tags.indexOf(entry) < tags.indexOf(SEPARATOR));
+  /** Those of the stored tags that the link was sent with. */
+  public static List<String> sent(List<String> tags) {
+    int separator = tags.indexOf(SEPARATOR);
+    return separator < 0 ? tags : tags.subList(0, separator);
   }
 
   /** The links as users see them, with what the first {@code jobs} jobs added. */
-  Chunk visibleAfter(int jobs) {
+  public Chunk visibleAfter(int jobs) {
     return !isRewritten
         ? stored
         : stored.withTagSets(stored.tagSets().stream().map(tags -> visible(tags, jobs)).toList());
   }
 
   /** Clears the rows that a purge has already taken through that job. */
-  void clearRowsPast(int order, BitSet rows) {
+  public void clearRowsPast(int order, BitSet rows) {
     if (order <= highest) {
       for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
         rows.set(row, lastTagging[stored.tagSet()[row]] < order);
@@ -110,7 +92,7 @@ final class MaterializedTags {
     }
   }
 
-  static BitSet rowsWhere(Chunk chunk, Predicate<List<String>> tags) {
+  public static BitSet rowsWhere(Chunk chunk, Predicate<List<String>> tags) {
     var sets = new BitSet();
     for (int set = 0; set < chunk.tagSets().size(); set++) {
       sets.set(set, tags.test(chunk.tagSets().get(set)));
@@ -135,16 +117,18 @@ final class MaterializedTags {
     return List.copyOf(all);
   }
 
-  private static String entry(int number, String tag) {
+  /** The stored form of a tag that the tagging with that number has added. */
+  public static String entry(int number, String tag) {
     return number + " " + tag;
   }
 
-  private static List<String> visible(List<String> tags, int jobs) {
+  /** The tags that users see of those stored ones, after that many jobs. */
+  public static List<String> visible(List<String> tags, int jobs) {
     int separator = tags.indexOf(SEPARATOR);
     if (separator < 0) {
       return tags;
     }
-    // A tag that was lost and is restored may have been added again meanwhile.
+
     var visible = new LinkedHashSet<>(tags.subList(0, separator));
     for (String added : tags.subList(separator + 1, tags.size())) {
       if (number(added) <= jobs) {

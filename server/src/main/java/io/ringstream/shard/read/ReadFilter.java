@@ -48,7 +48,7 @@ public final class ReadFilter {
 
   private final List<Rule> rules = new ArrayList<>();
   private final List<LinkPredicate> mutes = new ArrayList<>();
-  private final LostTagRepair repair;
+
   private final int last;
   private final long unreadableEnd;
   private final boolean countsOnly;
@@ -57,15 +57,15 @@ public final class ReadFilter {
   /** {@code held} is what a cut spares. A mute is a rule only while its matches are counted. */
   private record Rule(
       int number, JobSpec spec, LinkPredicate predicate, @Nullable LinkPredicate held, long end) {
-    static Rule of(JobRecord job, int shard, ClusterMetadata metadata) {
+    static Rule of(JobRecord job, int shard) {
       JobSpec spec = job.spec();
       return new Rule(
           job.number(),
           spec,
-          metadata.predicateOf(spec.formula()),
+          LinkPredicate.of(spec.formula()),
           spec.held() == null
               ? null
-              : metadata.predicateOf(ZonePinner.pin(spec.held(), spec.heldZones())),
+              : LinkPredicate.of(ZonePinner.pin(spec.held(), spec.heldZones())),
           job.positions()[shard]);
     }
 
@@ -95,25 +95,20 @@ public final class ReadFilter {
    * Creates a filter for the first {@code jobsThrough} jobs, for a replica that has purged the
    * first {@code purgedThrough}.
    */
-  ReadFilter(
-      ClusterMetadata metadata,
-      JobAndAuditArchive archive,
-      int shard,
-      int jobsThrough,
-      int purgedThrough) {
+  ReadFilter(ClusterMetadata metadata, int shard, int jobsThrough, int purgedThrough) {
     this(
         metadata.jobs(Math.max(purgedThrough, metadata.retiredJobs()), jobsThrough),
-        new LostTagRepair(metadata, archive, shard),
+        metadata,
+        shard,
         jobsThrough,
-        purgedThrough < metadata.retiredJobs() ? metadata.retiredEnd(shard) : 0);
-    metadata
-        .mutes(jobsThrough)
-        .forEach(mute -> mutes.add(metadata.predicateOf(mute.spec().formula())));
+        Math.max(
+            purgedThrough < metadata.retiredJobs() ? metadata.retiredEnd(shard) : 0,
+            purgedThrough < metadata.migratedJobs() ? metadata.migratedEnd(shard) : 0));
+    metadata.mutes(jobsThrough).forEach(mute -> mutes.add(LinkPredicate.of(mute.spec().formula())));
   }
 
-  private ReadFilter(List<JobRecord> jobs, LostTagRepair repair, int last, long unreadableEnd) {
-    ClusterMetadata metadata = repair.metadata();
-    this.repair = repair;
+  private ReadFilter(
+      List<JobRecord> jobs, ClusterMetadata metadata, int shard, int last, long unreadableEnd) {
     this.last = last;
     this.unreadableEnd = unreadableEnd;
     this.countsOnly =
@@ -122,41 +117,38 @@ public final class ReadFilter {
             .filter(job -> job.number() == last && metadata.leavesGroupsAlone(job))
             .isPresent();
     this.upgradedMillis = metadata.upgradedMillis();
+    int migrated = metadata.migratedJobs();
     jobs.stream()
-        .filter(ReadFilter::applies)
-        .forEach(job -> rules.add(Rule.of(job, repair.shard(), metadata)));
+        .filter(job -> job.number() > migrated && applies(job))
+        .forEach(job -> rules.add(Rule.of(job, shard)));
   }
 
   /**
    * The next ended jobs for a purge: the rest of the metadata's, or a page of retired ones. Empty
-   * while this node's archive lacks those, or their time zones' rules are still to come.
+   * while this node's archive lacks those.
    */
   public static Optional<ReadFilter> toPurge(
       ClusterMetadata metadata, JobAndAuditArchive archive, int shard, int purgedThrough) {
-    if (metadata.inheritedZones() == null) {
-      return Optional.empty();
-    }
-    if (purgedThrough >= metadata.retiredJobs()) {
-      return Optional.of(
-          new ReadFilter(metadata, archive, shard, metadata.endedJobs(), purgedThrough));
+    int applied = Math.max(purgedThrough, metadata.migratedJobs());
+    if (applied >= metadata.retiredJobs()) {
+      return Optional.of(new ReadFilter(metadata, shard, metadata.endedJobs(), applied));
     }
     try {
       // The archive may be ahead of the metadata, and a replica must never be.
       List<JobRecord> page =
-          archive.jobsAfter(purgedThrough, ARCHIVE_PAGE_BYTES).stream()
+          archive.jobsAfter(applied, ARCHIVE_PAGE_BYTES).stream()
               .filter(job -> job.number() <= metadata.endedJobs())
               .toList();
       return page.isEmpty()
           ? Optional.empty()
-          : Optional.of(
-              new ReadFilter(
-                  page, new LostTagRepair(metadata, archive, shard), page.getLast().number(), 0));
+          : Optional.of(new ReadFilter(page, metadata, shard, page.getLast().number(), 0));
     } catch (RpcException damaged) {
       return Optional.empty();
     }
   }
 
-  static boolean applies(JobRecord job) {
+  /** Whether reads have to apply that job to the stored links. */
+  public static boolean applies(JobRecord job) {
     boolean matchedNothing =
         job.state() instanceof JobRecord.Done done && JobMatchCounts.NONE.equals(done.counts());
     return job.counts()
@@ -192,11 +184,7 @@ public final class ReadFilter {
         && mayChange(segment.span().from(), segment.earliestMillis(), segment.latestMillis());
   }
 
-  /**
-   * What a purge stores in place of a chunk, which is the chunk itself if nothing changes.
-   *
-   * @throws RpcException if it needs a job that this node's archive lacks for now
-   */
+  /** What a purge stores in place of a chunk, which is the chunk itself if nothing changes. */
   public List<StoredChunk> purged(StoredChunk stored) {
     if (stored.links() == 0
         || !mayChange(
@@ -304,19 +292,7 @@ public final class ReadFilter {
     long[] positions = stored.positions();
     var rows = new BitSet();
     rows.set(rowsBefore(positions, span.from()), rowsBefore(positions, span.to()));
-    int inherited = repair.metadata().jobsEndedBeforeUpgrade();
-    if (inherited == 0 || new MaterializedTags(links).imitatedNumbers().isEmpty()) {
-      return applyRules(rules, stored, links, rows, span, additions);
-    }
-    // A restored tag changes the outcome of no cut that was done without it: another replica may
-    // have purged that cut before the upgrade.
-    List<Rule> old = rules.stream().filter(it -> it.number() <= inherited).toList();
-    List<Rule> rest = rules.stream().filter(it -> it.number() > inherited).toList();
-    var added = new ArrayList<Addition>();
-    applyRules(old, stored, links, rows, span, added::add);
-    added.forEach(additions);
-    Chunk repaired = repair.repaired(with(links, added), positions, rows);
-    return applyRules(rest, stored, repaired, rows, span, additions);
+    return applyRules(stored, links, rows, span, additions);
   }
 
   private static Chunk with(Chunk stored, List<Addition> added) {
@@ -329,7 +305,6 @@ public final class ReadFilter {
 
   /** Clears the {@code rows} that those rules drop. */
   private Filtered applyRules(
-      List<Rule> inOrder,
       StoredChunk stored,
       Chunk links,
       BitSet rows,
@@ -340,7 +315,7 @@ public final class ReadFilter {
     Chunk chunk = storedTags.visibleAfter(last).receivedByDefaultAt(upgradedMillis);
     long[] positions = stored.positions();
     JobMatchCounts counts = JobMatchCounts.NONE;
-    for (Rule rule : inOrder) {
+    for (Rule rule : rules) {
       if (!rule.mayTouch(stored.from(), packed.earliestMillis(), packed.latestMillis())) {
         continue;
       }
@@ -390,7 +365,7 @@ public final class ReadFilter {
     return rules.stream().anyMatch(rule -> rule.mayTouch(from, earliestMillis, latestMillis));
   }
 
-  static int rowsBefore(long[] positions, long position) {
+  public static int rowsBefore(long[] positions, long position) {
     int found = Arrays.binarySearch(positions, position);
     return found >= 0 ? found : -found - 1;
   }

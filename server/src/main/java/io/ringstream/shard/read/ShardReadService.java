@@ -21,6 +21,7 @@ import io.ringstream.shard.protocol.ShardMessages.Fetch;
 import io.ringstream.shard.protocol.ShardMessages.FetchRange;
 import io.ringstream.shard.protocol.ShardMessages.Fetched;
 import io.ringstream.shard.protocol.ShardMessages.RangeResponse;
+import io.ringstream.shard.state.ReplicaMigration;
 import io.ringstream.shard.state.ShardStateMachine;
 import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.MissingLinksException;
@@ -184,8 +185,11 @@ public final class ShardReadService {
   }
 
   private RangeResponse serveRange(FetchRange request) {
-    metadataCache.inEpoch(request.shard(), request.epoch());
+    ClusterMetadata metadata = metadataCache.inEpoch(request.shard(), request.epoch());
     ShardStateMachine replica = replicas.apply(request.shard());
+    if (request.from() < ReplicaMigration.pendingEnd(metadata, request.shard(), replica.store())) {
+      throw RpcException.declined("this replica has yet to migrate those links");
+    }
     int purgedThrough = replica.purgedThrough();
     List<StoredChunk> chunks =
         read(replica.store(), new PositionRange(request.from(), request.to()), SERVE_RANGE_LINKS);
@@ -196,9 +200,7 @@ public final class ShardReadService {
       ClusterMetadata metadata, int shard, int jobsThrough, ShardStateMachine replica) {
     return rulesCache.computeIfAbsent(
         new RulesKey(metadata.version(), shard, jobsThrough, replica.purgedThrough()),
-        key ->
-            new ReadFilter(
-                metadata, metadataCache.archive(), shard, jobsThrough, key.purgedThrough()));
+        key -> new ReadFilter(metadata, shard, jobsThrough, key.purgedThrough()));
   }
 
   private static ForestGeneration generation(ClusterMetadata metadata, long id) {

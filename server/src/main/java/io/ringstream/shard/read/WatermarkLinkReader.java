@@ -54,11 +54,7 @@ public final class WatermarkLinkReader {
     seed = seedOf(metadata);
     rules =
         new ReadFilter(
-            metadata,
-            metadataCache.archive(),
-            shard,
-            metadata.jobsInEffectAt(watermark),
-            replica.purgedThrough());
+            metadata, shard, metadata.jobsInEffectAt(watermark), replica.purgedThrough());
     store = replica.store();
     index = replica.index();
   }

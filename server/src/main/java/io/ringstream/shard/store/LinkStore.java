@@ -31,11 +31,14 @@ public final class LinkStore implements AutoCloseable {
   // Readers share it. Closing waits for them, since the folder may be deleted next.
   private final ReadWriteLock use = new ReentrantReadWriteLock();
   private boolean isShut;
+  private volatile boolean isMigrated;
 
   private LinkStore(SegmentDirectory directory, long end) {
     this.directory = directory;
     closed = new SegmentSet(directory, directory.recover(end));
     rewriter = new SegmentRewriter(directory, closed);
+    MigratedMark.deleteIfUntrue(directory.path(), end, closed.segments());
+    isMigrated = MigratedMark.isIn(directory.path());
     rewriter.trimTo(end);
     directory.distrustDamagedBeyond(end);
     open = directory.startOpenSegment(end);
@@ -135,6 +138,11 @@ public final class LinkStore implements AutoCloseable {
     return directory.damagedBytes();
   }
 
+  /** Whether it holds the outcome of the jobs from before an upgrade. */
+  public boolean isMigrated() {
+    return isMigrated;
+  }
+
   /** The closed segments, in order. */
   public List<SegmentInfo> segments() {
     return closed.segments().stream().map(ClosedSegment::describe).toList();
@@ -175,6 +183,15 @@ public final class LinkStore implements AutoCloseable {
 
   // For the maintenance thread.
 
+  /**
+   * Records that the links before {@code end} are migrated. No older damaged file is read again.
+   */
+  public void markMigrated(long end) {
+    directory.distrustDamagedBefore(end);
+    MigratedMark.write(directory.path(), end, closed.segments());
+    isMigrated = true;
+  }
+
   /** Consecutive sound chunks of a damaged segment, from the start of a gap on, or none. */
   public List<StoredChunk> readDamaged(PositionRange gap) {
     return directory.readDamaged(gap, SetAsideLinks.MAX_LINKS);
@@ -200,10 +217,15 @@ public final class LinkStore implements AutoCloseable {
    * @throws MissingLinksException if the segment is damaged, or has been merged since it was listed
    */
   public boolean rewrite(SegmentInfo segment, Function<StoredChunk, BitSet> rowsToDrop) {
-    return replaceChunks(segment, chunk -> List.of(chunk.without(rowsToDrop.apply(chunk))));
+    return replaceChunks(
+        segment,
+        chunk -> List.of(chunk.links() == 0 ? chunk : chunk.without(rowsToDrop.apply(chunk))));
   }
 
-  /** Like {@link #rewrite}, for any change that keeps each chunk's span. */
+  /**
+   * Like {@link #rewrite}, for any change that keeps each chunk's span. It is asked about empty
+   * chunks too.
+   */
   public boolean replaceChunks(
       SegmentInfo segment, Function<StoredChunk, List<StoredChunk>> change) {
     return rewriter.rewrite(segment.span(), change);

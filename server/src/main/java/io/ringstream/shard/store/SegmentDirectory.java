@@ -33,6 +33,10 @@ final class SegmentDirectory {
     this.path = path;
   }
 
+  Path path() {
+    return path;
+  }
+
   /** Deletes what a crash left, and lists, in order, the segments that start before an end. */
   List<ClosedSegment> recover(long end) {
     DurableFiles.createDirectories(path);
@@ -143,12 +147,21 @@ final class SegmentDirectory {
 
   /** The log may put other links at positions beyond the snapshot, so no damaged file gives any. */
   void distrustDamagedBeyond(long end) {
-    for (DamagedSegment segment : damagedSegments()) {
-      if (segment.mayReachBeyond(end)) {
-        LOG.info("{} is now kept as {}", segment.path(), segment.limitedTo(end));
-        keepAs(segment.path(), segment.limitedTo(end));
-        sync();
-      }
+    damagedSegments().forEach(segment -> limit(segment, end));
+  }
+
+  /** Reads no more links from the damaged files that start before that position. */
+  void distrustDamagedBefore(long end) {
+    damagedSegments().stream()
+        .filter(segment -> segment.name().from() < end)
+        .forEach(segment -> limit(segment, 0));
+  }
+
+  private void limit(DamagedSegment segment, long end) {
+    if (segment.mayReachBeyond(end)) {
+      LOG.info("{} is now kept as {}", segment.path(), segment.limitedTo(end));
+      keepAs(segment.path(), segment.limitedTo(end));
+      sync();
     }
   }
 

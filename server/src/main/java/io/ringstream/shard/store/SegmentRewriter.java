@@ -158,7 +158,7 @@ final class SegmentRewriter {
     }
 
     void add(StoredChunk chunk) {
-      List<StoredChunk> changed = chunk.links() == 0 ? List.of(chunk) : change.apply(chunk);
+      List<StoredChunk> changed = change.apply(chunk);
       if (replacement == null && !changed.equals(List.of(chunk))) {
         replacement = new Replacement(from);
         forEachChunk(new PositionRange(from, chunk.from()), replacement::add);

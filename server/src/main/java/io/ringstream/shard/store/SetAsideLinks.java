@@ -31,7 +31,16 @@ public final class SetAsideLinks {
    * @param history of the replica that has the gap, read after the gap was found
    */
   public List<StoredChunk> read(PositionRange gap, TermHistory history) {
-    for (Path store : stores()) {
+    return read(stores(), gap, history);
+  }
+
+  /** The same, from only those stores that had been migrated. */
+  public List<StoredChunk> readMigrated(PositionRange gap, TermHistory history) {
+    return read(stores().stream().filter(MigratedMark::isIn).toList(), gap, history);
+  }
+
+  private List<StoredChunk> read(List<Path> stores, PositionRange gap, TermHistory history) {
+    for (Path store : stores) {
       long end = Math.min(gap.to(), TermHistory.savedIn(store).agreementWith(history));
       if (end > gap.from()) {
         var span = new PositionRange(gap.from(), end);

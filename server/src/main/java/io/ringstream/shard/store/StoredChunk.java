@@ -70,16 +70,24 @@ public record StoredChunk(long from, long to, byte[] survivors, byte[] packed) {
     long[] kept = rows.stream().mapToLong(row -> positions[row]).toArray();
     var chunkMerger = new ChunkMerger();
     rows.stream().forEach(row -> chunkMerger.add(links, row));
+    return covering(span(), kept, chunkMerger.finish());
+  }
+
+  /** Consecutive chunks that cover a span, from the links in it and the position of each. */
+  public static List<StoredChunk> covering(
+      PositionRange span, long[] positions, List<PackedChunk> links) {
     var chunks = new ArrayList<StoredChunk>();
     int first = 0;
-    for (PackedChunk packed : chunkMerger.finish()) {
+    for (PackedChunk packed : links) {
       int end = first + packed.links();
-      var span =
-          new PositionRange(first == 0 ? from : kept[first], end == kept.length ? to : kept[end]);
-      chunks.add(of(span, Arrays.copyOfRange(kept, first, end), packed));
+      var part =
+          new PositionRange(
+              first == 0 ? span.from() : positions[first],
+              end == positions.length ? span.to() : positions[end]);
+      chunks.add(of(part, Arrays.copyOfRange(positions, first, end), packed));
       first = end;
     }
-    return chunks.isEmpty() ? List.of(vacant(span())) : chunks;
+    return chunks.isEmpty() ? List.of(vacant(span)) : chunks;
   }
 
   /** The part that lies in {@code span}, which must overlap this chunk. */

@@ -9,26 +9,37 @@ import io.ringstream.api.Link;
 import io.ringstream.controller.protocol.ControllerMessages.CancelJob;
 import io.ringstream.controller.protocol.ControllerMessages.SetHold;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.Migration;
 import io.ringstream.metadata.RingAssignment;
 import io.ringstream.metadata.StageAssignment;
 import io.ringstream.metadata.StoredHold;
+import io.ringstream.migration.ClusterMigration;
+import io.ringstream.model.Chunk;
 import io.ringstream.model.Chunks;
 import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.loop.ManualEventLoop;
+import io.ringstream.platform.rpc.ManualRpc;
 import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.IntExpr;
+import io.ringstream.predicate.StringExpr;
 import io.ringstream.predicate.ZonePinner;
+import io.ringstream.predicate.eval.LinkPredicate;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The controller starts with jobs as version 0.2.0 left them. */
 class UpgradedJobsTest extends JobQueueFixture {
@@ -75,7 +86,7 @@ class UpgradedJobsTest extends JobQueueFixture {
 
     withdraw(Job.Kind.TAGGING, "evidence", ADMIN);
     place(cut("weekly", SPARING));
-    commit(next -> InheritedJobs.takeOver(next, new JobAndAuditArchive(folder), 0));
+    migrate();
 
     assertThat(job("weekly").hasEnded()).isFalse();
   }
@@ -102,7 +113,8 @@ class UpgradedJobsTest extends JobQueueFixture {
   @Test
   void orWhenItIsDismissed() {
     soDoesARetiredOne();
-    var found = new JobAndAuditArchive(folder).lookUp(Job.Kind.TAGGING, "evidence");
+    var found =
+        new JobAndAuditArchive(folder.resolve("history")).lookUp(Job.Kind.TAGGING, "evidence");
 
     commit(
         next ->
@@ -135,7 +147,7 @@ class UpgradedJobsTest extends JobQueueFixture {
     upgrade();
     withdraw(Job.Kind.CUT, "weekly", ADMIN);
 
-    assertThat(state().metadata().jobsEndedBeforeUpgrade()).isOne();
+    assertThat(state().metadata().migratedJobs()).isOne();
   }
 
   @ParameterizedTest
@@ -151,23 +163,76 @@ class UpgradedJobsTest extends JobQueueFixture {
     upgrade();
 
     assertThat(state().metadata().building()).isNotNull();
-    assertThat(job("rebuild-after-upgrade").spec().formula())
+    assertThat(job("rebuild-after-upgrade~3").spec().formula())
         .isEqualTo(new Formula.Constant(false));
   }
 
   @Test
-  @ExpectedToFail("If the rebuild after an upgrade fails, nothing orders it again")
-  void thatRebuildIsTriedAgainIfItFails() {
-    layOutTheForest();
-    inherit(EVIDENCE, new JobRecord.Done(1, 0, 0, false));
-    inherit(cut("rest", SPARING), new JobRecord.Done(2, 0, 0, false));
-    upgrade();
+  void ifThatRebuildFindsNoRoomTheOldForestIsGivenUpForIt() {
+    aForestThatMayHaveMissedATagIsBuiltAgain(Job.Kind.CUT, false);
+    ForestGeneration old = state().metadata().serving();
+    long lastOldWatermark = state().ledger().watermark();
+    end("rebuild-after-upgrade~3", NO_ROOM);
+    migrate();
 
-    JobRecord rebuild = job("rebuild-after-upgrade");
-    commit(next -> JobScheduler.end(next, rebuild, new JobRecord.Failed("No room.")));
+    assertThat(state().metadata().generations())
+        .singleElement()
+        .satisfies(
+            forest -> {
+              assertThat(forest.id()).isGreaterThan(old.id());
+              assertThat(forest.floor()).isEqualTo(lastOldWatermark + 1);
+            });
+  }
+
+  @Test
+  void ifItIsCancelledItIsOrderedAgain() {
+    aForestThatMayHaveMissedATagIsBuiltAgain(Job.Kind.CUT, false);
+    withdraw(Job.Kind.CUT, "rebuild-after-upgrade~3", ADMIN);
+    migrate();
     reconcile();
 
-    assertThat(state().metadata().building()).isNotNull();
+    assertThat(job("rebuild-after-upgrade~4").state()).isInstanceOf(JobRecord.Running.class);
+  }
+
+  @Test
+  void anUnfinishedCutFailsIfItsMeaningOrThatOfItsHoldsCouldDiffer() {
+    var src = new StringExpr.Field(StringExpr.Name.SRC);
+    var dst = new StringExpr.Field(StringExpr.Name.DST);
+    Formula beforeM =
+        new Formula.Related(src, Formula.Relation.PRECEDES, new StringExpr.Literal("m"));
+    inherit(
+        cut("letters", "true").withFormula(new Formula.Matches(src, "\\pL")),
+        new JobRecord.Queued());
+    inherit(
+        cut("held", "true").sparing(new Formula.Related(src, Formula.Relation.PRECEDES, dst)),
+        new JobRecord.Queued());
+    inherit(cut("same", "true").withFormula(beforeM), new JobRecord.Queued());
+    upgrade();
+
+    assertThat(job("letters").state().toString()).contains("can now select other links");
+    assertThat(job("held").state()).isEqualTo(job("letters").state());
+    assertThat(job("same").state()).isInstanceOf(JobRecord.Running.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "!src.matches('^(A|[aA]b)$'); ab",
+        "time > now && !src.matches('^(A|[aA]b)$'); ab",
+        "src < '\uFF5A'; 😀"
+      })
+  void aHoldKeepsWhatItKeptUnderTheOldMeaning(String keep, String name) {
+    commit(next -> HoldUpdater.set(next, new SetHold("case", keep, 4, ADMIN, 0)));
+    upgrade();
+    Chunk link = Chunks.of(List.of(new Link(name, "b", NOON, "", List.of())));
+
+    assertThat(LinkPredicate.of(formula(keep)).matches(link).get(0)).isFalse();
+    assertThat(
+            LinkPredicate.of(state().metadata().holds().get("case").alsoKeeps())
+                .matches(link)
+                .get(0))
+        .isTrue();
   }
 
   @Test
@@ -237,16 +302,31 @@ class UpgradedJobsTest extends JobQueueFixture {
   }
 
   private void retireTheEvidence() {
-    new JobAndAuditArchive(folder)
+    new JobAndAuditArchive(folder.resolve("history"))
         .jobs()
         .append(0, List.of(JobAndAuditArchive.entry(job("evidence"))));
     commit(next -> next.revise(next.metadata().retiring(1)));
   }
 
   private void upgrade() {
-    commit(next -> next.revise(next.metadata().withInheritedZones(null)));
-    commit(next -> InheritedJobs.takeOver(next, new JobAndAuditArchive(folder), 0));
+    commit(
+        next ->
+            next.revise(
+                next.metadata().withInheritedZones(null).withMigration(Migration.NOT_BEGUN)));
+    migrate();
+    migrate();
     reconcile();
+  }
+
+  /** One round. No shard has links, so no replica is awaited. */
+  private void migrate() {
+    var migration =
+        new ClusterMigration(
+            new LoopRpc(new ManualRpc(), new ManualEventLoop()),
+            new MetadataCache(folder.resolve("plan")),
+            InstantSource.fixed(NOON),
+            Duration.ZERO);
+    commit(next -> migration.reconcile(next, liveness));
   }
 
   private void inherit(JobSpec spec, JobRecord.State state) {
@@ -260,8 +340,7 @@ class UpgradedJobsTest extends JobQueueFixture {
 
   private static boolean matchesNoon(ClusterMetadata metadata) {
     var link = new Link("a", "b", NOON, "", List.of());
-    return metadata
-        .predicateOf(metadata.jobs().getFirst().spec().formula())
+    return LinkPredicate.of(metadata.jobs().getFirst().spec().formula())
         .matches(Chunks.of(List.of(link)))
         .get(0);
   }

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shard 0 is on nodes 0, 1 and 2, of which node 0 is down. */
 class ShardQuorumRecoveryTest {
@@ -72,16 +71,38 @@ class ShardQuorumRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "a node that is lost in the upgrade from 0.1 leaves its shards waiting for trust-disk")
   void aShardGoesOnWithoutANodeThatWasLostInTheUpgrade() {
     long[] positions = {100, 0, 0, 0, 0};
-    pendingState =
-        pendingState(
-            new ControllerState.Ledger(
-                9, positions, Collections.nCopies(NODES, List.of()), Map.of(), List.of(), null));
+    var ledger =
+        new ControllerState.Ledger(
+            9, positions, Collections.nCopies(NODES, List.of()), Map.of(), List.of(), null);
+    pendingState = pendingState(ledger);
+    var state =
+        new ControllerState(1, pendingState.metadata(), ledger, List.of(), WatchState.EMPTY);
+    var longer = new LogEntryId(3, 42);
+    assertThat(epochAfter(longer, ACKNOWLEDGED)).isEqualTo(ShardEpoch.FIRST);
+    assertThat(ShardQuorumRecovery.entryToApply(liveness, state, 0, 1)).isEqualTo(ACKNOWLEDGED);
+    assertThat(ShardQuorumRecovery.entryToApply(liveness, state, 0, 2)).isEqualTo(LogEntryId.NONE);
 
-    assertThat(epochAfter(ACKNOWLEDGED, ACKNOWLEDGED).number()).isEqualTo(1);
+    assertThat(epochOnceApplied(longer, 99))
+        .as("if the common entries lack an acknowledged link")
+        .isEqualTo(ShardEpoch.FIRST);
+    assertThat(epochOnceApplied(longer, 100)).isEqualTo(new ShardEpoch(1, longer, List.of(1L, 2L)));
+  }
+
+  private ShardEpoch epochOnceApplied(LogEntryId last, long positions) {
+    var disk =
+        new NodeReport.Disk(0, false)
+            .including(List.of(new NodeReport.ShardSize(0, positions, 0, 0)));
+    var replica =
+        new NodeReport.ReplicaStatus(
+            0, false, false, Set.of(), new MemberElectionState(0, last, false, false));
+    liveness.heard(
+        1,
+        new NodeReport(
+            1, 1, disk, 4, 0, List.of(replica), List.of(), List.of(), Status.Delays.NONE));
+    new ShardQuorumRecovery(liveness).reconcile(pendingState);
+    return pendingState.metadata().placement(0).epoch();
   }
 
   @Test

@@ -31,7 +31,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The files that crashes and damage leave, opened with Ratis itself. */
 @Timeout(120)
@@ -163,15 +162,26 @@ class LogRecoveryTest {
     assertRefusedAndUntouched();
   }
 
-  /** These are the very bytes of a write that was interrupted. */
-  @Test
-  @ExpectedToFail(
-      "in a log of 0.1 or 0.2.0, a lost sector in the last entry passes for a torn write")
-  void withoutAMarkALostSectorInTheLastEntryIsDamageToASoleMember() throws Exception {
+  /** These are the very bytes of a write that was interrupted, so only the operator can know. */
+  @ParameterizedTest
+  @EnumSource
+  void withoutAMarkOrAWitnessAnIncompleteLastEntryNeedsTheOperatorsWord(Tear tear)
+      throws Exception {
     Files.delete(own.resolve(SyncMark.FILE));
-    change(open, bytes -> Tear.MIDDLE_PAGE_IS_MISSING.of(bytes, startOfLast));
+    change(open, bytes -> tear.of(bytes, startOfLast));
+    byte[] before = Files.readAllBytes(open);
 
-    assertThatThrownBy(() -> LogRecovery.plan(own, true)).isInstanceOf(CorruptFileException.class);
+    assertThatThrownBy(() -> openWithoutAWitness(false)).hasMessageContaining("trust-disk");
+    assertThat(open).hasBinaryContent(before);
+
+    openWithoutAWitness(true);
+    assertThat(append("")).isEqualTo(FIRST);
+  }
+
+  private void openWithoutAWitness(boolean trustDisk) {
+    log =
+        new RatisLogFactory(new LoopRpc(new ManualRpc(), new ManualEventLoop()), trustDisk)
+            .open(0, replica.resolve("log"), ALONE, RecoveryEpoch.ONLY, Long.MAX_VALUE, new Text());
   }
 
   /** It may have been sent both entries at once. */

@@ -9,7 +9,6 @@ import io.ringstream.api.Link;
 import io.ringstream.model.Chunk;
 import io.ringstream.model.Chunks;
 import io.ringstream.predicate.Formula;
-import io.ringstream.predicate.StringExpr;
 import io.ringstream.predicate.eval.LinkPredicate;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -145,13 +144,6 @@ class PatternMeaningTest {
   void aBarInsideAClassStaysALiteral() {
     assertThat(matching(compile("^(?:[]|]|[[:upper:]|]1|[^]|][(])$")))
         .containsExactlyInAnyOrder("|", "A1", "B1", "|1");
-  }
-
-  @Test
-  void aFormulaThatVersion02StoredKeepsItsMeaning() {
-    var src = new StringExpr.Field(StringExpr.Name.SRC);
-
-    assertThat(matching(new Formula.Matches(src, "^(A|[aA]b)$"))).containsExactly("A", "Ab");
   }
 
   private static void assertSameMeaning(String regex) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.api.Link;
 import io.ringstream.model.Chunks;
 import io.ringstream.predicate.Formula;
-import io.ringstream.predicate.StringExpr;
 import io.ringstream.predicate.eval.LinkPredicate;
 import java.time.Instant;
 import java.util.List;
@@ -34,18 +33,6 @@ class StringOrderTest {
                 });
       }
     }
-  }
-
-  @Test
-  void aStoredJobKeepsTheOrderThatItHad() {
-    var stored =
-        new Formula.Related(
-            new StringExpr.Field(StringExpr.Name.SRC),
-            Formula.Relation.PRECEDES,
-            new StringExpr.Field(StringExpr.Name.DST));
-
-    assertThat(holds(stored, "😀", "\uFF5A")).isTrue();
-    assertThat(holds(stored, "\uFF5A", "😀")).isFalse();
   }
 
   private static boolean holds(Formula formula, String src, String dst) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.api.Job;
 import io.ringstream.api.Link;
 import io.ringstream.metadata.ClusterMetadata;
-import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
@@ -117,7 +116,7 @@ class CostlyPredicateTest {
   }
 
   private ReadFilter filter(ClusterMetadata metadata) {
-    var archive = new JobAndAuditArchive(folder.resolve("history"));
-    return new ReadFilter(metadata, archive, 0, metadata.placedJobs(), 0);
+
+    return new ReadFilter(metadata, 0, metadata.placedJobs(), 0);
   }
 }

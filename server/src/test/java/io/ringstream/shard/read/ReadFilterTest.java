@@ -19,11 +19,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a purge writes must read exactly as the original links did, at every job. */
 class ReadFilterTest {
@@ -67,156 +65,6 @@ class ReadFilterTest {
   }
 
   @Test
-  void tagsThatVersion02LostInAPurgeAreRestored() {
-    String added = "#".repeat(Link.MAX_TAG_BYTES + 1);
-    List<StoredChunk> damaged =
-        chunk(
-            List.of(
-                link("unreadable", "2 keep", "3 other", "99 keep", added),
-                link("seen-lost", "2 keep", added, "1 seen"),
-                link("seen-unmatched", "2 keep", added, "1 seen")));
-    tag("seen", "src.startsWith('seen')");
-    tag("keep", "src != 'seen-unmatched'");
-    tag("other", "false");
-    metadata = metadata.withInheritedJobs(3);
-    new JobAndAuditArchive(folder)
-        .jobs()
-        .append(0, metadata.jobs().stream().map(JobAndAuditArchive::entry).toList());
-    List<String> right =
-        List.of(
-            "unreadable[2 keep, 3 other, 99 keep, keep]",
-            "seen-lost[2 keep, seen, keep]",
-            "seen-unmatched[2 keep, seen]");
-    assertThat(read(damaged, 3, 0)).as("in the middle of that purge").isEqualTo(right);
-
-    metadata = metadata.retiring(3);
-    assertThat(read(damaged, 3, 3)).isEqualTo(right);
-    cut("!('keep' in tags)");
-    assertThat(read(purge(damaged, 3), 4, 4)).isEqualTo(right.subList(0, 2));
-  }
-
-  @Test
-  void aRestoredTagUndoesNoCutThatIsDone() {
-    List<StoredChunk> damaged = linkThatLostItsTag();
-    cut("!('keep' in tags)");
-
-    metadata = metadata.withInheritedZones(null);
-    assertThat(read(damaged, 3, 2)).as("before the controller has taken over").isEmpty();
-
-    metadata = metadata.withInheritedJobs(3).withInheritedZones(Map.of());
-    assertThat(read(damaged, 3, 2)).isEmpty();
-    assertThat(purge(damaged, 2)).allMatch(chunk -> chunk.links() == 0);
-  }
-
-  @Test
-  void norDoesItMakeOneDropMoreHoweverOftenThePurgeIsRepeated() {
-    List<StoredChunk> damaged = linkThatLostItsTag();
-    tag("old", "true");
-    cut("'keep' in tags");
-    metadata = metadata.withInheritedJobs(4);
-
-    assertThat(read(purge(purge(damaged, 2), 2), 4, 4))
-        .containsExactly("lost[2 keep, seen, keep, old]");
-  }
-
-  @Test
-  void aCutThatEndsAfterTheUpgradeSeesTheRestoredTag() {
-    List<StoredChunk> damaged = linkThatLostItsTag();
-    metadata = metadata.withInheritedJobs(2);
-    cut("!('keep' in tags)");
-
-    assertThat(read(purge(damaged, 2), 3, 3)).containsExactly("lost[2 keep, seen, keep]");
-  }
-
-  @Test
-  void aTaggingOfVersion02HasOneOutcomeWhetherItIsPurgedBeforeTheUpgradeOrAfter() {
-    List<StoredChunk> damaged = linkThatLostItsTag();
-    tag("safe", "'keep' in tags");
-    metadata = metadata.withInheritedJobs(3);
-
-    assertThat(read(damaged, 3, 3))
-        .as("purged before")
-        .containsExactly("lost[2 keep, seen, keep, safe]");
-    assertThat(read(damaged, 3, 2)).isEqualTo(read(damaged, 3, 3));
-    assertThat(read(purge(damaged, 2), 3, 3)).isEqualTo(read(damaged, 3, 3));
-  }
-
-  @Test
-  void aLaterCutSeesWhatAnUnpurgedTaggingOfVersion02Added() {
-    List<StoredChunk> damaged = linkThatLostItsTag();
-    tag("known", "'seen' in tags");
-    metadata = metadata.withInheritedJobs(3);
-    cut("!('known' in tags && 'keep' in tags)");
-
-    assertThat(read(damaged, 4, 2)).containsExactly("lost[2 keep, seen, keep, known]");
-    assertThat(read(purge(purge(damaged, 2), 2), 4, 4)).isEqualTo(read(damaged, 4, 2));
-  }
-
-  @Test
-  void aReplicaThatNeverLostTheTagAgreesWithThoseThatDid() {
-    List<StoredChunk> damaged = linkThatLostItsTag();
-    List<StoredChunk> unpurged = chunk(List.of(link("lost", "2 keep")));
-    tag("safe", "'keep' in tags");
-    metadata = metadata.withInheritedJobs(3);
-
-    assertThat(read(unpurged, 3, 0)).isEqualTo(read(damaged, 3, 3));
-  }
-
-  @Test
-  void soALaterCutDropsTheSameLinksWhateverEachHasStored() {
-    String added = "#".repeat(Link.MAX_TAG_BYTES + 1);
-    List<StoredChunk> replicas =
-        chunk(
-            List.of(
-                link("lost", "2 keep", added, "1 seen", "4 bare"),
-                link("purged-at-once", "2 keep", added, "1 seen", "3 safe"),
-                link("purged-after-the-upgrade", "2 keep", added, "1 seen", "2 keep", "3 safe")));
-    tag("seen", "true");
-    tag("keep", "true");
-    tag("safe", "'keep' in tags");
-    tag("bare", "!('safe' in tags)");
-    new JobAndAuditArchive(folder)
-        .jobs()
-        .append(0, metadata.jobs().stream().map(JobAndAuditArchive::entry).toList());
-    metadata = metadata.withInheritedJobs(4).retiring(3);
-    cut("!('safe' in tags) || 'bare' in tags");
-    tag("later", "true");
-
-    assertThat(read(replicas, 6, 4))
-        .hasSize(3)
-        .allMatch(link -> link.endsWith("[2 keep, seen, keep, safe, later]"));
-    assertThat(read(purge(replicas, 4), 6, 6)).isEqualTo(read(replicas, 6, 4));
-  }
-
-  @Test
-  void aReplicaThatLacksTheOldTaggingsDoesNotGuess() {
-    List<StoredChunk> damaged = linkThatLostItsTag();
-    var firstTwo = metadata.jobs().stream().map(JobAndAuditArchive::entry).toList();
-    new JobAndAuditArchive(folder).jobs().append(0, firstTwo);
-    tag("safe", "'keep' in tags");
-    metadata = metadata.withInheritedJobs(3).retiring(3);
-
-    assertThatThrownBy(() -> read(damaged, 3, 3)).isInstanceOf(RpcException.class);
-  }
-
-  @Test
-  @ExpectedToFail("A replica that was away keeps a link that a cut of 0.2.0 dropped for a lost tag")
-  void aReplicaThatNeverLostTheTagAgreesAboutACutOfVersion02() {
-    List<StoredChunk> damaged = linkThatLostItsTag();
-    List<StoredChunk> unpurged = chunk(List.of(link("lost", "2 keep")));
-    cut("!('keep' in tags)");
-    metadata = metadata.withInheritedJobs(3);
-
-    assertThat(read(unpurged, 3, 0)).isEqualTo(read(damaged, 3, 2));
-  }
-
-  private List<StoredChunk> linkThatLostItsTag() {
-    tag("seen", "true");
-    tag("keep", "true");
-    return chunk(List.of(link("lost", "2 keep", "#".repeat(Link.MAX_TAG_BYTES + 1), "1 seen")));
-  }
-
-  @Test
   void aChunkThatTagsMakeTooLargeIsSplit() {
     List<StoredChunk> original =
         chunk(IntStream.range(0, 4_000).mapToObj(i -> link("h" + i, "own-" + i)).toList());
@@ -240,7 +88,7 @@ class ReadFilterTest {
     tag("more", "true");
 
     assertThat(
-            new ReadFilter(metadata, new JobAndAuditArchive(folder), 0, 1, 0)
+            new ReadFilter(metadata, 0, 1, 0)
                 .applyFilter(stored, stored.span())
                 .counts()
                 .untaggable())
@@ -272,7 +120,7 @@ class ReadFilterTest {
   }
 
   private List<String> read(List<StoredChunk> chunks, int jobs, int purgedThrough) {
-    var rules = new ReadFilter(metadata, new JobAndAuditArchive(folder), 0, jobs, purgedThrough);
+    var rules = new ReadFilter(metadata, 0, jobs, purgedThrough);
     var links = new ArrayList<String>();
     for (StoredChunk stored : chunks) {
       ReadFilter.Filtered filtered = rules.applyFilter(stored, stored.span());

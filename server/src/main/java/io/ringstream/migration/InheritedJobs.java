@@ -1,11 +1,16 @@
-package io.ringstream.controller.job;
+package io.ringstream.migration;
+
+import static java.util.Objects.requireNonNull;
 
 import io.ringstream.api.Job;
+import io.ringstream.controller.job.JobScheduler;
+import io.ringstream.controller.job.TaggingFailures;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
+import io.ringstream.metadata.Migration;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.ZoneOffsets;
@@ -16,12 +21,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Takes over the jobs that an earlier release has left, once, before any of them goes on. */
-public final class InheritedJobs {
+/**
+ * Takes over the jobs and holds that an earlier release has left, in the controller's first round.
+ */
+final class InheritedJobs {
   /** How much of the archive is read, for each kind of job, from its newest end. */
   private static final long HISTORY_BYTES = 4 << 20;
 
@@ -31,7 +38,9 @@ public final class InheritedJobs {
   /** It carries the retired failures too. */
   private static final int MAX_PREDICATE_CHARS = 1_000;
 
-  private static final String REBUILD_ID = "rebuild-after-upgrade";
+  private static final JobRecord.Failed OTHER_MEANING =
+      new JobRecord.Failed(
+          "It was ordered before the upgrade, and a pattern or a comparison of strings in it or in its holds can now select other links. Nothing was changed: check it, and order it again.");
 
   private static final JobRecord.Failed UNSURE =
       new JobRecord.Failed(
@@ -39,41 +48,110 @@ public final class InheritedJobs {
 
   private InheritedJobs() {}
 
-  public static void takeOver(
-      NextControllerState pendingState, JobAndAuditArchive archive, long nowMillis) {
-    ClusterMetadata metadata = pendingState.metadata();
-    if (metadata.inheritedZones() != null) {
-      return;
-    }
-    Optional<List<JobRecord>> retired = retiredJobs(metadata, archive);
+  static void takeOver(NextControllerState pendingState, JobAndAuditArchive archive) {
+    ClusterMetadata found = pendingState.metadata();
+    Optional<List<JobRecord>> retired = retiredJobs(found, archive);
     var history = new TreeMap<Integer, JobRecord>();
-    Stream.concat(retired.orElse(List.of()).stream(), metadata.jobs().stream())
+    Stream.concat(retired.orElse(List.of()).stream(), found.jobs().stream())
         .forEach(job -> history.put(job.number(), job));
     List<JobRecord> all = List.copyOf(history.values());
+    if (found.inheritedZones() == null) {
+      takeOverFromBefore021(pendingState, all, retired.isPresent());
+    }
+    Map<String, ZoneOffsets> zones = requireNonNull(pendingState.metadata().inheritedZones());
+    restateUnfinishedJobs(pendingState, zones);
+
+    ClusterMetadata metadata = pendingState.metadata();
+    Map<Integer, Formula> mutes = restatedMutes(found, zones);
+    boolean mayBeWrong =
+        metadata.inheritedJobs() > 0
+            && (retired.isEmpty()
+                || !zones.isEmpty()
+                || mayLackATag(all, metadata.inheritedJobs()));
+    // A forest of 0.1 is not laid out, and is built again in any case.
+    boolean mustRebuild = !mutes.isEmpty() || (mayBeWrong && metadata.serving().isLaidOut());
+    List<Long> ends =
+        IntStream.range(0, found.shards().size()).mapToObj(found::migratedEnd).toList();
+    pendingState.revise(
+        metadata.withMigration(
+            found.endedJobs() == 0
+                ? Migration.NONE
+                : new Migration(
+                    found.endedJobs(),
+                    ends,
+                    mutes,
+                    new Migration.Comparing(List.of(), mustRebuild))));
+  }
+
+  /** Version 0.2.1 made these decisions itself, if it has opened the cluster. */
+  private static void takeOverFromBefore021(
+      NextControllerState pendingState, List<JobRecord> all, boolean isWholeHistory) {
+    ClusterMetadata metadata = pendingState.metadata();
     pendingState.revise(
         withFailures(
-            metadata.withInheritedJobs(metadata.endedJobs()).withInheritedZones(zones(all)),
+            metadata
+                .withInheritedJobs(metadata.endedJobs())
+                .withInheritedZones(zones(all))
+                .withHolds(OldHolds.widened(metadata.holds())),
             undoneTaggings(all)));
     // The last comes first, because ending a tagging can end further jobs behind it.
     for (JobRecord job : metadata.jobs().reversed()) {
       if (!job.hasEnded()) {
-        undoneTaggings(List.copyOf(history.headMap(job.number()).values())).stream()
+        undoneTaggings(all.stream().filter(earlier -> earlier.number() < job.number()).toList())
+            .stream()
             .filter(tagging -> wasCountedOn(tagging, job, all))
             .findFirst()
             .map(tagging -> JobRecord.Failed.lackingTagsOf(tagging, tagging.state()))
-            .or(() -> Optional.of(UNSURE).filter(_ -> retired.isEmpty() && needsTags(job)))
+            .or(() -> Optional.of(UNSURE).filter(_ -> !isWholeHistory && needsTags(job)))
             .ifPresent(failure -> JobScheduler.end(pendingState, job, failure));
       }
     }
-    // A forest of 0.1 is not laid out, and is built again in any case.
-    if (metadata.serving().isLaidOut() && (retired.isEmpty() || mayLackATag(all))) {
-      orderRebuild(pendingState, nowMillis);
+  }
+
+  /**
+   * Each starts again after the comparison, with today's meaning. A cut or a tagging cannot be
+   * undone, so it fails if that meaning could differ from the one that it was ordered with.
+   */
+  private static void restateUnfinishedJobs(
+      NextControllerState pendingState, Map<String, ZoneOffsets> zones) {
+    ClusterMetadata metadata = pendingState.metadata();
+    if (!metadata.isReplacingForest()) {
+      pendingState.revise(metadata.withGenerations(metadata.serving(), null));
+    }
+    for (JobRecord job :
+        metadata.jobs().reversed().stream().filter(it -> !it.hasEnded()).toList()) {
+      JobSpec spec = job.spec();
+      if (isFinal(job) && formulas(job).anyMatch(OldMeaning::couldDiffer)) {
+        JobScheduler.end(pendingState, job, OTHER_MEANING);
+      } else {
+        Formula held =
+            spec.held() == null
+                ? null
+                : ZonePinner.pin(ZonePinner.pin(spec.held(), spec.heldZones()), zones);
+        JobSpec restated =
+            spec.withFormula(OldMeaning.restated(spec.formula(), zones)).sparing(held);
+        pendingState.revise(
+            pendingState.metadata().with(job.with(restated).in(new JobRecord.Queued())));
+      }
     }
   }
 
+  private static Map<Integer, Formula> restatedMutes(
+      ClusterMetadata metadata, Map<String, ZoneOffsets> zones) {
+    var restated = new TreeMap<Integer, Formula>();
+    for (JobRecord mute : metadata.mutes(metadata.endedJobs())) {
+      Formula formula = OldMeaning.restated(mute.spec().formula(), zones);
+      if (!formula.equals(mute.spec().formula())) {
+        restated.put(mute.number(), formula);
+      }
+    }
+    return restated;
+  }
+
   /** Whether the groups depend on an added tag, which a purge of 0.2.0 may have lost. */
-  private static boolean mayLackATag(List<JobRecord> all) {
+  private static boolean mayLackATag(List<JobRecord> all, int lastWithLostTags) {
     return all.stream()
+        .filter(job -> job.number() <= lastWithLostTags)
         .filter(job -> job.kind() == Job.Kind.TAGGING && job.state() instanceof JobRecord.Done)
         .limit(1)
         .flatMap(first -> all.stream().filter(job -> maySeeTagsOf(first, job)))
@@ -86,34 +164,6 @@ public final class InheritedJobs {
     return job.counts()
         && (job.kind() == Job.Kind.MUTE
             || (job.kind() == Job.Kind.CUT && job.number() > tagging.number()));
-  }
-
-  /** Whether it is the upgrade's own cut, which drops nothing and so endangers no held link. */
-  static boolean isRebuild(JobRecord cut) {
-    return cut.spec().id().equals(REBUILD_ID)
-        && cut.spec().formula().equals(new Formula.Constant(false));
-  }
-
-  /** A cut of no links builds the forest again, with a cut's care for the disks and the watches. */
-  private static void orderRebuild(NextControllerState pendingState, long nowMillis) {
-    ClusterMetadata metadata = pendingState.metadata();
-    var spec =
-        new JobSpec(
-            Job.Kind.CUT,
-            REBUILD_ID,
-            "false",
-            new Formula.Constant(false),
-            null,
-            "the upgrade",
-            nowMillis);
-    pendingState.revise(
-        metadata.with(
-            new JobRecord(
-                metadata.placedJobs() + 1,
-                spec,
-                pendingState.nextWatermark(),
-                pendingState.positions(),
-                new JobRecord.Queued())));
   }
 
   /** The retired cuts and taggings, unless this node's archive is incomplete or damaged. */
@@ -198,20 +248,23 @@ public final class InheritedJobs {
                             && done.watermark() < job.scope()));
   }
 
+  private static boolean isFinal(JobRecord job) {
+    return job.kind() == Job.Kind.CUT || job.kind() == Job.Kind.TAGGING;
+  }
+
   private static boolean needsTags(JobRecord job) {
-    return (job.kind() == Job.Kind.CUT || job.kind() == Job.Kind.TAGGING)
-        && formulas(job).anyMatch(formula -> LinkPredicate.of(formula).readsTags());
+    return isFinal(job) && formulas(job).anyMatch(formula -> LinkPredicate.of(formula).readsTags());
   }
 
   /** This node's rules of the named zones, from the newest jobs first. */
   private static Map<String, ZoneOffsets> zones(List<JobRecord> all) {
-    Set<String> known = ZoneId.getAvailableZoneIds();
+
     var zones = new TreeMap<String, ZoneOffsets>();
     all.reversed().stream()
         .filter(job -> !hasEndedUndone(job))
         .flatMap(InheritedJobs::formulas)
         .flatMap(ZonePinner::unpinnedIn)
-        .filter(zone -> !zone.equals("UTC") && known.contains(zone))
+        .filter(OldJob::hasRules)
         .distinct()
         .limit(MAX_ZONES)
         .forEach(zone -> zones.put(zone, ZoneOffsets.of(ZoneId.of(zone).getRules())));

@@ -1,0 +1,127 @@
+package io.ringstream.migration;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Maps;
+import io.ringstream.api.Json;
+import io.ringstream.api.Link;
+import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.shard.read.MaterializedTags;
+import io.ringstream.shard.store.LinkStore;
+import io.ringstream.shard.store.MissingLinksException;
+import io.ringstream.shard.store.PositionRange;
+import io.ringstream.shard.store.StoredChunk;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Lists the links that the migration changed in one replica, as files of JSON lines. Each file is
+ * written before its change is stored. A change that is repeated after a crash has the same file.
+ */
+final class MigrationReport {
+  static final String FOLDER = "upgrade-report";
+
+  private static final String SUFFIX = ".jsonl";
+
+  private final Path folder;
+
+  MigrationReport(Path replica) {
+    this.folder = replica.resolve(FOLDER);
+  }
+
+  /** A removed link has only its position, since no disk may hold what a cut has dropped. */
+  void add(LinkPage before, LinkPage after) {
+    var changes = new TreeMap<Long, ObjectNode>();
+    var difference = Maps.difference(before.links(), after.links());
+    difference.entriesOnlyOnLeft().keySet().forEach(at -> changes.put(at, line(at, "removed")));
+    difference
+        .entriesOnlyOnRight()
+        .forEach((at, link) -> changes.put(at, line(at, "restored").set("link", json(link))));
+    difference
+        .entriesDiffering()
+        .forEach(
+            (at, both) ->
+                changes.put(
+                    at, line(at, "retagged").set("link", json(requireNonNull(both.rightValue())))));
+    if (!changes.isEmpty()) {
+      DurableFiles.createDirectories(folder);
+      write(
+          folder.resolve(changes.firstKey() + "-" + changes.lastKey() + SUFFIX), changes.values());
+    }
+  }
+
+  long changedLinks() {
+    return files().stream().mapToLong(file -> read(file).size()).sum();
+  }
+
+  /** Leaves only the position of each link that the store no longer has. */
+  void purge(LinkStore store) {
+    for (Path file : files()) {
+      List<ObjectNode> lines = read(file);
+      long readTo = 0;
+      long[] survivors = {};
+      for (ObjectNode line : lines) {
+        long position = line.path("position").asLong();
+        if (position >= readTo) {
+          StoredChunk chunk = chunkAt(store, position);
+          readTo = chunk.to();
+          survivors = chunk.positions();
+        }
+        if (Arrays.binarySearch(survivors, position) < 0) {
+          line.remove("link");
+        }
+      }
+      write(file, lines);
+    }
+  }
+
+  private static StoredChunk chunkAt(LinkStore store, long position) {
+    var span = new PositionRange(position, position + 1);
+    try {
+      return store.read(span, 1).getFirst();
+    } catch (MissingLinksException _) {
+      return StoredChunk.vacant(span);
+    }
+  }
+
+  private static ObjectNode line(long position, String change) {
+    return Json.MAPPER.createObjectNode().put("position", position).put("change", change);
+  }
+
+  private static JsonNode json(Link stored) {
+    ObjectNode link = Json.MAPPER.valueToTree(stored);
+    return link.set(
+        "tags",
+        Json.MAPPER.valueToTree(MaterializedTags.visible(stored.tags(), Integer.MAX_VALUE)));
+  }
+
+  private List<Path> files() {
+    File[] all = folder.toFile().listFiles((_, name) -> name.endsWith(SUFFIX));
+    return all == null ? List.of() : Stream.of(all).map(File::toPath).toList();
+  }
+
+  private static void write(Path file, Collection<ObjectNode> lines) {
+    DurableFiles.write(
+        file, lines.stream().map(line -> line + "\n").collect(joining()).getBytes(UTF_8));
+  }
+
+  /** A file that is damaged, or that an operator has just deleted, counts as empty. */
+  private static List<ObjectNode> read(Path file) {
+    try (var lines =
+        Json.MAPPER.readerFor(ObjectNode.class).<ObjectNode>readValues(file.toFile())) {
+      return lines.readAll();
+    } catch (IOException _) {
+      return List.of();
+    }
+  }
+}
