@@ -383,6 +383,10 @@ final class ActiveController implements CommitBatcher.Listener {
     }
   }
 
+  CompletableFuture<Done> decide(Author author, Consumer<NextControllerState> change) {
+    return rounds.pendingRequest(by(author, change), _ -> Done.DONE);
+  }
+
   CompletableFuture<AccessTokens> tokens(Author author, Consumer<NextControllerState> change) {
     return rounds.pendingRequest(by(author, change), state -> state.metadata().accessTokens());
   }
@@ -416,9 +420,7 @@ final class ActiveController implements CommitBatcher.Listener {
   }
 
   CompletableFuture<Done> record(RecordAudit event) {
-    return rounds.pendingRequest(
-        by(Author.cluster(event.by()), pendingState -> pendingState.audit().record(event)),
-        _ -> Done.DONE);
+    return decide(Author.cluster(event.by()), pendingState -> pendingState.audit().record(event));
   }
 
   HistoryPage archivePage(PullHistory request) {

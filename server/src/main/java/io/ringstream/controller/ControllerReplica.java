@@ -46,6 +46,7 @@ import io.ringstream.controller.protocol.ControllerMessages.SetPolicy;
 import io.ringstream.controller.protocol.ControllerMessages.SetToken;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
 import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.protocol.UpgradeMessages.RaiseFeatureLevel;
 import io.ringstream.controller.state.AuditEntryBuilder;
 import io.ringstream.controller.state.ControllerStateMachine;
 import io.ringstream.controller.state.NextControllerState;
@@ -207,6 +208,13 @@ public final class ControllerReplica {
             activeController()
                 .changeMembers(
                     ask.author(), (all, pendingState) -> all.remove(pendingState, ask.node())));
+    endpoint.serve(
+        RaiseFeatureLevel.class,
+        raise ->
+            activeController()
+                .decide(
+                    raise.author(),
+                    pendingState -> FeatureLevelUpdater.raise(pendingState, raise)));
     endpoint.serve(ListNodes.class, _ -> activeController().changeMembers(READER, (_, _) -> {}));
     endpoint.serve(
         SetToken.class,
