@@ -375,10 +375,7 @@ final class ActiveController implements CommitBatcher.Listener {
       Futures.relay(
           changeMembers(
               request.author(),
-              (all, pendingState) -> {
-                heartbeats.requireMemoryToJoin(request.node());
-                all.admit(pendingState, request.node(), heard);
-              }),
+              (all, pendingState) -> all.admit(pendingState, request.node(), heard)),
           roll);
     }
   }

@@ -6,7 +6,6 @@ import io.ringstream.controller.protocol.ControllerMessages.AskIncarnation;
 import io.ringstream.controller.protocol.ControllerMessages.ClusterTime;
 import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
 import io.ringstream.controller.protocol.ControllerMessages.HeartbeatResponse;
-import io.ringstream.controller.protocol.ControllerMessages.ProducerMemory;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
@@ -40,11 +39,7 @@ final class Heartbeats {
   private final Map<Integer, Probe> probes = new HashMap<>();
   private final Map<Integer, Long> speaking = new HashMap<>();
   private final Map<Integer, Long> displaced = new HashMap<>();
-  private final Map<Integer, Long> producerBytes = new HashMap<>();
-  private final Map<Integer, Long> usedProducerBytes = new HashMap<>();
-  private final Map<Integer, Long> newcomersProducerBytes = new HashMap<>();
   private Set<Integer> ready = Set.of();
-  private ProducerMemory producerMemory = new ProducerMemory(Long.MAX_VALUE, false);
 
   /** Which incarnation answered a probe that was sent after a heartbeat of {@code sender}. */
   private record Probe(long sender, long answerer) {}
@@ -67,22 +62,6 @@ final class Heartbeats {
       }
       liveness.heard(node, beat.nodeReport());
       clocks.heard(node, beat.clock());
-      producerBytes.put(node, beat.producerBytes());
-      usedProducerBytes.put(node, beat.usedProducerBytes());
-    } else if (metadata.member(node).isEmpty()) {
-      newcomersProducerBytes.put(node, beat.producerBytes());
-    }
-  }
-
-  /** A replica must remember all of its shard's producers, however little heap its node has. */
-  void requireMemoryToJoin(int node) {
-    long offered = newcomersProducerBytes.getOrDefault(node, Long.MAX_VALUE);
-    long least = producerBytes.values().stream().reduce(Long.MAX_VALUE, Math::min);
-    if (offered < least && usedProducerBytes.values().stream().anyMatch(used -> used > offered)) {
-      throw new Refusal(
-          Code.CONFLICT,
-          "Node %d has too little memory for the producers that the cluster remembers: give it as much as the other nodes have."
-              .formatted(node));
     }
   }
 
@@ -99,8 +78,7 @@ final class Heartbeats {
         state.mark(committed),
         ready,
         // A node serves once it has the time, and must know by then when the oldest links arrived.
-        state.metadata().upgradedMillis() == 0 ? null : time(state.metadata()).orElse(null),
-        producerMemory);
+        state.metadata().upgradedMillis() == 0 ? null : time(state.metadata()).orElse(null));
   }
 
   /** Works out what all replies share. */
@@ -111,15 +89,6 @@ final class Heartbeats {
         members.stream()
             .filter(node -> liveness.isReady(node) && liveness.hasPurged(node, lastPurgedCut))
             .collect(Collectors.toUnmodifiableSet());
-    producerBytes.keySet().retainAll(members);
-    usedProducerBytes.keySet().retainAll(members);
-    newcomersProducerBytes
-        .keySet()
-        .removeIf(node -> members.contains(node) || liveness.announced(node).isEmpty());
-    producerMemory =
-        new ProducerMemory(
-            producerBytes.values().stream().reduce(Long.MAX_VALUE, Math::min),
-            producerBytes.size() == members.size());
   }
 
   ClockVote clocks() {

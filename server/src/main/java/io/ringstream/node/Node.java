@@ -190,7 +190,7 @@ public final class Node implements ClusterApi {
         metadataCache,
         controller,
         config.scrubEvery());
-    controller.startHeartbeats(this::nodeReport, () -> 0, clock);
+    controller.startHeartbeats(this::nodeReport, clock);
   }
 
   @Override

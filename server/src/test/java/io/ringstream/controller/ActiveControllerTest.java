@@ -291,8 +291,6 @@ class ActiveControllerTest {
         new NodeReport(
             1, metadataVersion, disk, 4, 0, List.of(), List.of(), List.of(), Status.Delays.NONE),
         new ClockReading(clockMillis, clockMillis, true),
-        0,
-        0,
         false,
         Testimony.NONE);
   }

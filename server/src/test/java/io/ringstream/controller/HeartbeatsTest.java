@@ -9,7 +9,6 @@ import io.ringstream.controller.protocol.ControllerMessages.ClockReading;
 import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
 import io.ringstream.controller.protocol.ControllerMessages.HeartbeatResponse;
 import io.ringstream.controller.protocol.ControllerMessages.Incarnation;
-import io.ringstream.controller.protocol.ControllerMessages.ProducerMemory;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.protocol.WitnessMessages.Testimony;
 import io.ringstream.controller.state.ControllerState;
@@ -36,15 +35,14 @@ class HeartbeatsTest {
   private final NodeLiveness liveness = new NodeLiveness(loop::nowMillis);
   private final Heartbeats heartbeats =
       new Heartbeats(new LoopRpc(peers, loop), liveness, loop::nowMillis);
-  private long usedProducerBytes;
   private ClusterMetadata metadata = TestMetadata.founding(2);
 
   @Test
   void aMachineThatAMemberHasLeftCannotSpeakForIt() {
-    beat(ELSEWHERE, 7, 5, 0);
+    beat(ELSEWHERE, 7, 5);
     peers.fail(AskIncarnation.class, RpcException.declined("out of reach"));
     loop.runFor(1);
-    beat(ELSEWHERE, 7, 5, 0);
+    beat(ELSEWHERE, 7, 5);
 
     assertThat(liveness.isUp(1)).isFalse();
     assertThat(liveness.hasPurged(1, 5)).isFalse();
@@ -53,44 +51,44 @@ class HeartbeatsTest {
 
   @Test
   void aSecondProcessWithAMembersIdIsRefused() {
-    beat(ELSEWHERE, 7, 0, 0);
+    beat(ELSEWHERE, 7, 0);
     answerProbe(8);
 
-    assertThatThrownBy(() -> beat(ELSEWHERE, 7, 0, 0)).hasMessageContaining("Another process");
+    assertThatThrownBy(() -> beat(ELSEWHERE, 7, 0)).hasMessageContaining("Another process");
   }
 
   @Test
   void aProcessThatWakesAtItsSuccessorsAddressIsRefused() {
     NodeAddress member = metadata.members().get(1);
-    beat(member, 7, 0, 0);
-    beat(member, 8, 0, 0);
-    beat(member, 7, 5, 0);
+    beat(member, 7, 0);
+    beat(member, 8, 0);
+    beat(member, 7, 5);
     assertThat(liveness.hasPurged(1, 5)).isFalse();
 
     answerProbe(8);
-    beat(member, 8, 0, 0);
-    assertThatThrownBy(() -> beat(member, 7, 0, 0)).hasMessageContaining("Another process");
+    beat(member, 8, 0);
+    assertThatThrownBy(() -> beat(member, 7, 0)).hasMessageContaining("Another process");
   }
 
   @Test
   void aSecondProcessThatNobodyReachesDoesNotDisplaceTheMember() {
     NodeAddress member = metadata.members().get(1);
-    beat(member, 7, 0, 0);
+    beat(member, 7, 0);
     for (int beats = 0; beats < 2; beats++) {
-      beat(member, 8, 0, 0);
-      beat(member, 7, 0, 0);
+      beat(member, 8, 0);
+      beat(member, 7, 0);
       answerProbe(7);
     }
-    beat(member, 8, 0, 0);
+    beat(member, 8, 0);
     assertThat(liveness.nodeReport(1).orElseThrow().incarnation()).isEqualTo(7);
   }
 
   @Test
   void aMemberThatSpellsItsAddressDifferentlyCountsAlsoAfterARestart() {
     for (long incarnation : new long[] {7, 8}) {
-      beat(ELSEWHERE, incarnation, 0, 0);
+      beat(ELSEWHERE, incarnation, 0);
       answerProbe(incarnation);
-      beat(ELSEWHERE, incarnation, 0, 0);
+      beat(ELSEWHERE, incarnation, 0);
       answerProbe(incarnation);
 
       assertThat(liveness.nodeReport(1).orElseThrow().incarnation()).isEqualTo(incarnation);
@@ -102,35 +100,8 @@ class HeartbeatsTest {
     var done = new JobRecord.Done(1, 1, 0, true, JobMatchCounts.NONE);
     metadata = metadata.with(new JobRecord(1, TestMetadata.largeCut(1), 1, new long[2], done));
 
-    assertThat(beat(metadata.members().get(1), 7, 0, 0).ready()).isEmpty();
-    assertThat(beat(metadata.members().get(1), 7, 1, 0).ready()).containsExactly(1);
-  }
-
-  @Test
-  void theMemberWithTheLeastMemoryLimitsTheProducersOfAll() {
-    ProducerMemory oneUnheard = beat(metadata.members().get(0), 6, 0, 900).producerMemory();
-    assertThat(oneUnheard.orKnown(100)).isEqualTo(100);
-
-    beat(metadata.members().get(1), 7, 0, 200);
-    ProducerMemory allHeard = beat(metadata.members().get(0), 6, 0, 900).producerMemory();
-    assertThat(allHeard.orKnown(900)).isEqualTo(200);
-    assertThat(allHeard.orKnown(100)).isEqualTo(200);
-  }
-
-  @Test
-  void aSmallerNodeMayJoinOnlyIfTheProducersFitIt() {
-    var newcomer = new NodeAddress(2, "new", 1, 2);
-    beat(newcomer, 9, 0, 200);
-    usedProducerBytes = 200;
-    beat(metadata.members().get(0), 6, 0, 900);
-    heartbeats.requireMemoryToJoin(2);
-
-    usedProducerBytes = 1_000;
-    beat(metadata.members().get(0), 6, 0, 900);
-    assertThatThrownBy(() -> heartbeats.requireMemoryToJoin(2)).hasMessageContaining("memory");
-
-    beat(newcomer, 10, 0, 900);
-    heartbeats.requireMemoryToJoin(2);
+    assertThat(beat(metadata.members().get(1), 7, 0).ready()).isEmpty();
+    assertThat(beat(metadata.members().get(1), 7, 1).ready()).containsExactly(1);
   }
 
   private void answerProbe(long incarnation) {
@@ -138,22 +109,13 @@ class HeartbeatsTest {
     loop.runFor(1);
   }
 
-  private HeartbeatResponse beat(
-      NodeAddress node, long incarnation, int purged, long producerBytes) {
+  private HeartbeatResponse beat(NodeAddress node, long incarnation, int purged) {
     var disk = new NodeReport.Disk(0, false);
     var report =
         new NodeReport(
             incarnation, 9, disk, 4, purged, List.of(), List.of(), List.of(), Status.Delays.NONE);
-    var beat =
-        new Heartbeat(
-            node,
-            0,
-            report,
-            new ClockReading(0, 0, true),
-            producerBytes,
-            usedProducerBytes,
-            false,
-            Testimony.NONE);
+    var beat = new Heartbeat(node, 0, report, new ClockReading(0, 0, true), false, Testimony.NONE);
+
     heartbeats.heard(beat, metadata);
     heartbeats.reconcile(metadata);
     return heartbeats.reply(

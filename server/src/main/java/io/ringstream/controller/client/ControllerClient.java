@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -49,12 +48,10 @@ public final class ControllerClient {
   private final OlderDisksWarning olderDisks;
   private final long sinceMillis;
   private long confirmedVersion = UNCONFIRMED;
-  private long producerBytes;
   private boolean confirming;
   private boolean toldOfSearch;
   private int outsider;
   private int nextMetadataSource;
-  private volatile LongSupplier usedProducerBytes = () -> 0;
   private volatile boolean controllerReachable;
   private volatile OptionalLong lastMetadataAtMillis = OptionalLong.empty();
 
@@ -68,7 +65,6 @@ public final class ControllerClient {
     this.sinceMillis = endpoint.loop().nowMillis();
     this.search = new LeaderClient(endpoint, this::candidates);
     this.addresses = new PeerAddresses(endpoint, config.self(), config.members());
-    this.producerBytes = config.budget().producerBytes();
     metadataCache.watch(endpoint.loop(), addresses::adopt);
   }
 
@@ -77,9 +73,7 @@ public final class ControllerClient {
     return endpoint.loop().submit(() -> search.call(request, timeoutMillis));
   }
 
-  public void startHeartbeats(
-      Supplier<NodeReport> nodeReport, LongSupplier producersInUse, ClusterClock clock) {
-    usedProducerBytes = producersInUse;
+  public void startHeartbeats(Supplier<NodeReport> nodeReport, ClusterClock clock) {
     endpoint.loop().execute(() -> beat(nodeReport, clock));
   }
 
@@ -172,14 +166,6 @@ public final class ControllerClient {
     return reply;
   }
 
-  /**
-   * The heap for producers on the member that has least, since any member may be given any shard.
-   * Only the main loop may call.
-   */
-  public long producerBytes() {
-    return Math.min(producerBytes, config.budget().producerBytes());
-  }
-
   public Witness witness() {
     return witness;
   }
@@ -195,8 +181,6 @@ public final class ControllerClient {
             metadataCache.endedJobs(),
             nodeReport.get(),
             clock.reading(),
-            config.budget().producerBytes(),
-            usedProducerBytes.getAsLong(),
             isRemoved(),
             witness.testimony());
     long sentMillis = endpoint.loop().nowMillis();
@@ -212,7 +196,6 @@ public final class ControllerClient {
                   && ClusterClock.areClose(clock.reading().millis(), beat.clock().millis())) {
                 Optional.ofNullable(heartbeatResponse.time()).ifPresent(clock::adopt);
               }
-              producerBytes = heartbeatResponse.producerMemory().orKnown(producerBytes);
               witness.saw(heartbeatResponse.mark());
               olderDisks.clear();
               metadataCache.noteReady(heartbeatResponse.ready());

@@ -64,8 +64,6 @@ public final class ControllerMessages {
    * node has seen a history that was overruled.
    *
    * @param clock the time of day by the node's own clock
-   * @param producerBytes the heap that the node has for remembering producers
-   * @param usedProducerBytes what its replicas' producers may come to take of that
    * @param isRemoved the node knows that it has been removed, and so needs no more metadata
    * @param testimony what the node has seen of the controller's history
    */
@@ -74,8 +72,6 @@ public final class ControllerMessages {
       int endedJobs,
       NodeReport nodeReport,
       ClockReading clock,
-      long producerBytes,
-      long usedProducerBytes,
       boolean isRemoved,
       Testimony testimony)
       implements RpcRequest<HeartbeatResponse> {}
@@ -85,16 +81,7 @@ public final class ControllerMessages {
       @Nullable MetadataUpdate revision,
       HistoryMark mark,
       Set<Integer> ready,
-      @Nullable ClusterTime time,
-      ProducerMemory producerMemory) {}
-
-  /** The least heap for producers among the members that this leader has heard from. */
-  public record ProducerMemory(long leastBytes, boolean heardFromAll) {
-    /** A new leader knows nothing of a member that is down, which the last one may have known. */
-    public long orKnown(long knownBytes) {
-      return heardFromAll ? leastBytes : Math.min(leastBytes, knownBytes);
-    }
-  }
+      @Nullable ClusterTime time) {}
 
   /** A liveness probe, which the target's network thread answers. */
   public record AskIncarnation() implements RpcRequest<Incarnation> {

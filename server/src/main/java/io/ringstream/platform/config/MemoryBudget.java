@@ -62,9 +62,12 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
     return ingestHeapBytes() * 2 / 9;
   }
 
-  /** For the deduplication tables of this node's shard replicas. */
-  public long producerBytes() {
-    return ingestHeapBytes() / 4;
+  /**
+   * For the producers that a node's shard replicas remember. Replicas hold the same ones in memory,
+   * so every node goes by the smallest that could be a member.
+   */
+  public static long producerBytes() {
+    return of(MIN_TOTAL_BYTES, MIN_FOREST_BYTES).ingestHeapBytes() / 4;
   }
 
   /** For batches that wait at the shards that this node leads. */

@@ -16,10 +16,7 @@ public record DedupSettings(long heapBytes, long maxNames, LongSupplier clockMil
   public static final long MAX_NAMES = 40_000_000;
 
   public static DedupSettings standard(LongSupplier clockMillis) {
-    return new DedupSettings(
-        MemoryBudget.of(MemoryBudget.MIN_TOTAL_BYTES, Long.MAX_VALUE).producerBytes(),
-        MAX_NAMES,
-        clockMillis);
+    return new DedupSettings(MemoryBudget.producerBytes(), MAX_NAMES, clockMillis);
   }
 
   /** The heap for one replica's table of recent producers. */
