@@ -34,7 +34,7 @@ class RolesTest extends GatewayFixture {
       return ALL;
     } else if (path.equals("/v1/links") && route.takesBody()) {
       return Set.of(Role.SENSOR, Role.ADMIN);
-    } else if (path.matches("/v1/(tokens|audit|backup|restore).*")) {
+    } else if (path.matches("/v1/(tokens|audit|backup|restore|upgrade).*")) {
       return Set.of(Role.ADMIN);
     } else if (route.method().name().equals("GET") || path.matches("/v1/(lookup|tickets)")) {
       return Set.of(Role.VIEWER, Role.ANALYST, Role.ADMIN);
