@@ -7,6 +7,9 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.syntax.elements.ClassesShouldConjunction;
+import io.ringstream.metadata.DirectoryAssignment;
+import io.ringstream.metadata.RingAssignment;
+import io.ringstream.metadata.RingCheckpoint;
 import java.time.Clock;
 import java.time.Instant;
 import java.util.concurrent.Executors;
@@ -65,6 +68,17 @@ class ImportsTest {
             "io.ringstream.ring..",
             "io.ringstream.directory",
             "io.ringstream.forest..")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void jobsSeeAForestOnlyThroughItsProgress() {
+    noClasses()
+        .that()
+        .resideInAPackage("..job")
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(RingCheckpoint.class, RingAssignment.class, DirectoryAssignment.class)
         .check(PRODUCT);
   }
 

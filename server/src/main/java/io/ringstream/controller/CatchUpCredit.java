@@ -3,7 +3,7 @@ package io.ringstream.controller;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.metadata.ClusterMetadata;
-import io.ringstream.metadata.RingCheckpoint;
+import io.ringstream.metadata.ForestProgress;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +42,7 @@ final class CatchUpCredit {
   /** Notes each committed state. */
   void committed(ControllerState state, HeadReportTracker rings, long nowMillis) {
     ClusterMetadata metadata = state.metadata();
-    Optional<RingCheckpoint> building =
+    Optional<? extends ForestProgress> building =
         Optional.ofNullable(metadata.building())
             .filter(_ -> !metadata.isReplacingForest())
             .flatMap(rings::progress)
@@ -56,7 +56,7 @@ final class CatchUpCredit {
       reset();
     } else {
       long saved = state.ledger().saved();
-      long goal = rings.progress(metadata.serving()).map(RingCheckpoint::fed).orElse(saved);
+      long goal = rings.progress(metadata.serving()).map(ForestProgress::fed).orElse(saved);
       observe(building.get().fed(), goal, saved, nowMillis);
     }
   }

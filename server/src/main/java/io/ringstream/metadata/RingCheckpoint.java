@@ -7,17 +7,12 @@ import io.ringstream.forest.ForestTotals;
 import io.ringstream.forest.StageStats;
 import io.ringstream.forest.journal.JournalOffset;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * A consistent checkpoint, to which all stages can be rolled back together. The stages hold all
  * links before its positions, and may hold some later ones.
  *
  * @param watermark the watermark at exactly this point, or {@link #BETWEEN_WATERMARKS}
- * @param positions for each shard, how far its links have been fed
- * @param links those of them that survive the generation's cuts
- * @param counts what the generation's last job found in them
  * @param retired the totals of the stages before the first of {@code stages}
  * @param stages for each stage in memory; all but the last are sealed
  */
@@ -27,7 +22,8 @@ public record RingCheckpoint(
     long links,
     @JsonAlias("dropped") JobMatchCounts counts,
     ForestTotals retired,
-    List<StageStats> stages) {
+    List<StageStats> stages)
+    implements ForestProgress {
   public static final long BETWEEN_WATERMARKS = -1;
 
   public RingCheckpoint {
@@ -92,13 +88,9 @@ public record RingCheckpoint(
         && (fed() > other.fed() || endStage() > other.endStage() || watermark > other.watermark);
   }
 
-  public long fed() {
-    return LongStream.of(positions).sum();
-  }
-
-  public boolean hasReached(long[] others) {
-    return IntStream.range(0, positions.length)
-        .allMatch(shard -> positions[shard] >= others[shard]);
+  @Override
+  public long blocks() {
+    return totals().blocks();
   }
 
   public ForestTotals totals() {

@@ -5,8 +5,8 @@ import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ForestProgress;
 import io.ringstream.metadata.JobRecord;
-import io.ringstream.metadata.RingCheckpoint;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -58,7 +58,7 @@ final class FreedSpace {
   Usage usage(ControllerState state) {
     ClusterMetadata metadata = state.metadata();
     observe(metadata);
-    RingCheckpoint counted = state.checkpoint(metadata.serving());
+    ForestProgress counted = state.savedProgress(metadata.serving());
     long saved = state.ledger().saved();
     return new Usage(
         state.ledger().watermark(),

@@ -14,6 +14,7 @@ import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.controller.state.PausedForests;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.ForestProgress;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.JobRecord;
@@ -23,7 +24,6 @@ import io.ringstream.metadata.JobRecord.Failed;
 import io.ringstream.metadata.JobRecord.Queued;
 import io.ringstream.metadata.JobRecord.Running;
 import io.ringstream.metadata.JobSpec;
-import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.StoredHold;
 import io.ringstream.platform.codec.CborCodec;
 import java.util.Arrays;
@@ -194,16 +194,17 @@ public final class JobScheduler {
         end(pendingState, next, new Failed(NO_CAPACITY));
       } else if (nodeWithoutRoom.isPresent()) {
         end(pendingState, next, noRoomOn(nodeWithoutRoom.get()));
-      } else if (exceedsItsLimit(next, pendingState.checkpoint(building).counts())) {
+      } else if (exceedsItsLimit(next, pendingState.savedProgress(building).counts())) {
         failOverLimit(pendingState, next);
       } else if (metadata.leavesGroupsAlone(next)) {
-        finishCounting(pendingState, next, pendingState.checkpoint(building));
-      } else if (pendingState.checkpoint(building).hasReached(next.positions())
+        finishCounting(pendingState, next, pendingState.savedProgress(building));
+      } else if (pendingState.savedProgress(building).hasReached(next.positions())
           && ringProgress.mayTakeOver(building, metadata.serving(), pendingState.ringWatermark())
           && prepareSwitch.test(next)) {
-        RingCheckpoint reached =
-            ringProgress.progress(building).orElse(pendingState.checkpoint(building));
-        takeEffect(pendingState, pendingState.checkpoint(building).counts(), reached.links());
+        ForestProgress saved = pendingState.savedProgress(building);
+        long kept =
+            ringProgress.progress(building).map(ForestProgress::links).orElse(saved.links());
+        takeEffect(pendingState, saved.counts(), kept);
       }
     }
   }
@@ -298,7 +299,7 @@ public final class JobScheduler {
    * added as links are read.
    */
   private static void finishCounting(
-      NextControllerState pendingState, JobRecord tagging, RingCheckpoint counted) {
+      NextControllerState pendingState, JobRecord tagging, ForestProgress counted) {
     if (counted.hasReached(tagging.positions())) {
       end(
           pendingState,
@@ -314,8 +315,8 @@ public final class JobScheduler {
   private boolean outgrowsTheDisks(
       NextControllerState pendingState, JobRecord job, ForestGeneration building) {
     return (job.kind() == Job.Kind.UNMUTE || job.kind() == Job.Kind.TAGGING)
-        && pendingState.checkpoint(building).totals().blocks()
-            > pendingState.checkpoint(pendingState.metadata().serving()).totals().blocks()
+        && pendingState.savedProgress(building).blocks()
+            > pendingState.savedProgress(pendingState.metadata().serving()).blocks()
         && pendingState.metadata().workers().stream()
             .flatMap(node -> liveness.nodeReport(node).stream())
             .anyMatch(nodeReport -> nodeReport.disk().hasOnlyItsReserve());

@@ -6,6 +6,7 @@ import io.ringstream.controller.protocol.HistoryMark;
 import io.ringstream.controller.protocol.WatermarkRange;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.ForestProgress;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.platform.raft.LogEntryId;
 import io.ringstream.watch.WatchState;
@@ -141,6 +142,11 @@ public record ControllerState(
   /** Whether this is the state that the mark names, or has followed from it. */
   public boolean includes(HistoryMark mark) {
     return mark.round() <= round && history.attributes(mark.round(), mark.tenure());
+  }
+
+  /** How far that generation had got at its last checkpoint. */
+  public ForestProgress savedProgress(ForestGeneration generation) {
+    return checkpoint(generation);
   }
 
   public RingCheckpoint checkpoint(ForestGeneration generation) {

@@ -6,6 +6,7 @@ import io.ringstream.controller.protocol.WatermarkRange;
 import io.ringstream.controller.state.ControllerHistory.Tenure;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.ForestProgress;
 import io.ringstream.metadata.MetadataChanges;
 import io.ringstream.metadata.MetadataUpdate;
 import io.ringstream.metadata.RingCheckpoint;
@@ -233,6 +234,11 @@ public final class NextControllerState {
   /** The entry that a new epoch of that shard must keep, if it is known. */
   public Optional<LogEntryId> acknowledged(int shard) {
     return ledger().acknowledgedOf(shard);
+  }
+
+  /** How far that generation had got at its last checkpoint. */
+  public ForestProgress savedProgress(ForestGeneration generation) {
+    return checkpoint(generation);
   }
 
   public RingCheckpoint checkpoint(ForestGeneration generation) {
