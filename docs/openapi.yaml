@@ -145,6 +145,12 @@ paths:
           in: query
           description: The sensor of links whose records name none. By default it is the producer.
           schema: {$ref: "#/components/schemas/Label"}
+        - name: site
+          in: query
+          description: >
+            Scopes the private addresses in a log, as in `host:oslo/10.0.0.5`. A token's site applies
+            without it, and a request that names another site than its token's gets 403.
+          schema: {$ref: "#/components/schemas/Site"}
         - name: extra
           in: query
           description: Further links to take from logs. It may be repeated.
@@ -1377,6 +1383,96 @@ paths:
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/realms:
+    get:
+      operationId: listRealms
+      tags: [cluster]
+      summary: How each realm is written in the names of its accounts
+      responses:
+        "200":
+          description: The whole table.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Realms"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/realms/{id}:
+    put:
+      operationId: setRealm
+      tags: [cluster]
+      summary: Give a realm its short name, or keep it whole
+      description: >
+        It gets 409 if another realm has that name, or the table has 1,024 realms. Links that are
+        already saved keep their names.
+      parameters:
+        - $ref: "#/components/parameters/Realm"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties:
+                name: {type: string, maxLength: 128, description: "A name without a dot, or the whole realm."}
+            example: {"name": "corp"}
+      responses:
+        "200":
+          description: The whole table.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Realms"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    delete:
+      operationId: removeRealm
+      tags: [cluster]
+      summary: Free a realm's name, so that its next logon is treated as its first
+      parameters:
+        - $ref: "#/components/parameters/Realm"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "200":
+          description: The whole table.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Realms"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: findRealm
+      tags: [cluster]
+      summary: One realm's name
+      parameters:
+        - $ref: "#/components/parameters/Realm"
+        - $ref: "#/components/parameters/RevisionOnly"
+      responses:
+        "200":
+          description: Its entry in the table.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - {$ref: "#/components/schemas/Realm"}
+                  - {$ref: "#/components/schemas/Revision"}
+        "404": {$ref: "#/components/responses/NoSuchSubject"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/tokens:
     get:
       operationId: listTokens
@@ -1447,6 +1543,9 @@ paths:
                 role: {$ref: "#/components/schemas/Role"}
                 sha256: {$ref: "#/components/schemas/Sha256"}
                 previous_sha256: {$ref: "#/components/schemas/Sha256"}
+                site:
+                  description: The site of every log that the token sends. If this is left out, the token keeps its site. An empty one removes it.
+                  oneOf: [{$ref: "#/components/schemas/Site"}, {const: ""}]
             example: {"role": "sensor", "sha256": "9f86d081884c7d659a2feaa0c55ad015a3bf4f1b2b0b822cd15d6c15b0f00a08"}
       responses:
         "200":
@@ -1776,6 +1875,13 @@ components:
         the cluster's, a cut or a schedule that uses `now` gets 409, as does any cut under a hold that
         uses `now`. If it agrees, setting a policy confirms the cluster's time.
       schema: {type: integer, minimum: 0}
+    Realm:
+      name: id
+      in: path
+      required: true
+      description: A whole realm, in any letter case.
+      schema: {type: string, maxLength: 128}
+      example: corp.example
     A:
       name: a
       in: query
@@ -1908,6 +2014,29 @@ components:
         created_by: {type: string}
         created_at: {type: string, format: date-time}
         limits: {$ref: "#/components/schemas/TokenLimits"}
+        site: {type: string, description: Empty if the token has no site.}
+    Site:
+      description: The name of a site. It is stored in lower case.
+      type: string
+      pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"
+    Realms:
+      type: object
+      required: [realms]
+      properties:
+        realms:
+          type: object
+          description: The entries, by whole realm.
+          additionalProperties: {$ref: "#/components/schemas/Realm"}
+    Realm:
+      type: object
+      required: [name, state]
+      properties:
+        name: {type: string, description: "What follows the `@` in the names of its accounts."}
+        state:
+          enum: [reserved, claimed, set]
+          description: >
+            A name is `reserved` while its first logon may or may not be saved, `claimed` once one
+            is, and `set` if an admin or a restore gave it.
     TokenLimits:
       description: What a sensor token may send. A field that is absent sets no limit.
       type: object
@@ -2487,6 +2616,10 @@ components:
           type: object
           description: The predicate of each hold, by id.
           additionalProperties: {$ref: "#/components/schemas/Predicate"}
+        realms:
+          type: object
+          description: The name of each realm in the table. Left out if there are none.
+          additionalProperties: {type: string}
         unfinished_taggings:
           type: array
           description: The taggings that had not taken effect, or had failed and were not dismissed. Left out if there are none.

@@ -4,6 +4,7 @@ import collections.abc
 import contextlib
 import datetime
 import http.client
+import ipaddress
 import itertools
 import json
 import numbers
@@ -190,7 +191,8 @@ class Client:
         return saved
 
     def send_body(
-        self, body, format="links", *, sensor=None, tags=(), extras=(), columns=None, separator=None
+        self, body, format="links", *, sensor=None, tags=(), extras=(),
+        site=None, columns=None, separator=None,
     ):
         """Saves up to 16 MiB of a log, perhaps compressed, as one batch. Returns the receipt.
 
@@ -200,6 +202,7 @@ class Client:
         body = body.encode() if isinstance(body, str) else bytes(body)
         query = {"format": format, "sensor": sensor, "tag": _names(tags), "extra": _names(extras)}
         query.update(columns=columns, separator=separator)
+        query["site"] = site
         with self._sending:  # A batch that fell 64 sequences behind would be refused.
             if self._process != os.getpid():
                 self._become_producer()
@@ -298,7 +301,8 @@ class Client:
             return []
         query = {"min_watermark": self.watermark, "allow_stale": True}
         found = self._call("POST", "/v1/lookup", query, body=_encode({"entities": names}))
-        return [each["entity"] for each in found["entities"] if each["group"] is not None]
+        known = [each["entity"] for each in found["entities"] if each["group"] is not None]
+        return known + self._at_sites(unknown)
 
     def status(self):
         return self._call("GET", "/v1/status")
@@ -416,6 +420,15 @@ class Client:
                 return
             if not page:
                 time.sleep(_POLL_SECONDS)
+
+    def _at_sites(self, name):
+        """The hosts that have this address at some site. A search that is refused finds none."""
+        try:
+            address = ipaddress.ip_address(name.partition("host:")[2] or name)
+            found = self.ask("search", q=f"host:{address}/{address.max_prefixlen}", limit=20, allow_stale=True)
+        except (ValueError, Refusal):
+            return []
+        return [entity for entity in found["entities"] if "/" in entity]
 
     def _order(self, method, kind, id, terms, wait):
         deadline = time.monotonic() + wait

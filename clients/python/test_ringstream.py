@@ -158,6 +158,12 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(caught.warning.name, self.hub)
         self.assertEqual(caught.warning.suggestions, ["host:" + self.hub])
 
+    def test_a_log_is_sent_with_a_site_and_its_hosts_are_suggested(self):
+        record = '{"_path":"dns","ts":1767225600,"id.orig_h":"10.77.0.5","query":"site.example"}'
+        self.client.send_body(record, "zeek", site="oslo")
+
+        self.assertEqual(self.client.suggestions("10.77.0.5"), ["host:oslo/10.77.0.5"])
+
     def test_a_path_has_the_time_and_labels_that_were_sent(self):
         noon = datetime.datetime(2026, 1, 1, 12, tzinfo=datetime.timezone.utc)
         link = {"src": self.hub, "dst": self.hub + "b", "time": noon}

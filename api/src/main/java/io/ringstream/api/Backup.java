@@ -14,6 +14,7 @@ import java.util.Map;
  * @param holds the predicate of each hold that was in force when the backup began, by id
  * @param unfinishedTaggings those whose tags the links lack: they had not taken effect at the
  *     watermark, or had failed, and nobody had ordered them again or dismissed them
+ * @param realms the name of each realm in the table
  */
 public record Backup(
     long watermark,
@@ -21,7 +22,8 @@ public record Backup(
     List<Long> ends,
     List<Mute> mutes,
     Map<String, String> holds,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Tagging> unfinishedTaggings) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Tagging> unfinishedTaggings,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> realms) {
   /** A client sends this header with {@link #FORMAT} to say that it keeps holds and watches. */
   public static final String FORMAT_HEADER = "Ringstream-Backup-Format";
 
@@ -31,6 +33,7 @@ public record Backup(
     // Backups made by version 0.1 lack this field.
     holds = holds == null ? Map.of() : holds;
     unfinishedTaggings = unfinishedTaggings == null ? List.of() : unfinishedTaggings;
+    realms = realms == null ? Map.of() : realms;
   }
 
   /** {@code now} in its predicate is {@code nowMillis}. */

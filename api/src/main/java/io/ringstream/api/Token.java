@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param sha256 of the secret, in hexadecimal
  * @param previousSha256 of the secret before it, which works too until it is retired
  * @param limits what a sensor token may send
+ * @param site scopes the private addresses in the logs that it sends; empty if it has none
  */
 public record Token(
     String name,
@@ -20,7 +21,8 @@ public record Token(
     @Nullable String previousSha256,
     String createdBy,
     Instant createdAt,
-    Limits limits) {
+    Limits limits,
+    String site) {
   /** A token's name is part of each of its producers' names, which shards keep in memory. */
   public static final int MAX_NAME_CHARS = 32;
 
@@ -52,9 +54,10 @@ public record Token(
   public Token {
     // Tokens that version 0.1 stored have none.
     limits = Objects.requireNonNullElse(limits, Limits.NONE);
+    site = Objects.requireNonNullElse(site, "");
   }
 
-  /** A token without limits. */
+  /** A token without limits or a site. */
   public Token(
       String name,
       Role role,
@@ -62,11 +65,15 @@ public record Token(
       @Nullable String previousSha256,
       String createdBy,
       Instant createdAt) {
-    this(name, role, sha256, previousSha256, createdBy, createdAt, Limits.NONE);
+    this(name, role, sha256, previousSha256, createdBy, createdAt, Limits.NONE, "");
   }
 
   public Token withLimits(Limits next) {
-    return new Token(name, role, sha256, previousSha256, createdBy, createdAt, next);
+    return new Token(name, role, sha256, previousSha256, createdBy, createdAt, next, site);
+  }
+
+  public Token withSite(String next) {
+    return new Token(name, role, sha256, previousSha256, createdBy, createdAt, limits, next);
   }
 
   public boolean accepts(String secretSha256) {
@@ -74,7 +81,7 @@ public record Token(
   }
 
   public Token withoutPrevious() {
-    return new Token(name, role, sha256, null, createdBy, createdAt, limits);
+    return new Token(name, role, sha256, null, createdBy, createdAt, limits, site);
   }
 
   /** Another rotation would end the old secret, which clients may still use. */

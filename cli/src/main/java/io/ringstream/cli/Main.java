@@ -9,6 +9,7 @@ import io.ringstream.cli.access.TokenCommand;
 import io.ringstream.cli.admin.BackupCommand;
 import io.ringstream.cli.admin.CheckCommand;
 import io.ringstream.cli.admin.NodesCommand;
+import io.ringstream.cli.admin.RealmCommand;
 import io.ringstream.cli.admin.RestoreCommand;
 import io.ringstream.cli.admin.UpgradeCommand;
 import io.ringstream.cli.demo.DemoCommand;
@@ -107,6 +108,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       BackupCommand.class,
       RestoreCommand.class,
       TokenCommand.class,
+      RealmCommand.class,
       AuditCommand.class,
       InitCommand.class,
       LocalCommand.class,

@@ -72,6 +72,11 @@ public record BodyOptions(
     return declaring("separator", separator);
   }
 
+  /** Scopes a log's private addresses, as in {@code host:oslo/10.0.0.5}. Null names no site. */
+  public BodyOptions withSite(@Nullable String site) {
+    return declaring("site", site);
+  }
+
   /** Uses the end of {@code name} if the whole is too long for a sensor. */
   public BodyOptions withDefaultSensor(String name) {
     String end = name;

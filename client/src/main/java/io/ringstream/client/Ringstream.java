@@ -167,15 +167,12 @@ public final class Ringstream implements AutoCloseable {
     return ask(request, Answer.Lookup.class);
   }
 
-  /** The entities that an unknown name may have meant, such as host:10.1.2.3 for 10.1.2.3. */
+  /**
+   * The entities that an unknown name may have meant, such as host:10.1.2.3 and host:oslo/10.1.2.3
+   * for 10.1.2.3.
+   */
   public List<String> suggestions(String unknown) {
-    List<String> candidates = NameVariants.of(unknown);
-    return candidates.isEmpty()
-        ? List.of()
-        : lookup(candidates).entities().stream()
-            .filter(found -> found.group() != null)
-            .map(Answer.Entity::entity)
-            .toList();
+    return NameVariants.known(this, unknown);
   }
 
   /** The first page of the entity's group. */
@@ -340,6 +337,10 @@ public final class Ringstream implements AutoCloseable {
 
   public Watches watches() {
     return new Watches(transport, timeout);
+  }
+
+  public Realms realms() {
+    return new Realms(transport, timeout);
   }
 
   public Tokens tokens() {

@@ -3,8 +3,10 @@ package io.ringstream.client;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Secrets;
+import io.ringstream.api.SiteNames;
 import io.ringstream.api.Token;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -44,6 +46,12 @@ public final class Tokens {
 
   /** Hands the secret to {@code keep} first, and changes nothing if that throws. */
   public String create(String name, Token.Role role, Consumer<String> keep) {
+    return create(name, role, "", keep);
+  }
+
+  /** The same, for a token whose logs are all from one site. An empty site is none. */
+  public String create(String name, Token.Role role, String site, Consumer<String> keep) {
+    String normalized = site.isEmpty() ? site : SiteNames.normalize(site);
     if (!NAME.matcher(name).matches() || name.length() > Token.MAX_NAME_CHARS) {
       throw new Refusal(
           Code.INVALID_REQUEST,
@@ -52,7 +60,7 @@ public final class Tokens {
     }
     String secret = Secrets.generate();
     keep.accept(secret);
-    set(name, Map.of("role", role, "sha256", Secrets.sha256(secret)));
+    set(name, Map.of("role", role, "sha256", Secrets.sha256(secret), "site", normalized));
     return secret;
   }
 
@@ -83,6 +91,18 @@ public final class Tokens {
   public void retire(String name) {
     Token token = find(name);
     set(name, Map.of("role", token.role(), "sha256", token.sha256()));
+  }
+
+  /** Sets the site of the logs that a token sends, and keeps its secrets. An empty one is none. */
+  public void setSite(String name, String site) {
+    Token token = find(name);
+    var body =
+        new HashMap<String, Object>(
+            Map.of("role", token.role(), "sha256", token.sha256(), "site", site));
+    if (token.previousSha256() != null) {
+      body.put("previous_sha256", token.previousSha256());
+    }
+    set(name, body);
   }
 
   /** Replaces the limits of a sensor token. {@link Token.Limits#NONE} lifts them. */

@@ -75,6 +75,17 @@ class ConsoleTruthIT extends ConsoleFixture {
   }
 
   @Test
+  void aPastedAddressIsFoundAtItsSiteAndAnAccountByItsRealmsName() {
+    client.send(Request.put("/v1/realms/ad.yard.example", Map.of("name", "yard")));
+    client.save(line("account:ole@yard", "host:oslo/10.44.0.5"));
+
+    paste("10.44.0.5\nole@ad.yard.example");
+
+    browser.await("tbody tr", "host:oslo/10.44.0.5");
+    browser.await("tbody tr", "account:ole@yard");
+  }
+
+  @Test
   void knownNamesInRowsWithoutQuotesAreFound() {
     Map<String, String> entities =
         Map.of(

@@ -104,10 +104,16 @@ public final class TokenService implements ClusterApi.Tokens {
 
   @Override
   public CompletableFuture<List<Token>> set(
-      String name, Token.Role role, String sha256, @Nullable String previousSha256, Author author) {
+      String name,
+      Token.Role role,
+      String sha256,
+      @Nullable String previousSha256,
+      @Nullable String site,
+      Author author) {
     return ask(
         new SetToken(
             new Token(name, role, sha256, previousSha256, author.name(), calendar.instant()),
+            site,
             author));
   }
 

@@ -14,6 +14,15 @@ public final class AccessTokenUpdater {
     revise(pendingState, pendingState.metadata().accessTokens().with(wanted));
   }
 
+  static void set(NextControllerState pendingState, ControllerMessages.SetToken request) {
+    set(pendingState, request.token());
+    if (request.site() != null) {
+      revise(
+          pendingState,
+          pendingState.metadata().accessTokens().withSite(request.token().name(), request.site()));
+    }
+  }
+
   static void limit(NextControllerState pendingState, ControllerMessages.LimitToken request) {
     AccessTokens next =
         pendingState.metadata().accessTokens().withLimits(request.name(), request.limits());

@@ -44,6 +44,7 @@ import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
 import io.ringstream.controller.protocol.ControllerMessages.Usage;
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
 import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.protocol.RealmMessages.StoredRealms;
 import io.ringstream.controller.reconcile.DirectoryReconciler;
 import io.ringstream.controller.reconcile.ForestRebuilder;
 import io.ringstream.controller.reconcile.MembershipReconciler;
@@ -346,6 +347,12 @@ final class ActiveController implements CommitBatcher.Listener {
   CompletableFuture<HoldList> holds(Author author, Consumer<NextControllerState> change) {
     return rounds.pendingRequest(
         by(author, change), state -> new HoldList(state.metadata().holds()));
+  }
+
+  CompletableFuture<StoredRealms> realms(Author author, Consumer<NextControllerState> change) {
+    return rounds.pendingRequest(
+        by(author, change),
+        state -> new StoredRealms(state.metadata().version(), state.metadata().realms()));
   }
 
   CompletableFuture<Roll> changeMembers(

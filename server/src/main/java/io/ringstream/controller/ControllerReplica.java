@@ -216,13 +216,12 @@ public final class ControllerReplica {
                     raise.author(),
                     pendingState -> FeatureLevelUpdater.raise(pendingState, raise)));
     endpoint.serve(ListNodes.class, _ -> activeController().changeMembers(READER, (_, _) -> {}));
+    new RealmUpdater(this::activeController).serve(endpoint);
     endpoint.serve(
         SetToken.class,
         set ->
             activeController()
-                .tokens(
-                    set.author(),
-                    pendingState -> AccessTokenUpdater.set(pendingState, set.token())));
+                .tokens(set.author(), pendingState -> AccessTokenUpdater.set(pendingState, set)));
     endpoint.serve(
         LimitToken.class,
         limit ->

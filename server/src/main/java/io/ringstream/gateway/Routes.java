@@ -30,6 +30,7 @@ import io.ringstream.gateway.endpoints.JobEndpoints;
 import io.ringstream.gateway.endpoints.LinkQueryEndpoints;
 import io.ringstream.gateway.endpoints.LoginTicketEndpoints;
 import io.ringstream.gateway.endpoints.MembershipEndpoints;
+import io.ringstream.gateway.endpoints.RealmEndpoints;
 import io.ringstream.gateway.endpoints.TokenEndpoints;
 import io.ringstream.gateway.endpoints.WatchEndpoints;
 import io.ringstream.gateway.request.HttpReply;
@@ -120,6 +121,12 @@ public final class Routes {
     addSubject("/v1/webhook-prefixes", ASK, LISTING, _ -> watches.prefixes());
     add(PUT, "/v1/webhook-prefixes", ADMINISTER, 200, LIGHT, NONE, watches::setPrefixes);
     add(GET, "/v1/backup/watches/{id}", ADMINISTER, 200, COSTLY, NONE, watches::definition);
+
+    RealmEndpoints realms = new RealmEndpoints(cluster);
+    add(GET, "/v1/realms", ASK, 200, LISTING, NONE, _ -> cluster.realms().list());
+    addSubject("/v1/realms/{id}", ASK, LISTING, realms::find);
+    add(PUT, "/v1/realms/{id}", ADMINISTER, 200, LIGHT, NONE, realms::set);
+    add(DELETE, "/v1/realms/{id}", ADMINISTER, 200, LIGHT, NONE, realms::remove);
 
     MembershipEndpoints nodes = new MembershipEndpoints(cluster);
     add(GET, "/v1/nodes", ASK, 200, LIGHT, NONE, _ -> cluster.nodes().roll());

@@ -59,7 +59,7 @@ public record AccessTokens(List<Token> tokens, List<String> configured, List<Str
     if (known.role() == wanted.role() && known.sha256().equals(wanted.previousSha256())) {
       requireNotRevoked(wanted);
       known.requireNoRotationUnderWay();
-      return put(wanted.withLimits(known.limits()));
+      return put(wanted.withLimits(known.limits()).withSite(known.site()));
     }
     throw conflict(
         "There is a token named " + known.name() + " already: rotate it, or revoke it first.");
@@ -75,6 +75,11 @@ public record AccessTokens(List<Token> tokens, List<String> configured, List<Str
       throw conflict("Only a token with the role sensor can have limits.");
     }
     return put(known.withLimits(limits));
+  }
+
+  /** Replaces the site of a token that exists. It outlasts the token's secrets. */
+  public AccessTokens withSite(String name, String site) {
+    return put(named(name).orElseThrow().withSite(site));
   }
 
   /** A name that is not there changes nothing, so that a retry succeeds. */

@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  * @param jobs by number: all after the retired ones, and the few of those that still matter
  * @param retiredJobs how many of the first jobs every member has purged and has in its archive
  * @param holds by id
+ * @param realms by whole realm; see {@link RealmTable}
  * @param slow members that lag behind their peers, from which work is kept away
  * @param upgradedMillis when the cluster began to record the arrival of links, so older links count
  *     as received then; 0 until the controller has heard the members' clocks
@@ -72,6 +73,7 @@ public record ClusterMetadata(
     @JsonProperty("retiredOrders") int retiredJobs,
     Map<String, StoredHold> holds,
     Map<String, StoredPolicy> policies,
+    Map<String, StoredRealm> realms,
     @JsonProperty("keyring") AccessTokens accessTokens,
     List<SlowNode> slow,
     long upgradedMillis,
@@ -121,6 +123,7 @@ public record ClusterMetadata(
         1,
         List.of(),
         0,
+        Map.of(),
         Map.of(),
         Map.of(),
         AccessTokens.EMPTY,
@@ -390,6 +393,7 @@ public record ClusterMetadata(
           copy.migration = migration.withoutPredicates();
           copy.holds = Map.of();
           copy.policies = Map.of();
+          copy.realms = Map.of();
         });
   }
 
@@ -526,6 +530,10 @@ public record ClusterMetadata(
 
   public ClusterMetadata withHolds(Map<String, StoredHold> all) {
     return edit(copy -> copy.holds = all);
+  }
+
+  public ClusterMetadata withRealms(Map<String, StoredRealm> all) {
+    return edit(copy -> copy.realms = all);
   }
 
   public ClusterMetadata withSlow(List<SlowNode> lagging) {

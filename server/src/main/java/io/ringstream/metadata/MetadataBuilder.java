@@ -24,6 +24,7 @@ final class MetadataBuilder {
   int retiredJobs;
   Map<String, StoredHold> holds;
   Map<String, StoredPolicy> policies;
+  Map<String, StoredRealm> realms;
   AccessTokens accessTokens;
   List<SlowNode> slow;
   long upgradedMillis;
@@ -48,6 +49,7 @@ final class MetadataBuilder {
     retiredJobs = from.retiredJobs();
     holds = from.holds();
     policies = from.policies();
+    realms = from.realms();
     accessTokens = from.accessTokens();
     slow = from.slow();
     upgradedMillis = from.upgradedMillis();
@@ -84,6 +86,7 @@ final class MetadataBuilder {
         retiredJobs,
         holds,
         policies,
+        realms,
         accessTokens,
         slow,
         upgradedMillis,

@@ -37,6 +37,8 @@ public sealed interface MetadataChange {
 
   record Policy(String id, @Nullable StoredPolicy policy) implements MetadataChange {}
 
+  record RealmName(String realm, @Nullable StoredRealm entry) implements MetadataChange {}
+
   record Tokens(AccessTokens tokens) implements MetadataChange {}
 
   record UpgradeTime(long millis) implements MetadataChange {}

@@ -2,6 +2,7 @@ package io.ringstream.node;
 
 import io.ringstream.admin.AuditService;
 import io.ringstream.admin.MembershipService;
+import io.ringstream.admin.RealmService;
 import io.ringstream.admin.TokenService;
 import io.ringstream.admin.UpgradeService;
 import io.ringstream.admin.backup.BackupRestoreService;
@@ -78,6 +79,7 @@ public final class Node implements ClusterApi {
   private final LinkQueryService linkQueries;
   private final JobService service;
   private final TokenService tokens;
+  private final RealmService realms;
   private final AuditService audit;
   private final UpgradeService upgrades;
   private final LatencyProbes probes;
@@ -177,6 +179,7 @@ public final class Node implements ClusterApi {
     replicaHandle.reportWarnings(
         () -> Stream.concat(migration.warnings().stream(), policies.warnings().stream()).toList());
     metadataCache.watch(loops.main(), this::advise);
+    this.realms = new RealmService(metadataCache, controller);
     this.tokens = new TokenService(config, loops.main(), metadataCache, controller, clock);
     var inbound =
         new InboundProbe(
@@ -226,6 +229,11 @@ public final class Node implements ClusterApi {
   @Override
   public Watches watches() {
     return asMember(new WatchService(controller, world.loops().feed()));
+  }
+
+  @Override
+  public Realms realms() {
+    return realms;
   }
 
   @Override

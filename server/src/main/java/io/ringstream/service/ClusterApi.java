@@ -11,6 +11,7 @@ import io.ringstream.api.Holds;
 import io.ringstream.api.Job;
 import io.ringstream.api.LinkFilter;
 import io.ringstream.api.Policy;
+import io.ringstream.api.Realm;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Roll;
 import io.ringstream.api.Status;
@@ -46,6 +47,8 @@ public interface ClusterApi {
   Backups backups();
 
   Tokens tokens();
+
+  Realms realms();
 
   Watches watches();
 
@@ -261,16 +264,37 @@ public interface ClusterApi {
 
     CompletableFuture<List<Token>> list();
 
+    /** Without {@code site}, a token keeps the one that it has. An empty one removes it. */
     CompletableFuture<List<Token>> set(
         String name,
         Token.Role role,
         String sha256,
         @Nullable String previousSha256,
+        @Nullable String site,
         Author author);
 
     CompletableFuture<List<Token>> limit(String name, Token.Limits limits, Author author);
 
     CompletableFuture<List<Token>> revoke(String name, Author author);
+  }
+
+  /** Names realms in the accounts of logs. Each call returns the whole table. */
+  interface Realms {
+    /** The newest table that this node has heard of. It asks nobody. */
+    Realm.Table known();
+
+    /** Keeps names for a batch's new realms, until {@link #claim} or {@link #release}. */
+    CompletableFuture<Realm.Table> reserve(long reservation, List<String> realms);
+
+    CompletableFuture<Realm.Table> claim(long reservation, String sender);
+
+    CompletableFuture<Realm.Table> release(long reservation);
+
+    CompletableFuture<Realm.Table> list();
+
+    CompletableFuture<Realm.Table> set(String realm, String name, Author author);
+
+    CompletableFuture<Realm.Table> remove(String realm, Author author);
   }
 
   /** Hands out the stored links at one watermark, and takes them in again. */

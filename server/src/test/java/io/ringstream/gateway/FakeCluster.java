@@ -448,13 +448,23 @@ public final class FakeCluster
 
   @Override
   public CompletableFuture<List<Token>> set(
-      String name, Token.Role role, String sha256, String previousSha256, Author author) {
+      String name,
+      Token.Role role,
+      String sha256,
+      String previousSha256,
+      String site,
+      Author author) {
     return answer(
         List.of(new Token(name, role, sha256, previousSha256, author.name(), TIME)),
         "setToken",
         name,
         role,
         author.name());
+  }
+
+  @Override
+  public Realms realms() {
+    return new FakeRealms(table -> answer(table, "realms"));
   }
 
   @Override
@@ -592,7 +602,8 @@ public final class FakeCluster
             List.of(9L),
             List.of(new Backup.Mute("m", "true", 0)),
             Map.of("h", "true"),
-            List.of()),
+            List.of(),
+            Map.of("corp.example", "corp")),
         "begin");
   }
 

@@ -89,7 +89,13 @@ public final class TokenCommand implements Callable<Integer> {
               paramLabel = "ROLE",
               description =
                   "sensor (sends), viewer (asks), analyst (asks, tags, mutes, cuts) or admin.")
-          Token.Role role)
+          Token.Role role,
+      @Option(
+              names = "--site",
+              paramLabel = "SITE",
+              defaultValue = "",
+              description = "The site of every log that it sends, as in host:SITE/10.0.0.5.")
+          String site)
       throws IOException {
     try (Ringstream cluster = remote.connect()) {
       if (cluster.tokens().list().stream().anyMatch(token -> token.name().equals(name))) {
@@ -97,7 +103,7 @@ public final class TokenCommand implements Callable<Integer> {
             Code.CONFLICT,
             "There is a token named " + name + " already: rotate it, or revoke it first.");
       }
-      issue(name, keep -> cluster.tokens().create(name, role, keep));
+      issue(name, keep -> cluster.tokens().create(name, role, site, keep));
     }
   }
 
@@ -110,6 +116,21 @@ public final class TokenCommand implements Callable<Integer> {
       remote.show(
           Map.of("name", name, "limits", limits),
           terminal -> terminal.print(name + ": " + describe(limits)));
+    }
+  }
+
+  @Command(description = "Set the site of every log that a token sends from now on.")
+  void site(
+      @Parameters(paramLabel = "NAME") String name,
+      @Parameters(paramLabel = "SITE", description = "An empty one removes the site.") String site)
+      throws IOException {
+    try (Ringstream cluster = remote.connect()) {
+      cluster.tokens().setSite(name, site);
+      remote.show(
+          Map.of("name", name, "site", site),
+          terminal ->
+              terminal.print(
+                  name + (site.isEmpty() ? " has no site." : " has the site " + site + ".")));
     }
   }
 
@@ -185,7 +206,7 @@ public final class TokenCommand implements Callable<Integer> {
 
   private static List<List<String>> rows(List<Token> tokens) {
     return Stream.concat(
-            Stream.of(List.of("NAME", "ROLE", "ISSUED", "BY", "LIMITS", "")),
+            Stream.of(List.of("NAME", "ROLE", "ISSUED", "BY", "SITE", "LIMITS", "")),
             tokens.stream()
                 .map(
                     token ->
@@ -194,6 +215,7 @@ public final class TokenCommand implements Callable<Integer> {
                             Formatting.word(token.role()),
                             Formatting.time(token.createdAt()),
                             token.createdBy(),
+                            token.site(),
                             describe(token.limits()),
                             token.previousSha256() == null ? "" : "its old secret still works")))
         .toList();

@@ -28,7 +28,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "backup",
     description = {
-      "Copy the stored links, the mutes and the holds, as they stand at one watermark, into a new folder.",
+      "Copy the stored links, mutes, holds and realm table, as they stand at one watermark, into a new folder.",
       "Watches are copied too, with the secrets of their webhooks.",
       "The cluster goes on serving. If a cut takes effect meanwhile, this exits with 3."
     })

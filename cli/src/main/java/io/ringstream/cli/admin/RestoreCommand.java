@@ -72,6 +72,7 @@ public final class RestoreCommand implements Callable<Integer> {
     try (Ringstream cluster = remote.locate(BackupCommand.TIMEOUT).connect()) {
       begin(cluster, contents.id());
       requireNoOtherMutes(cluster, contents.point());
+      RealmRestore.run(contents.point().realms(), cluster.realms(), terminal);
       if (!contents.hasWatches()) {
         terminal.note(
             "The command of version 0.1 made this backup, so it has no holds or watches.");

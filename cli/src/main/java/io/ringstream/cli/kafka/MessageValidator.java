@@ -94,7 +94,8 @@ final class MessageValidator {
             "in use",
             limits,
             reading.declared(),
-            false));
+            false,
+            reading.naming()));
   }
 
   private void bisect(List<Message> messages, List<Message> readable, List<DeadLetter> dead) {

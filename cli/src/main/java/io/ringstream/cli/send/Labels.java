@@ -22,6 +22,13 @@ public final class Labels {
   private @Nullable String sensor;
 
   @Option(
+      names = "--site",
+      paramLabel = "NAME",
+      description =
+          "Where the logs are from. Their private addresses become hosts such as host:NAME/10.0.0.5.")
+  private @Nullable String site;
+
+  @Option(
       names = "--extra",
       paramLabel = "KIND",
       description =
@@ -52,6 +59,7 @@ public final class Labels {
 
   public BodyOptions options(BodyFormat format, boolean skipErrors) {
     return new BodyOptions(Formatting.word(format), sensor, tags, extras, skipErrors)
+        .withSite(site)
         .withColumns(columns)
         .withSeparator(separator);
   }

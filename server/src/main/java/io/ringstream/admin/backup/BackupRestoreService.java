@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.collect.Maps;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Code;
 import io.ringstream.api.Job;
@@ -138,7 +139,8 @@ public record BackupRestoreService(
         LongStream.of(present.positions()).boxed().toList(),
         mutes,
         StoredHold.predicates(metadata.holds()),
-        unfinishedTaggings(metadata, present.watermark()));
+        unfinishedTaggings(metadata, present.watermark()),
+        Maps.transformValues(metadata.realms(), stored -> stored.realm().name()));
   }
 
   /** The metadata may be newer than the watermark. */

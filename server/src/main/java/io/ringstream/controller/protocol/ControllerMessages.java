@@ -350,8 +350,9 @@ public final class ControllerMessages {
 
   public record HoldList(Map<String, StoredHold> holds) {}
 
-  /** Creates a token, gives it a new secret or retires its old one. */
-  public record SetToken(Token token, Author author) implements Change<AccessTokens> {}
+  /** Creates a token, gives it a new secret or retires its old one, and sets its site if given. */
+  public record SetToken(Token token, @Nullable String site, Author author)
+      implements Change<AccessTokens> {}
 
   /** Sent by a node whose settings name a first token that the metadata has never seen. */
   public record OfferToken(int node, Token token) implements RpcRequest<AccessTokens> {}

@@ -188,11 +188,14 @@ public final class AuditEntryBuilder {
         add("token.created", token.name(), word(token.role()));
       } else if (!token.limits().equals(known.limits())) {
         add("token.limited", token.name(), Json.MAPPER.valueToTree(token.limits()).toString());
-      } else if (!token.equals(known)) {
+      } else if (!token.withSite(known.site()).equals(known)) {
         add(
             token.sha256().equals(known.sha256()) ? "token.retired" : "token.rotated",
             token.name(),
             word(token.role()));
+      }
+      if (!token.site().equals(known == null ? "" : known.site())) {
+        add("token.site-set", token.name(), token.site());
       }
     }
     before.tokens().stream()

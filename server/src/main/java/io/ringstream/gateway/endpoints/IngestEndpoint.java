@@ -17,8 +17,10 @@ import io.ringstream.gateway.request.StrictDecoding;
 import io.ringstream.ingest.format.BodyFormat;
 import io.ringstream.ingest.format.BodyParser;
 import io.ringstream.ingest.format.Declarations;
+import io.ringstream.ingest.format.Naming;
 import io.ringstream.ingest.format.ParseOptions;
 import io.ringstream.ingest.format.ParsedBody;
+import io.ringstream.ingest.format.RealmNames;
 import io.ringstream.model.Batch;
 import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.platform.fair.FairQueue;
@@ -177,7 +179,8 @@ public final class IngestEndpoint implements AutoCloseable {
         call.caller(),
         call.limits(),
         Declarations.from(query::optional),
-        call.isFromAdmin());
+        call.isFromAdmin(),
+        new Naming(call.site(), cluster.realms().known()));
   }
 
   /**
@@ -252,7 +255,8 @@ public final class IngestEndpoint implements AutoCloseable {
         turnAway();
       } else {
         Futures.relay(
-            CompletableFuture.supplyAsync(this::parse, Runnable::run).thenCompose(this::save),
+            CompletableFuture.supplyAsync(this::parse, Runnable::run)
+                .thenCompose(this::nameAndSave),
             receipt);
       }
     }
@@ -280,6 +284,20 @@ public final class IngestEndpoint implements AutoCloseable {
     private void countPacked(long bytes) {
       packedBytes += bytes;
       claim.growTo(raw.heldBytes() + packedBytes);
+    }
+
+    private CompletableFuture<Receipt> nameAndSave(ParsedBody body) {
+      if (body.newRealms().isEmpty()) {
+        return save(body);
+      }
+      return new RealmReservation(
+              cluster.realms(), sender.token(), () -> deadline.leftMillis() - REPLY_MARGIN_MILLIS)
+          .around(
+              body.newRealms(),
+              table ->
+                  CompletableFuture.supplyAsync(
+                          () -> RealmNames.rename(body, table, this::countPacked), parser)
+                      .thenCompose(this::save));
     }
 
     private CompletableFuture<Receipt> save(ParsedBody body) {

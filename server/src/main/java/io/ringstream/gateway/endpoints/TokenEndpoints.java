@@ -3,6 +3,7 @@ package io.ringstream.gateway.endpoints;
 import io.ringstream.api.Link;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Secrets;
+import io.ringstream.api.SiteNames;
 import io.ringstream.api.Token;
 import io.ringstream.gateway.request.AdmittedRequest;
 import io.ringstream.gateway.request.JsonBody;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists, sets, limits and revokes tokens. The caller makes the secret, so a retry sets the same
@@ -46,11 +48,17 @@ public final class TokenEndpoints {
 
   public CompletableFuture<Listing> set(AdmittedRequest call) {
     String name = StrictDecoding.label("id", call.id(), 1, Token.MAX_NAME_CHARS);
-    JsonBody body = call.json().only("role", "sha256", "previous_sha256");
+    JsonBody body = call.json().only("role", "sha256", "previous_sha256", "site");
     String previous = body.has("previous_sha256") ? sha256(body, "previous_sha256") : null;
     return cluster
         .tokens()
-        .set(name, role(body.text("role")), sha256(body, "sha256"), previous, call.author())
+        .set(
+            name,
+            role(body.text("role")),
+            sha256(body, "sha256"),
+            previous,
+            site(body),
+            call.author())
         .thenApply(Listing::new);
   }
 
@@ -71,6 +79,11 @@ public final class TokenEndpoints {
 
   public CompletableFuture<Listing> revoke(AdmittedRequest call) {
     return cluster.tokens().revoke(call.id(), call.author()).thenApply(Listing::new);
+  }
+
+  private static @Nullable String site(JsonBody body) {
+    String site = body.has("site") ? body.text("site") : null;
+    return site == null || site.isEmpty() ? site : SiteNames.normalize(site);
   }
 
   private static List<String> allowedTags(JsonBody body) {

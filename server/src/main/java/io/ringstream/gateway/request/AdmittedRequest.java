@@ -178,6 +178,11 @@ public final class AdmittedRequest {
     return caller.limits();
   }
 
+  /** The site of the token, or the empty string. */
+  public String site() {
+    return caller.site();
+  }
+
   /** The last segment of the path, as the id of a job or a policy. */
   public String id() {
     return id(ID);

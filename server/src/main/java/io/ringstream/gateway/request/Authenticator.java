@@ -112,7 +112,8 @@ public final class Authenticator {
           "The token %s has the role %s, which may not do this."
               .formatted(token.name(), token.role().name().toLowerCase(Locale.ROOT)));
     }
-    return new Caller(token.name(), sha256, token.limits(), token.role() == Token.Role.ADMIN);
+    return new Caller(
+        token.name(), sha256, token.limits(), token.role() == Token.Role.ADMIN, token.site());
   }
 
   private static Refusal unknown() {

@@ -16,10 +16,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record Declarations(Map<String, String> parameters) {
   public static final String COLUMNS = "columns";
+  public static final String SITE = "site";
   public static final String SEPARATOR = "separator";
 
   /** The query parameters of {@code POST /v1/links} that are declarations. */
-  public static final List<String> NAMES = List.of(COLUMNS, SEPARATOR);
+  public static final List<String> NAMES = List.of(SITE, COLUMNS, SEPARATOR);
 
   public static final Declarations NONE = new Declarations(Map.of());
 

@@ -104,14 +104,18 @@ final class EventToLinks {
     }
     List<String> clients = hosts(logon.ends().clients());
     String name = AccountNames.of(logon.user(), logon.realm());
-    List<String> account = name == null ? List.of() : List.of(name);
+    List<String> account = name == null ? List.of() : List.of(packer.realms().nameOf(name));
     join(account, clients);
     joinToServers(OptionalLinkKind.ACCOUNT_TO_SERVER, account, logon.ends());
+    boolean isAccountLinked = !pairs.isEmpty();
     joinToServers(OptionalLinkKind.CLIENT_TO_SERVER, clients, logon.ends());
     finish(
         logon.ends(),
         LinkKinds.LOGON,
         account.isEmpty() ? SkipReason.NO_ACCOUNT : SkipReason.NO_ADDRESS);
+    if (name != null && isAccountLinked) {
+      packer.realms().noteUsed(AccountNames.realmOf(name));
+    }
   }
 
   /**
@@ -202,7 +206,7 @@ final class EventToLinks {
     for (String value : values) {
       String entity = normalizer.entityOf(value);
       if (entity != null && !EntityNameNormalizer.isOfEveryMachine(entity)) {
-        entities.add(entity);
+        entities.add(EntityNameNormalizer.atSite(packer.site(), entity));
       }
     }
     return entities;

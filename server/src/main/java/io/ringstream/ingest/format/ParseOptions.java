@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param limits those of that token
  * @param declared what the sender states about the body
  * @param isFromAdmin whether the token is an admin's, which could add tags by taggings anyway
+ * @param naming what the cluster adds to the names in a log
  */
 public record ParseOptions(
     BodyFormat format,
@@ -36,7 +37,8 @@ public record ParseOptions(
     String sender,
     Token.Limits limits,
     Declarations declared,
-    boolean isFromAdmin) {
+    boolean isFromAdmin,
+    Naming naming) {
 
   public ParseOptions {
     tags = List.copyOf(new LinkedHashSet<>(tags));
@@ -47,6 +49,7 @@ public record ParseOptions(
     }
     tags.forEach(tag -> requireFits("A tag", tag, Link.MAX_TAG_BYTES));
     extras.forEach(OptionalLinkKind::named);
+    naming.siteFor(declared);
   }
 
   /** For a body that is only checked or measured, and so needs no sender. */
@@ -83,7 +86,8 @@ public record ParseOptions(
         sender,
         limits,
         Declarations.NONE,
-        false);
+        false,
+        Naming.NONE);
   }
 
   public ParseOptions with(Declarations stated) {
@@ -98,7 +102,8 @@ public record ParseOptions(
         sender,
         limits,
         stated,
-        isFromAdmin);
+        isFromAdmin,
+        naming);
   }
 
   private static void requireFits(String what, String text, int maxBytes) {

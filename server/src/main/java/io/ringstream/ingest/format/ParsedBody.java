@@ -12,7 +12,8 @@ import java.util.Map;
  *     that a retry has the same hash on any node
  * @param skipped how many records gave no link, by reason; the reasons are a small, fixed set
  * @param firstProblems the first few unreadable records
- * @param warnings sentences from a small, fixed set
+ * @param warnings a few sentences
+ * @param newRealms the realms that are still whole in the chunks; see {@link RealmNames#rename}
  */
 public record ParsedBody(
     List<PackedChunk> chunks,
@@ -20,4 +21,5 @@ public record ParsedBody(
     long hash,
     Map<String, Long> skipped,
     List<Problem> firstProblems,
-    List<String> warnings) {}
+    List<String> warnings,
+    List<String> newRealms) {}

@@ -45,6 +45,11 @@ final class ParsedBodyBuilder {
   private static final String SECONDS_WARNING =
       "Some times look like seconds, but time is in milliseconds: those links were saved with dates in 1970, so a cut by age will drop them.";
 
+  private static final Set<BodyFormat> LOGS =
+      Set.of(BodyFormat.ZEEK, BodyFormat.SURICATA, BodyFormat.OCSF, BodyFormat.ECS);
+  private static final String SITE_WARNING =
+      "A site applies only to logs, so these names were saved as they are. Write it into them, as in host:oslo/10.0.0.5.";
+
   private static final byte[] NO_KIND = {};
 
   private final ChunkBuilder builder;
@@ -56,6 +61,8 @@ final class ParsedBodyBuilder {
   private final Map<SkipReason, Long> skipped = new EnumMap<>(SkipReason.class);
   private final List<Problem> problems = new ArrayList<>();
   private final Set<String> warnings = new LinkedHashSet<>();
+  private final RealmNames realms;
+  private final String site;
   private int links;
   private boolean sawLikelySeconds;
 
@@ -66,6 +73,20 @@ final class ParsedBodyBuilder {
     this.sender = reading.sender().getBytes(UTF_8);
     this.requestSensor =
         Objects.requireNonNullElse(reading.sensor(), reading.defaultSensor()).getBytes(UTF_8);
+    this.realms = new RealmNames(reading.naming().realms(), Set.of());
+    this.site = reading.naming().siteFor(reading.declared());
+    if (reading.declared().get(Declarations.SITE).isPresent() && !LOGS.contains(reading.format())) {
+      warnings.add(SITE_WARNING);
+    }
+  }
+
+  RealmNames realms() {
+    return realms;
+  }
+
+  /** The site of the body's private addresses, or the empty string. */
+  String site() {
+    return site;
   }
 
   void link(
@@ -146,15 +167,18 @@ final class ParsedBodyBuilder {
     }
     var counts = new LinkedHashMap<String, Long>();
     skipped.forEach((reason, count) -> counts.put(reason.name().toLowerCase(Locale.ROOT), count));
+    if (sawLikelySeconds && reading.format() == BodyFormat.LINKS) {
+      warnings.add(SECONDS_WARNING);
+    }
+    warnings.addAll(realms.warnings());
     return new ParsedBody(
         List.copyOf(chunks),
         links,
         hash,
         Collections.unmodifiableMap(counts),
         List.copyOf(problems),
-        sawLikelySeconds && reading.format() == BodyFormat.LINKS
-            ? List.of(SECONDS_WARNING)
-            : List.copyOf(warnings));
+        List.copyOf(warnings),
+        realms.newRealms());
   }
 
   static void requireFewEnough(int count, String ofWhat) {

@@ -14,13 +14,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What an analyst searches for, as ranges of {@link SearchKeys}: the beginning of a name, with or
- * without its kind; {@code *.example.com}; or a network such as {@code 10.1.2.0/24}.
+ * without its kind; {@code *.example.com}; or a network such as {@code 10.1.2.0/24}, which may
+ * follow a site and a slash.
  */
 public final class NamePattern {
   private static final List<String> KINDS = List.of("", "account:", "domain:", "host:");
   private static final Pattern DOMAIN = Pattern.compile("(?:domain:)?\\*(\\..*)", Pattern.DOTALL);
   private static final Pattern END_OF_IPV4 = Pattern.compile(".*\\.\\d{1,3}", Pattern.DOTALL);
   private static final Pattern NETWORK = Pattern.compile("(?:host:)?([0-9A-Fa-f.:]+)/(\\d{1,3})");
+  private static final Pattern NETWORK_AT_SITE =
+      Pattern.compile("(?:host:)?([^/:]+/)([0-9A-Fa-f.:]+)/(\\d{1,3})");
   private static final Pattern LIKE_A_NETWORK =
       Pattern.compile(
           "\\d{1,3}(\\.\\d{1,3}){1,3}/(\\d{1,3}|(0|255)(\\.\\d{1,3}){3})"
@@ -30,10 +33,10 @@ public final class NamePattern {
   private final boolean hasSecondKeys;
 
   /**
-   * The keys from {@code low} up to, but not including, {@code high}, of the names that end in
-   * {@code suffix}.
+   * The keys from {@code low} up to, but not including, {@code high}, of the names that begin with
+   * {@code prefix} and end in {@code suffix}.
    */
-  public record Range(byte[] low, byte[] high, byte[] suffix) {
+  public record Range(byte[] low, byte[] high, byte[] prefix, byte[] suffix) {
     static Range between(byte[] firstPrefix, byte[] lastPrefix) {
       // Every key begins with a byte below 0xff, so some byte can be incremented.
       int last = lastPrefix.length - 1;
@@ -42,12 +45,17 @@ public final class NamePattern {
       }
       byte[] high = Arrays.copyOf(lastPrefix, last + 1);
       high[last]++;
-      return new Range(firstPrefix, high, new byte[0]);
+      return new Range(firstPrefix, high, new byte[0], new byte[0]);
+    }
+
+    Range ofNames(String beginning, String end) {
+      return new Range(low, high, beginning.getBytes(UTF_8), end.getBytes(UTF_8));
     }
 
     /** Whether the name in {@code bytes[from..to)} matches, given that one of its keys is here. */
     public boolean accepts(byte[] bytes, int from, int to) {
-      return to - from >= suffix.length
+      return to - from >= Math.max(prefix.length, suffix.length)
+          && Arrays.equals(bytes, from, from + prefix.length, prefix, 0, prefix.length)
           && Arrays.equals(bytes, to - suffix.length, to, suffix, 0, suffix.length);
     }
 
@@ -74,12 +82,19 @@ public final class NamePattern {
       if (END_OF_IPV4.matcher(domain.group(1)).matches()) {
         // An IPv4 address has no key for its suffix, which would be a third entry for every host.
         byte[] family = {SearchKeys.IPV4};
-        ranges.add(new Range(family, Range.between(family, family).high(), suffix));
+        ranges.add(Range.between(family, family).ofNames("", domain.group(1)));
       }
     }
     Matcher network = NETWORK.matcher(text);
     if (network.matches()) {
-      addNetwork(SearchKeys.address(network.group(1)), Integer.parseInt(network.group(2)));
+      addNetwork("", SearchKeys.address(network.group(1)), Integer.parseInt(network.group(2)));
+    }
+    Matcher atSite = NETWORK_AT_SITE.matcher(text);
+    if (atSite.matches()) {
+      addNetwork(
+          "host:" + atSite.group(1),
+          SearchKeys.address(atSite.group(2)),
+          Integer.parseInt(atSite.group(3)));
     }
     hasSecondKeys = ranges.stream().anyMatch(range -> Byte.toUnsignedInt(range.low()[0]) < ' ');
     ranges.sort(Comparator.comparing(Range::low, Arrays::compareUnsigned));
@@ -125,22 +140,23 @@ public final class NamePattern {
   }
 
   /** An IPv4 address and the IPv6 address that maps it are in the same networks. */
-  private void addNetwork(byte @Nullable [] address, int bits) {
+  private void addNetwork(String beginning, byte @Nullable [] address, int bits) {
     if (address == null || bits > Byte.SIZE * address.length) {
       return;
     }
-    addRange(address, bits);
+    addRange(beginning, address, bits);
     byte[] mapped = SearchKeys.mapped(new byte[0]);
     int mappedBits = Byte.SIZE * mapped.length;
     if (address.length == 4) {
-      addRange(SearchKeys.mapped(address), mappedBits + bits);
+      addRange(beginning, SearchKeys.mapped(address), mappedBits + bits);
     } else if (bits >= mappedBits
         && Arrays.equals(address, 0, mapped.length, mapped, 0, mapped.length)) {
-      addRange(Arrays.copyOfRange(address, mapped.length, address.length), bits - mappedBits);
+      addRange(
+          beginning, Arrays.copyOfRange(address, mapped.length, address.length), bits - mappedBits);
     }
   }
 
-  private void addRange(byte[] address, int bits) {
+  private void addRange(String beginning, byte[] address, int bits) {
     byte[] first = address.clone();
     byte[] last = address.clone();
     for (int i = 0; i < address.length; i++) {
@@ -149,6 +165,8 @@ public final class NamePattern {
       last[i] = (byte) (last[i] | hostBits);
     }
     byte[] family = {address.length == 4 ? SearchKeys.IPV4 : SearchKeys.IPV6};
-    ranges.add(Range.between(Bytes.concat(family, first), Bytes.concat(family, last)));
+    ranges.add(
+        Range.between(Bytes.concat(family, first), Bytes.concat(family, last))
+            .ofNames(beginning, ""));
   }
 }

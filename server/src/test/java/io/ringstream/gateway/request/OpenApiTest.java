@@ -35,6 +35,8 @@ class OpenApiTest extends GatewayFixture {
   /** The ids of what the fake cluster lists. It finds everything else under any id. */
   private static final Map<String, String> KNOWN_IDS =
       Map.of(
+          "/v1/realms/{id}",
+          "corp.example",
           "/v1/holds/{id}",
           "h",
           "/v1/policies/{id}",

@@ -3,13 +3,18 @@ package io.ringstream.ingest.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.google.common.collect.Maps;
 import io.ringstream.api.Link;
+import io.ringstream.api.Realm;
 import io.ringstream.api.Refusal;
+import io.ringstream.metadata.RealmTable;
+import io.ringstream.metadata.StoredRealm;
 import io.ringstream.model.Chunks;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Reads bodies for tests. They share one reader, so each also shows that it is left clean. */
@@ -51,7 +56,14 @@ final class Bodies {
   }
 
   static ParsedBody read(ParseOptions reading, InputStream body) {
-    return READER.read(body, null, reading, bytes -> {});
+    ParsedBody parsed = READER.read(body, null, reading, bytes -> {});
+    if (parsed.newRealms().isEmpty()) {
+      return parsed;
+    }
+    // The realms get the names that a new cluster would give them.
+    RealmTable table = new RealmTable(Map.of()).reserve(1, parsed.newRealms());
+    return RealmNames.rename(
+        parsed, new Realm.Table(Maps.transformValues(table.realms(), StoredRealm::realm)), _ -> {});
   }
 
   static ParsedBody read(ParseOptions reading, byte[] body) {

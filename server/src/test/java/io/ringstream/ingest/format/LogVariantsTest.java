@@ -122,6 +122,8 @@ class LogVariantsTest {
         ecs("'suricata.eve.tls.sni':'a.example'"),
         ecs("'network.protocol':'HTTPS','destination.domain':'a.example'"),
         ecs("'network.protocol':'quic','server.domain':'a.example'"),
+        ecs("'http.request.method':'GET','destination.domain':'a.example'"),
+        ecs("'tls.version':'1.3','destination.domain':'a.example'"),
         ecs("'url.original':'https://ann:secret@a.example:8443/x?to=b@c'"),
         ocsf(4001, "'app_name':'ssl','dst_endpoint.hostname':'a.example'"),
         ocsf(4001, "'url':{'hostname':'a.example'}"),

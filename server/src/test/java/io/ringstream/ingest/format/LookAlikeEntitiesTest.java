@@ -1,40 +1,184 @@
 package io.ringstream.ingest.format;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.api.Realm;
+import java.io.ByteArrayInputStream;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Different things that the log formats give one name. */
+/** Different things that have one name in their logs, and must not become one entity. */
 class LookAlikeEntitiesTest {
-  @Test
-  @ExpectedToFail("Accounts whose realms share their first label become one entity")
-  void accountsOfTwoRealmsAreTwo() {
-    String logon =
-        "{'_path':'kerberos','ts':1,'id.orig_h':'10.0.0.1','success':true,'client':'ann/%s'}";
+  private static final ParseOptions ZEEK = Bodies.as(BodyFormat.ZEEK);
+  private static final String ONE = "corp.one.example";
+  private static final String TWO = "corp.two.example";
 
-    assertThat(pairs(logon.formatted("CORP.ONE.EXAMPLE")))
-        .isNotEqualTo(pairs(logon.formatted("CORP.TWO.EXAMPLE")));
+  @Test
+  void accountsOfTwoRealmsAreTwo() {
+    ParsedBody body = Bodies.read(ZEEK, (logon(ONE) + logon(TWO) + logon("CORP")).repeat(3_000));
+
+    assertThat(Bodies.pairs(body))
+        .hasSize(9_000)
+        .endsWith(
+            "account:ann@corp host:10.0.0.1",
+            "account:ann@corp.two.example host:10.0.0.1",
+            "account:ann@corp host:10.0.0.1");
+    assertThat(body.warnings()).singleElement().asString().contains(ONE, TWO);
   }
 
   @Test
-  @ExpectedToFail("Equal private addresses at different sites become one entity")
-  void privateAddressesOfTwoSitesAreTwo() {
-    String question =
-        "{'_path':'dns','ts':1,'id.orig_h':'10.0.0.1','query':'a.example','_system_name':'%s'}";
+  void onlyALogonThatGivesALinkAsksForAName() {
+    String noLinks =
+        logon(ONE).replace("true", "false")
+            + logon(ONE).replace("10.0.0.1", "::1")
+            + logon(ONE).replace("1767225600", "\"noon\"");
 
-    assertThat(pairs(question.formatted("oslo"))).isNotEqualTo(pairs(question.formatted("lima")));
+    assertThat(parse(ZEEK, noLinks + logon(TWO)).newRealms()).containsExactly(TWO);
+  }
+
+  @Test
+  void aNameThatAnotherBatchHasOnlyReservedMustBeReservedAgain() {
+    var table = Map.of(ONE, new Realm("corp", Realm.State.RESERVED));
+
+    assertThat(parse(named("", table), logon(ONE)).newRealms()).containsExactly(ONE);
+  }
+
+  @Test
+  void aRealmThatTheTableHasNoRoomForStaysWholeWithAWarning() {
+    var table = new HashMap<String, Realm>();
+    for (int i = 0; i < Realm.MAX_COUNT_FOR_LOGONS; i++) {
+      table.put("r" + i + ".example", new Realm("r" + i, Realm.State.CLAIMED));
+    }
+    ParsedBody body = parse(named("", table), logon(ONE));
+
+    assertThat(body.newRealms()).isEmpty();
+    assertThat(Bodies.pairs(body)).containsExactly("account:ann@" + ONE + " host:10.0.0.1");
+    assertThat(body.warnings()).singleElement().asString().contains("is full");
+  }
+
+  /** Shards compare a retry with a stored hash. This one was computed by version 0.2.1. */
+  @Test
+  void neitherTheTableNorATokensSiteChangesTheHashOfABody() {
+    ParsedBody renamed =
+        parse(named("oslo", Map.of(ONE, new Realm("one", Realm.State.SET))), logon(ONE));
+
+    assertThat(Bodies.pairs(renamed)).containsExactly("account:ann@one host:oslo/10.0.0.1");
+    assertThat(renamed.hash()).isEqualTo(-6186706514304501422L);
+    assertThat(parse(at("oslo", ZEEK), logon(ONE)).hash()).isNotEqualTo(renamed.hash());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "10.0.0.1",
+        "172.31.0.1",
+        "192.168.0.1",
+        "100.127.0.1",
+        "169.254.0.1",
+        "224.0.0.251",
+        "239.255.255.250",
+        "255.255.255.255",
+        "fd00::1",
+        "fe80::1",
+        "ff02::fb"
+      })
+  void privateAddressesOfTwoSitesAreTwo(String address) {
+    assertThat(pairs(at("Oslo", ZEEK), connection(address)))
+        .containsExactly("host:192.0.2.1 host:oslo/" + address);
+    assertThat(pairs(named("lima", Map.of()), connection(address)))
+        .containsExactly("host:192.0.2.1 host:lima/" + address);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"172.32.0.1", "100.128.0.1", "2001:db8::1"})
+  void aPublicAddressHasNoSite(String address) {
+    assertThat(pairs(at("oslo", ZEEK), connection(address)))
+        .containsExactly("host:192.0.2.1 host:" + address);
+  }
+
+  @Test
+  void aSiteScopesAddressesInAnswersAndInServersNames() {
+    String log =
+        "{'_path':'dns','ts':1,'query':'a.example','answers':['10.0.0.2']}"
+            + "{'_path':'http','ts':1,'id.orig_h':'192.0.2.1','host':'10.0.0.2:8080'}";
+
+    assertThat(pairs(at("oslo", Bodies.as(BodyFormat.ZEEK, "name-to-address")), Bodies.json(log)))
+        .containsExactly(
+            "domain:a.example host:oslo/10.0.0.2", "host:192.0.2.1 host:oslo/10.0.0.2");
+  }
+
+  /** A stated limit: two sensors of one site write the same records as sensors of two. */
+  @Test
+  void sensorsThatStateNoSiteShareTheirHosts() {
+    String seen = connection("10.0.0.1").replace("}", ",\"_system_name\":\"%s\"}");
+
+    assertThat(pairs(ZEEK, seen.formatted("oslo") + seen.formatted("lima")))
+        .containsExactly("host:192.0.2.1 host:10.0.0.1", "host:192.0.2.1 host:10.0.0.1");
+  }
+
+  @Test
+  void aSiteThatCannotApplyIsRefusedOrReported() {
+    assertThatThrownBy(() -> at("oslo/2", ZEEK)).hasMessageContaining("A site's name");
+    assertThatThrownBy(() -> at("lima", named("oslo", Map.of()))).hasMessageContaining("oslo");
+    assertThat(
+            parse(at("oslo", Bodies.as(BodyFormat.LINKS)), Bodies.json("{'src':'a','dst':'b'}"))
+                .warnings())
+        .singleElement()
+        .asString()
+        .contains("only to logs");
   }
 
   @Test
   void logonsFromTheUnspecifiedAddressJoinNoAccounts() {
-    String logon = "{'_path':'ntlm','ts':1,'id.orig_h':'%s','success':true,'username':'ann'}";
+    String log = logon(ONE).replace("10.0.0.1", "0.0.0.0") + logon(ONE).replace("10.0.0.1", "::");
 
-    assertThat(pairs(logon.formatted("0.0.0.0") + logon.formatted("::"))).isEmpty();
+    assertThat(pairs(ZEEK, log)).isEmpty();
   }
 
-  private static List<String> pairs(String record) {
-    return Bodies.pairs(Bodies.read(Bodies.as(BodyFormat.ZEEK), Bodies.json(record)));
+  private static String logon(String realm) {
+    return Bodies.json(
+        "{'_path':'kerberos','ts':1767225600,'id.orig_h':'10.0.0.1','success':true,'client':'ann/%s'}\n"
+            .formatted(realm));
+  }
+
+  private static String connection(String server) {
+    return Bodies.json(
+        "{'_path':'conn','ts':1,'id.orig_h':'192.0.2.1','id.resp_h':'%s'}".formatted(server));
+  }
+
+  private static ParseOptions at(String site, ParseOptions options) {
+    return options.with(new Declarations(Map.of(Declarations.SITE, site)));
+  }
+
+  private static ParseOptions named(String tokenSite, Map<String, Realm> table) {
+    return new ParseOptions(
+        BodyFormat.ZEEK,
+        false,
+        ZEEK.defaultSensor(),
+        null,
+        List.of(),
+        Set.of(),
+        0,
+        "",
+        ZEEK.limits(),
+        Declarations.NONE,
+        false,
+        new Naming(tokenSite, new Realm.Table(table)));
+  }
+
+  private static ParsedBody parse(ParseOptions options, String log) {
+    return new BodyParser()
+        .read(new ByteArrayInputStream(log.getBytes(UTF_8)), null, options, _ -> {});
+  }
+
+  private static List<String> pairs(ParseOptions options, String log) {
+    return Bodies.pairs(parse(options, log));
   }
 }

@@ -56,6 +56,13 @@ class NamePatternTest {
   }
 
   @Test
+  void aNetworkAfterASiteFindsOnlyThatSitesHosts() {
+    assertThat(found("site-3/10.1.2.0/24")).containsExactly("host:site-3/10.1.2.7");
+    assertThat(found("host:site-3/10.0.0.0/8")).containsExactly("host:site-3/10.1.2.7");
+    assertThat(found("site-4/10.1.2.0/24")).isEmpty();
+  }
+
+  @Test
   void aSecondKeyGivesItsNameBack() {
     for (String name : NAMES) {
       byte[] bytes = name.getBytes(UTF_8);

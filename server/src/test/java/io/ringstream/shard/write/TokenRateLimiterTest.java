@@ -31,7 +31,8 @@ class TokenRateLimiterTest {
           null,
           "test",
           Instant.EPOCH,
-          new Token.Limits(null, null, 400L));
+          new Token.Limits(null, null, 400L),
+          "");
   private static final ClusterMetadata METADATA =
       TestMetadata.founding(4).withAccessTokens(AccessTokens.EMPTY.with(TOKEN));
 

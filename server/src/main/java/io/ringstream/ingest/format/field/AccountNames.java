@@ -4,6 +4,7 @@ import static io.ringstream.ingest.format.field.EntityNameNormalizer.before;
 import static io.ringstream.ingest.format.field.EntityNameNormalizer.isBlank;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -44,15 +45,16 @@ public final class AccountNames {
           "window manager",
           "font driver host");
 
+  private static final CharMatcher DOTS = CharMatcher.is('.');
   private static final int MAX_CHARS_FOR_JDK = 128;
   private static final Pattern FINAL_SIGMA = Pattern.compile("(?<=\\p{L})Σ(?![.']?\\p{L})");
 
   private AccountNames() {}
 
   /**
-   * Returns the entity of a user, or null if the name is nobody's in particular. A realm written
-   * into {@code user} wins over {@code realm}, but a slash marks one only if {@code realm} names no
-   * other.
+   * Returns the entity of a user, with the whole realm, or null if the name is nobody's in
+   * particular. A realm written into {@code user} wins over {@code realm}, but a slash marks one
+   * only if {@code realm} names no other.
    */
   public static @Nullable String of(String user, String realm) {
     if (user.regionMatches(true, 0, "arn:", 0, 4)) {
@@ -63,13 +65,26 @@ public final class AccountNames {
     String plain = user.replace("\\@", "@");
     int backslash = plain.indexOf('\\');
     if (backslash >= 0) {
-      return in(plain.substring(backslash + 1), plain.substring(0, backslash));
+      return in(plain.substring(backslash + 1), whole(plain.substring(0, backslash), realm));
     }
     int last = Math.max(plain.lastIndexOf('/'), plain.lastIndexOf('@'));
     String end = plain.substring(last + 1);
     return last < 0 || isNobody(plain) || (plain.charAt(last) == '/' && isInstance(end, realm))
         ? in(plain, realm)
-        : in(plain.substring(0, last), end);
+        : in(plain.substring(0, last), whole(end, realm));
+  }
+
+  /** Returns the realm of an account that {@link #of} named, or else the empty string. */
+  public static String realmOf(String entity) {
+    int at = entity.indexOf('@');
+    return at < 0 || !entity.startsWith("account:") || entity.startsWith("account:arn:")
+        ? ""
+        : entity.substring(at + 1);
+  }
+
+  /** A record may have a realm's short name in the user, and its whole name beside it. */
+  private static String whole(String inUser, String beside) {
+    return Ascii.equalsIgnoreCase(inUser, before('.', beside)) ? beside : inUser;
   }
 
   /** Whether a name or an id, without a realm, stands for any client that gave none. */
@@ -93,7 +108,7 @@ public final class AccountNames {
     int at = user.indexOf('@');
     String ownRealm = at < 0 ? "" : before('@', user.substring(at + 1));
     String name = lowerCase(before('@', user));
-    String realm = lowerCase(before('.', isBlank(ownRealm) ? outerRealm : ownRealm));
+    String realm = lowerCase(DOTS.trimTrailingFrom(isBlank(ownRealm) ? outerRealm : ownRealm));
     if (isBlank(name) || NOBODY.contains(name) || OF_EVERY_MACHINE.contains(realm)) {
       return null;
     }

@@ -1,7 +1,9 @@
 package io.ringstream.ingest.format.field;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.net.InetAddresses;
+import java.net.InetAddress;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +33,13 @@ public final class EntityNameNormalizer {
   /** IPv6 is spelled as in RFC 5952, without a zone; a mapped IPv4 address is spelled as IPv4. */
   public static @Nullable String host(String address) {
     String bare = address.contains(":") ? before('%', address) : address;
-    return InetAddresses.isInetAddress(bare)
-        ? "host:" + InetAddresses.toAddrString(InetAddresses.forString(bare))
-        : null;
+    if (!InetAddresses.isInetAddress(bare)) {
+      return null;
+    }
+    // A valid IPv4 address in ASCII has only one spelling, so it need not be parsed again.
+    boolean isCanonical = !bare.contains(":") && CharMatcher.ascii().matchesAllOf(bare);
+    return "host:"
+        + (isCanonical ? bare : InetAddresses.toAddrString(InetAddresses.forString(bare)));
   }
 
   /** Whether a normalized host or domain is every machine's name for itself, or for none. */
@@ -42,6 +48,29 @@ public final class EntityNameNormalizer {
         || entity.endsWith(".localhost")
         || entity.endsWith(".127.in-addr.arpa")
         || OF_EVERY_MACHINE.contains(entity);
+  }
+
+  /** Puts a site into the name of a host whose address is private. An empty site is none. */
+  public static String atSite(String site, String entity) {
+    if (site.isEmpty() || !entity.startsWith("host:")) {
+      return entity;
+    }
+    String address = entity.substring("host:".length());
+    return isPrivate(InetAddresses.forString(address)) ? "host:" + site + "/" + address : entity;
+  }
+
+  /** Whether the address can mean something else at each site. */
+  private static boolean isPrivate(InetAddress address) {
+    byte[] bytes = address.getAddress();
+    boolean isShared = bytes.length == 4 && bytes[0] == 100 && (bytes[1] & 0xc0) == 64;
+    boolean isUniqueLocal = bytes.length == 16 && (bytes[0] & 0xfe) == 0xfc;
+    boolean isBroadcast = bytes.length == 4 && InetAddresses.isMaximum(address);
+    return address.isSiteLocalAddress()
+        || address.isLinkLocalAddress()
+        || (address.isMulticastAddress() && !address.isMCGlobal())
+        || isShared
+        || isUniqueLocal
+        || isBroadcast;
   }
 
   /** Only ASCII is folded, as in DNS itself: a look-alike must not become the name it imitates. */

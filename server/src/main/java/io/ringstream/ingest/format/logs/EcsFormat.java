@@ -53,6 +53,8 @@ public final class EcsFormat implements LogFormat {
   private static final Field SERVER_DOMAIN = SCHEMA.field("server.domain", "destination.domain");
   private static final Field APPLICATION =
       SCHEMA.field("network.protocol", "network.application", "url.scheme");
+  private static final Field OF_TLS = SCHEMA.field("tls.version", "tls.established");
+  private static final Field OF_HTTP = SCHEMA.field("http.request.method");
   private static final Field PROVIDER = SCHEMA.field("event.provider", "winlog.provider_name");
   private static final WindowsEvents WINDOWS = new WindowsEvents(SCHEMA);
 
@@ -145,11 +147,9 @@ public final class EcsFormat implements LogFormat {
     } else if (record.has(HTTP_HOST)) {
       return new LogEvent.Visit(ends, LinkKinds.HTTP, record.one(HTTP_HOST));
     }
-    Optional<String> webKind = WebRequests.kindOf(record.oneOfEach(APPLICATION));
+    Optional<String> webKind = record.has(SERVER_DOMAIN) ? webKind(record) : Optional.empty();
     // Sysmon gets the protocol from the port, and the domain from a reverse lookup of the address.
-    if (webKind.isPresent()
-        && record.has(SERVER_DOMAIN)
-        && !record.has(PROVIDER, "Microsoft-Windows-Sysmon")) {
+    if (webKind.isPresent() && !record.has(PROVIDER, "Microsoft-Windows-Sysmon")) {
       return new LogEvent.Visit(ends, webKind.get(), record.one(SERVER_DOMAIN));
     }
     String requested = WebRequests.serverIn(record.one(URL));
@@ -160,6 +160,12 @@ public final class EcsFormat implements LogFormat {
       return new LogEvent.Connection(ends, record.one(TRANSPORT), serverPort);
     }
     return new LogEvent.Other();
+  }
+
+  private static Optional<String> webKind(LogFieldValues record) {
+    return WebRequests.kindOf(record.oneOfEach(APPLICATION))
+        .or(() -> Optional.of(LinkKinds.HTTP).filter(_ -> record.has(OF_HTTP)))
+        .or(() -> Optional.of(LinkKinds.TLS).filter(_ -> record.has(OF_TLS)));
   }
 
   /** As a connection, such a record would join all clients through their domain controller. */

@@ -1,12 +1,14 @@
 // Tables of entities and their groups: the results of a search, or a pasted list of indicators.
 import { address, lookAt } from "../address.js";
-import { ask, lookup } from "../api.js";
+import { ask, call, lookup } from "../api.js";
 import { el } from "../dom.js";
 import { csvButton } from "../exports.js";
 import { badge, entity, name, note, panel, stamp, table } from "../parts.js";
 import { count, number } from "../text.js";
 import { answered } from "./answered.js";
 import { investigate } from "./listing.js";
+import { rememberRealms } from "./realms.js";
+import { atSites, mayHaveSite } from "./sites.js";
 import {
   PREFIXED,
   inAscii,
@@ -25,6 +27,9 @@ const OUT_OF_TIME = "The search ran out of time, so entities may match all the s
 
 const MOST_INDICATORS = 2500;
 const NAMES_A_LOOKUP = 10_000;
+
+/** Each private address takes a search of its own. */
+const MOST_SITE_SEARCHES = 50;
 
 export function matches(q, freshness) {
   return answered("Search", () => matchesPanel(q, freshness));
@@ -77,11 +82,14 @@ export function indicators(text, freshness) {
     if (surely.length === 0)
       return panel("Indicators", null, notChecked(patterns) || note("The list has no names."));
     const readings = otherReadingsOf(text);
-    const { answer, known } = await lookUpAll([...surely, ...readings], freshness);
+    await readRealms(text);
+    const sited = await searchSites(surely, freshness);
+    const namesOf = (indicator) => spellings(indicator).flatMap((it) => [it, ...(sited.hosts.get(it) ?? [])]);
+    const { answer, known } = await lookUpAll([...surely, ...readings].flatMap(namesOf), freshness);
     const checked = withKnownReadings(surely, readings, known);
     const rows = checked
       .flatMap((indicator) => {
-        const hits = spellings(indicator).filter((spelling) => known.has(spelling));
+        const hits = namesOf(indicator).filter((spelling) => known.has(spelling));
         return hits.length > 0
           ? hits.map((hit) => ({ indicator, ...known.get(hit) }))
           : { indicator, entity: spellings(indicator)[0] ?? "", group: null, size: 0 };
@@ -94,6 +102,10 @@ export function indicators(text, freshness) {
       `${number(seen)} of ${count(checked.length, "indicator")} known`,
       el("span.stamp", {}, indicatorActions(rows, text), stamp(answer)),
       notChecked(patterns),
+      !sited.complete &&
+        note(
+          "Not every private address was looked for under the names of sites, as in host:oslo/10.0.0.5. If you use sites, search for the network.",
+        ),
       isMuting &&
         seen < checked.length &&
         el(
@@ -123,9 +135,25 @@ export function indicators(text, freshness) {
   });
 }
 
+/** Reads the realm table if the text may name an account. If that fails, the last one serves. */
+async function readRealms(text) {
+  if (/[@\\/]/.test(text)) await call("GET", "realms", undefined, 1).then(rememberRealms, () => {});
+}
+
+/** The hosts at sites that have the indicators' private addresses, by the name without a site. */
+async function searchSites(indicators, freshness) {
+  const all = [...new Set(indicators.flatMap(spellings))].filter(mayHaveSite);
+  const asked = all.slice(0, MOST_SITE_SEARCHES);
+  const found = await Promise.all(asked.map((host) => atSites(host, freshness).catch(() => null)));
+  return {
+    hosts: new Map(asked.map((host, at) => [host, found[at]?.entities ?? []])),
+    complete: asked.length === all.length && found.every((it) => it?.complete),
+  };
+}
+
 /** Each lookup is at least as new as the first, whose answer is returned. */
-async function lookUpAll(indicators, freshness) {
-  const asked = [...new Set(indicators.flatMap(spellings))];
+async function lookUpAll(names, freshness) {
+  const asked = [...new Set(names)];
   const answers = [];
   do answers.push(await lookup(asked.splice(0, NAMES_A_LOOKUP), freshness));
   while (asked.length > 0);
@@ -164,6 +192,7 @@ function notChecked(patterns) {
  */
 export async function entityMeant(text) {
   if (PREFIXED.test(text)) return text;
+  await readRealms(text);
   const question = { entities: spellings(text) };
   const found = await ask("lookup", { allow_stale: true }, 1, question).catch(() => null);
   const known = found?.entities.filter((it) => it.group) ?? [];

@@ -1,5 +1,6 @@
 // Reads indicators as feeds and reports write them, and says which entities they may stand for.
 import { rearm } from "../text.js";
+import { nameOfRealm } from "./realms.js";
 
 const MOST_NAME_BYTES = 512;
 export const PREFIXED = /^(host|domain|account):/;
@@ -242,14 +243,15 @@ function asLoggedHost(address) {
   return `host:${octets.length > 0 ? octets.join(".") : short}`;
 }
 
-/** As the log formats spell it: the user, and the first label of the realm. */
+/** As the log formats spell it: the user, and the name of the realm. */
 function asLoggedAccount(name) {
   const [, realmFirst, userLast] = name.match(/^([^\\]*)\\(.*)/s) ?? [];
   const [, userFirst, realmLast] = name.match(/^(.*)[/@](.*)/s) ?? [];
   const [user, realm] = [userLast ?? userFirst, realmFirst ?? realmLast];
   if (!user || name.startsWith("arn:")) return `account:${name}`;
-  const label = realm.split(".")[0];
-  return `account:${user.split("@")[0]}${label && `@${label}`}`;
+  const [bare, ownRealm] = user.split("@");
+  const label = nameOfRealm(ownRealm || realm);
+  return `account:${bare}${label && `@${label}`}`;
 }
 
 /** The address or domain without its scheme, port, path and final dot, or null if there is none. */

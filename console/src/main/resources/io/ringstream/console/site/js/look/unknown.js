@@ -2,6 +2,7 @@
 import { call } from "../api.js";
 import { el, fill } from "../dom.js";
 import { name, note, panel, stamp } from "../parts.js";
+import { atSites, mayHaveSite } from "./sites.js";
 
 const PREFIXES = ["", "host:", "domain:", "account:"];
 
@@ -58,7 +59,10 @@ async function suggestions(subject) {
   const entities = [...new Set(spellings)].filter((spelling) => spelling !== subject);
   try {
     const found = await call("POST", "lookup?allow_stale=true", { entities }, 1);
-    return found.entities.filter((each) => each.group !== null).map((each) => each.entity);
+    const known = found.entities.filter((each) => each.group !== null).map((each) => each.entity);
+    const host = spellings.find(mayHaveSite);
+    const sited = host && (await atSites(host, { allow_stale: true }).catch(() => null));
+    return [...known, ...(sited?.entities ?? [])];
   } catch {
     return []; // The answer stands without a suggestion.
   }

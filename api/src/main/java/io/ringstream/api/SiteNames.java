@@ -1,0 +1,21 @@
+package io.ringstream.api;
+
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** Checks the name of a site, which becomes part of names such as {@code host:oslo/10.0.0.5}. */
+public final class SiteNames {
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+
+  private SiteNames() {}
+
+  /** Returns the name in lower case, or throws a refusal. */
+  public static String normalize(String site) {
+    if (!NAME.matcher(site).matches()) {
+      throw new Refusal(
+          Code.INVALID_REQUEST,
+          "A site's name has up to 64 letters, digits, dots, dashes and underscores, and begins with a letter or a digit.");
+    }
+    return site.toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,45 @@
+# A committed table gives realms their short names, and senders state their sites
+
+- **Decision:** The first realm whose logon is saved keeps its first label, in a table that the controller commits. A site comes from the token or the request.
+- **Stands:** Yes. It supersedes [the note that called this unfixable](bugs/realms-and-sites-become-one-entity.md).
+- **Evidence:** Reasoned, and tests on three nodes. Nothing was timed.
+- **To repeat:** Run `SitesAndRealmsIT`, as CONTRIBUTING.md shows for one test on real processes.
+
+## The problem
+
+Version 0.2.1 kept only the first label of a realm, so that `CORP\ann` would meet `ann/CORP.EXAMPLE`. Logons of `ann` in
+`CORP.ONE.EXAMPLE` and `CORP.TWO.EXAMPLE` therefore connected two strangers' machines. Likewise `10.0.0.5` was one host at every site.
+A single record cannot decide either case, but the cluster and the sender can.
+
+## Options for realms
+
+| Option | Why it lost or won |
+|---|---|
+| Keep every realm whole, unless the request states a short name | Every stored account of a Kerberos log would split from its new links, and watches on those names would go silent. |
+| Each gateway remembers the realms that it has seen | Two gateways would give one name to two realms. |
+| Claim the name, and then save the batch | A batch that its shard refuses would keep the name. |
+| Save the batch, and then claim the name | The links are stored before the race is decided. |
+| Reserve the name, save, and then claim or release it | Chosen. It costs two calls to the controller for a batch with a new realm, and none otherwise. |
+
+## What the design had to get right
+
+- **The parser cannot wait for the controller, and cannot read a body twice,** since it frees the body as it reads. It leaves a new realm
+  whole, and the gateway packs the chunks again once the names are reserved. Guessing the short name and undoing it later does not work:
+  `ann@corp` may by then have come from `CORP\ann`.
+- **A reservation is shared.** A second batch that finds a realm reserved adds its own id, or else the first batch's release could free a name that
+  the second has stored. A batch in doubt never releases. Beyond 16 ids the name counts as claimed, which bounds the list.
+- **Realms that stay whole are in the table too.** The first plan recorded only the holders of short names. A realm that had been saved whole
+  would then have taken the short name as soon as it became free, and split from its own links.
+- **The table and a token's site are not in a batch's hash.** Either can change between two tries, and the retry must still get its first
+  watermark. A site on the request is hashed only if it is given, so the hashes that 0.2.1 stored still match. `LookAlikeEntitiesTest` pins one that 0.2.1 computed.
+- **Mail domains are realms,** so a log of a public service could fill any table. Logons stop at 512 entries, and an admin has 512 more.
+
+## Sites
+
+A token's site is a field of its own, and not one of its limits, because setting limits replaces them all. An admin who changed a rate would
+have removed the site without noticing. Broadcast and local multicast addresses are scoped too, or mDNS would join all sites again.
+A search for the beginning of a name was left exact. The clients find an address at all sites by searching for its `/32`.
+
+## What remains
+
+`CORP\ann` from the second realm is the same record as from the first, and goes to the holder of `corp`. A correction does not rename stored links.

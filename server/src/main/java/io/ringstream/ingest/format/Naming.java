@@ -1,0 +1,29 @@
+package io.ringstream.ingest.format;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Realm;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.SiteNames;
+import java.util.Map;
+
+/**
+ * What the cluster adds to the names in a log. It can change between two tries of a batch, so it is
+ * no part of the hash by which a retry is recognized.
+ *
+ * @param tokenSite the site of the sender's token, or the empty string
+ */
+public record Naming(String tokenSite, Realm.Table realms) {
+  public static final Naming NONE = new Naming("", new Realm.Table(Map.of()));
+
+  /** Returns the body's site or the empty string, and refuses a site that cannot be used. */
+  String siteFor(Declarations declared) {
+    String site = declared.get(Declarations.SITE).map(SiteNames::normalize).orElse(tokenSite);
+    if (!tokenSite.isEmpty() && !site.equals(tokenSite)) {
+      throw new Refusal(
+          Code.FORBIDDEN,
+          "This token sends for the site %s, and not for %s. Nothing was saved."
+              .formatted(tokenSite, site));
+    }
+    return site;
+  }
+}

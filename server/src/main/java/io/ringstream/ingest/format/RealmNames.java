@@ -1,0 +1,142 @@
+package io.ringstream.ingest.format;
+
+import com.google.common.base.Utf8;
+import io.ringstream.api.Link;
+import io.ringstream.api.Realm;
+import io.ringstream.ingest.format.field.AccountNames;
+import io.ringstream.model.Chunk;
+import io.ringstream.model.ChunkBuilder;
+import io.ringstream.model.PackedChunk;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongConsumer;
+
+/**
+ * Writes the realms of one body's accounts as the realm table says. A realm whose name is not
+ * settled is left whole and reported, and {@link #rename} shortens it once it has been reserved.
+ */
+public final class RealmNames {
+  private static final int MAX_WARNINGS = 5;
+  private static final String FULL_WARNING =
+      "The table of realms is full, so accounts of further realms keep their whole realm, and do not meet its short name. See \"ringstream realm --help\".";
+
+  private final Map<String, Realm> table;
+  private final Set<String> reserved;
+  private final Set<String> newRealms = new LinkedHashSet<>();
+  private final Set<String> wholeRealms = new HashSet<>();
+  private final Set<String> warnings = new LinkedHashSet<>();
+
+  /** {@code reserved} are the realms that this body has reserved itself. */
+  RealmNames(Realm.Table table, Set<String> reserved) {
+    this.table = table.realms();
+    this.reserved = reserved;
+  }
+
+  /**
+   * Returns the same body, with the names that have been reserved for its new realms.
+   *
+   * @param onPacked is told the size in bytes of each chunk before it is kept, and may refuse
+   */
+  public static ParsedBody rename(ParsedBody body, Realm.Table table, LongConsumer onPacked) {
+    var names = new RealmNames(table, Set.copyOf(body.newRealms()));
+    var builder = new ChunkBuilder();
+    var chunks = new ArrayList<PackedChunk>();
+    for (PackedChunk packed : body.chunks()) {
+      Chunk chunk = packed.unpack();
+      for (int row = 0; row < chunk.size(); row++) {
+        builder.add(names.renamed(chunk.link(row)));
+        if (builder.isFull() || row == chunk.size() - 1) {
+          chunks.add(PackedChunk.of(builder.take()));
+          onPacked.accept(chunks.getLast().bytes().length);
+        }
+      }
+    }
+    names.warnings.addAll(body.warnings());
+    body.newRealms().forEach(names::noteUsed);
+    return new ParsedBody(
+        chunks,
+        body.links(),
+        body.hash(),
+        body.skipped(),
+        body.firstProblems(),
+        names.warnings(),
+        List.of());
+  }
+
+  /** Returns the entity with its realm's name in place of the whole realm, if that is settled. */
+  String nameOf(String entity) {
+    String realm = AccountNames.realmOf(entity);
+    Realm known = table.get(realm);
+    return known != null && isSettled(realm, known)
+        ? entity.substring(0, entity.length() - realm.length()) + known.name()
+        : entity;
+  }
+
+  /** Notes that the body has a link with an account of this whole realm. */
+  void noteUsed(String realm) {
+    Realm known = table.get(realm);
+    if (known != null && isSettled(realm, known)) {
+      boolean lacksShortName = known.name().equals(realm) && known.state() != Realm.State.SET;
+      if (lacksShortName && wholeRealms.size() < MAX_WARNINGS && wholeRealms.add(realm)) {
+        warnings.add(whyWhole(realm));
+      }
+    } else if (!newRealms.contains(realm) && Realm.canHaveShortName(realm)) {
+      boolean hasRoom = known != null || table.size() < Realm.MAX_COUNT_FOR_LOGONS;
+      if (hasRoom && newRealms.size() < Realm.MAX_COUNT_FOR_LOGONS) {
+        newRealms.add(realm);
+      } else {
+        warnings.add(FULL_WARNING);
+      }
+    }
+  }
+
+  /**
+   * The realms that must be reserved before the body is saved, in the order of their first links.
+   */
+  List<String> newRealms() {
+    return List.copyOf(newRealms);
+  }
+
+  List<String> warnings() {
+    return List.copyOf(warnings);
+  }
+
+  /** Another batch's reservation may yet be released, and its name go to another realm. */
+  private boolean isSettled(String realm, Realm known) {
+    return known.state() != Realm.State.RESERVED || reserved.contains(realm);
+  }
+
+  private String whyWhole(String realm) {
+    String label = Realm.firstLabel(realm);
+    String holder =
+        table.entrySet().stream()
+            .filter(entry -> entry.getValue().name().equals(label))
+            .map(Map.Entry::getKey)
+            .findFirst()
+            .orElse("another realm");
+    return "The short name %s went to %s, so accounts of %s keep their whole realm. To accept that, run \"ringstream realm set %3$s %3$s\"."
+        .formatted(label, holder, realm);
+  }
+
+  private Link renamed(Link link) {
+    return new Link(
+        renamed(link.src()),
+        renamed(link.dst()),
+        link.time(),
+        link.sensor(),
+        link.tags(),
+        link.kind(),
+        link.sender(),
+        link.received());
+  }
+
+  /** An admin may just have given the realm a name that is longer than itself. */
+  private String renamed(String entity) {
+    String name = nameOf(entity);
+    return Utf8.encodedLength(name) <= Link.MAX_NAME_BYTES ? name : entity;
+  }
+}
