@@ -1,5 +1,7 @@
 # Logons from `0.0.0.0` joined unrelated accounts
 
+**Superseded** by [a wider rule](../log-variants.md).
+
 **Found by:** an independent test of the clients.
 
 **How it showed:** Every account with such a logon was linked to `host:0.0.0.0`, and so to all the others.

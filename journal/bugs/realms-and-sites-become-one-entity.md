@@ -1,5 +1,7 @@
 # Accounts whose realms share their first label, and equal private addresses at two sites, become one entity
 
+**Superseded:** Version 0.3 fixes this with [a table of realms, and sites](../realms-and-sites.md).
+
 **Found by:** a review of the log formats. It is open, and no rule on a record alone can fix it.
 
 **How it shows:** `ann/CORP.ONE.EXAMPLE` and `ann/CORP.TWO.EXAMPLE` are both `account:ann@corp`, and `10.0.0.1` in Oslo
