@@ -22,6 +22,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | Decision | Stands | Evidence |
 |---|---|---|
 | [Links are on three disks, and the forest is derived](cluster-and-disk.md) | Yes | Reasoned |
+| [Homes, bulk builds and views share one record of names, and one interface](forest-interface.md) | Yes | Reasoned |
 | [Sealed stages retire, instead of each entity having a home node](retire-or-homes.md) | Yes | Rivals |
 | [Retired stages form a directory of sorted runs](directory.md) | Yes | Before and after |
 | [Lookups read less, and the ring's thread goes first](directory-speed.md) | In part | Rivals |
@@ -43,6 +44,8 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [Only small chunks are packed again](segments.md) | Yes | Rivals |
 | [Each replica indexes its own links](index.md) | Yes | Rivals |
 | [Stored names are pinned, and unknown ones are refused](stored-names.md) | Yes | Reasoned |
+| [New formats wait for a feature level](feature-levels.md) | Yes | Tests |
+| [The controller logs changes, not its whole metadata](metadata-changes.md) | Yes | Before and after |
 | [Every link records its sender and its time of arrival](link-provenance.md) | Yes | Before and after |
 | [Finished jobs move to disk](order-history.md) | Yes | Before and after |
 | [Idle producers move to disk, and only the leader reads them](producers-on-disk.md) | Yes | Before and after |
