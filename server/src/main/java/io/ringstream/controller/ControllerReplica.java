@@ -1,5 +1,6 @@
 package io.ringstream.controller;
 
+import io.ringstream.api.Roll;
 import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.job.HoldUpdater;
@@ -195,7 +196,7 @@ public final class ControllerReplica {
                 .holds(lift.author(), pendingState -> HoldUpdater.lift(pendingState, lift.id())));
     endpoint.serve(ListHolds.class, _ -> activeController().holds(READER, _ -> {}));
     endpoint.serve(ListPolicies.class, _ -> activeController().policies(READER, _ -> {}));
-    endpoint.serve(AddNode.class, ask -> activeController().addNode(ask));
+    endpoint.serve(AddNode.class, this::addNode);
     endpoint.serve(
         DrainNode.class,
         ask ->
@@ -288,6 +289,12 @@ public final class ControllerReplica {
         .map(
             taken ->
                 NodeReport.ReplicaStatus.of(ClusterMetadata.CONTROLLER_GROUP, taken.log(), true));
+  }
+
+  private CompletableFuture<Roll> addNode(AddNode request) {
+    ActiveController active = activeController();
+    soleMemberGuard.requireListed(request.node());
+    return active.addNode(request);
   }
 
   private CompletableFuture<HeartbeatResponse> heartbeat(Heartbeat beat) {
