@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Opens what release 0.2.0 left for {@code src/test/fixtures/record_differing.py}. Only node 2 has
  * the twelve links of {@code hub:disputed}, and every node has lost a tag of {@code hub:untagged}.
  */
+@Tag("long")
 class DifferingReplicasUpgradeIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
   @TempDir Path files;

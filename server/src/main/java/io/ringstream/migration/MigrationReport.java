@@ -68,6 +68,7 @@ final class MigrationReport {
   void purge(LinkStore store) {
     for (Path file : files()) {
       List<ObjectNode> lines = read(file);
+      boolean isChanged = lines.isEmpty();
       long readTo = 0;
       long[] survivors = {};
       for (ObjectNode line : lines) {
@@ -78,10 +79,12 @@ final class MigrationReport {
           survivors = chunk.positions();
         }
         if (Arrays.binarySearch(survivors, position) < 0) {
-          line.remove("link");
+          isChanged |= line.remove("link") != null;
         }
       }
-      write(file, lines);
+      if (isChanged) {
+        write(file, lines);
+      }
     }
   }
 

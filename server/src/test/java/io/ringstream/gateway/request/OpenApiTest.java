@@ -159,7 +159,13 @@ class OpenApiTest extends GatewayFixture {
   }
 
   private Response sendExample(Operation operation) throws IOException {
-    return wire.call(operation.example(), operation.body().path("example").toString());
+    String[] headers =
+        operation
+            .parameters("header")
+            .filter(header -> header.path("required").asBoolean())
+            .map(header -> header.path("name").asText() + ": " + header.path("example").asText())
+            .toArray(String[]::new);
+    return wire.call(operation.example(), operation.body().path("example").toString(), headers);
   }
 
   private static void assertDescribed(Operation operation, Response reply) {
