@@ -1609,7 +1609,8 @@ paths:
       parameters:
         - name: Ringstream-Backup-Format
           in: header
-          description: Says that the backup will include holds and watches. Without it, a cluster that has any gives 422 to Java's HTTP client, which the commands of earlier versions use.
+          required: true
+          description: Must be `2`, which says that the backup will include the holds, the watches and the unfinished taggings. Otherwise the request gets 422.
           schema: {type: string}
           example: "2"
       responses:

@@ -51,6 +51,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [Idle producers move to disk, and only the leader reads them](producers-on-disk.md) | Yes | Before and after |
 | [The scrubber asks the log what it is writing](scrub.md) | Yes | Tests |
 | [A snapshot trims the entries that it has overtaken](overtaken-log.md) | Yes | Tests |
+| [Old jobs are migrated once, and the replicas are compared](migration.md) | Yes | Tests |
 
 ## Failures
 

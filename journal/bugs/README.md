@@ -409,7 +409,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [The console looked up a pasted name only in one trimmed form](console-strips-the-end-of-a-pasted-name.md)
 - [The console never looked up a quoted cell whole](console-never-looks-up-a-quoted-cell-whole.md)
 - [The console missed a quoted cell that followed a stray quote](console-misses-a-quoted-cell-after-a-stray-quote.md)
-- [A replica that was away when 0.2.0 lost a tag disagreed about later taggings (open for cuts of 0.2.0)](replica-that-missed-the-lost-tag-still-splits.md)
+- [A replica that was away when 0.2.0 lost a tag disagreed about later taggings](replica-that-missed-the-lost-tag-still-splits.md)
 - [A node that was away at its removal got later tokens and predicates](node-that-missed-its-removal-gets-later-secrets.md)
 - [A node that waits to be added already gets the metadata](node-that-is-no-member-gets-the-metadata.md)
 - [The console left out readings of a long list in silence](console-drops-readings-of-a-long-list-in-silence.md)

@@ -12,3 +12,5 @@ if the request comes from Java's HTTP client. `restore` says when a backup is by
 **Test:** `BackupIT.costlyMutesAndAHoldThatNoLongerCompilesDoNotSpoilARestore`.
 
 **Cost:** The command of 0.2.0 cannot be told from that of 0.1, so it is refused too.
+
+**Superseded** in 0.3 by [the one-time migration](../migration.md), which says what holds now.

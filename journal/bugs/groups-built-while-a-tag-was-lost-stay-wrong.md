@@ -11,3 +11,5 @@
 - **Cost:** One rebuild at the upgrade, also for the many clusters that lost no tag, and one more entry in the list of cuts, which `CrashUpgradeIT` now expects. Until it is done, the old groups answer.
 - **Later:** An independent test of this fix read that a new hold cancelled that cut like any other. It no longer does (`thatRebuildOutlastsAHold`).
 - **Still open:** If that cut fails for lack of room, it is not ordered again, since it would fail again until the operator has made room. `thatRebuildIsTriedAgainIfItFails` is expected to fail.
+
+**Superseded** in 0.3 by [the one-time migration](../migration.md), which says what holds now.

@@ -8,3 +8,5 @@
 - **Cost:** A copy of a running node that overlaps the purge of a job from before the upgrade is trusted again. That is by our reading, and has no test that is expected to fail.
 - **Still open:** A replica repeats such jobs if its file `purged` is damaged. On real processes, one flipped bit there lost the same 12 links. By our reading, it also does if its log has no snapshot, and for links that it recovers from a damaged file or from `aside/`.
   It cannot know there what has been purged, and a guess that is too high would bring dropped links back. A second copy of that record is left to try. `norDoesOneWhoseRecordOfPurgesIsDamaged` is expected to fail.
+
+**Superseded** in 0.3 by [the one-time migration](../migration.md), which says what holds now.

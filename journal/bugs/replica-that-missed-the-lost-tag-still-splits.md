@@ -13,3 +13,5 @@
 **Cost:** At the upgrade such a link can gain or lose a later tag, and so differ from that tagging's count. Each read of it applies the old taggings again. Other links cost nothing.
 
 **Still open:** A *cut* of 0.2.0 that read the lost tag has deleted the link on some replicas, and rightly kept it on the late one (`aReplicaThatNeverLostTheTagAgreesAboutACutOfVersion02`, expected to fail). No rule that one replica applies can mend that. The late one has the same bytes and jobs as a replica of a cluster in which all purged both jobs at once and kept the link, so dropping it would delete a link that every replica had. The others have nothing left to restore it from. Only a comparison of the replicas could tell, and it would come too late for a node that returns after the upgrade.
+
+**Superseded** in 0.3 by [the one-time migration](../migration.md), which says what holds now.

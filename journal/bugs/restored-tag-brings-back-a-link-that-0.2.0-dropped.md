@@ -10,3 +10,5 @@
   from every read, and its purge deletes it. So the upgrade now deletes just what 0.2.0 would have, and changes no answer about that cut.
 - **Test:** `ReadFilterTest.aRestoredTagUndoesNoCutThatIsDone` and the two after it.
 - **Cost:** A new field in the controller's log.
+
+**Superseded** in 0.3 by [the one-time migration](../migration.md), which says what holds now.

@@ -7,3 +7,5 @@
   (`ZonePinner`), and purge nothing until they have them. Holds and policies are stored as text, so their cuts carry the rules already.
 - **Test:** `UpgradedJobsTest.aJobWithANamedZoneMeansTheSameOnEveryNode`
 - **Cost:** The metadata has a new stored field, `inheritedZones`.
+
+**Superseded** in 0.3 by [the one-time migration](../migration.md), which says what holds now.

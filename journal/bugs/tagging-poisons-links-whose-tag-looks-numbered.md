@@ -11,3 +11,5 @@
 - **Test:** `ReadFilterTest.aSentTagThatLooksLikeTheStoredFormOfAnAddedOneChangesNothing` and
   `tagsThatVersion02LostInAPurgeAreRestored`.
 - **Cost:** A read of a tagged link with such a tag needs that job from the archive, and waits while a new node copies it.
+
+**Superseded** in 0.3 by [the one-time migration](../migration.md), which says what holds now.

@@ -14,3 +14,5 @@ With peers that costs nothing: the member is an older disk, and elections allow 
 In a cluster of one, the controller knows that a shard ends too early, and the cluster refuses. For the controller's own last entry, [the node's copy of the metadata is a witness](sole-member-forgets-a-change-that-its-node-has-seen.md). Watches are not in it, nor is a change that came just before a crash (`LogRecoveryTest.withoutAMarkALostSectorInTheLastEntryIsDamageToASoleMember`, expected to fail).
 
 **Test.** `LogRecoveryTest.withoutAMarkALostSectorBeforeASoundEntryIsDamageToASoleMember` and `anyOtherMemberKeepsACopyOfWhatItCutsOffThen`.
+
+**Superseded** in 0.3 by [the one-time migration](../migration.md), which says what holds now.

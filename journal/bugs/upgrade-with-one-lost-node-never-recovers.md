@@ -10,3 +10,5 @@
 The cluster does not go on by itself, because it cannot do so safely. Positions are no floor: a deposed leader's log can be as long, and hold other links.
 
 **Test.** `RecoveryWarningsTest.aShardWithoutALeaderIsNamedAndNothingIsSaidToMendItself`.
+
+**Superseded** in 0.3 by [the one-time migration](../migration.md), which says what holds now.
