@@ -41,6 +41,37 @@ Rows of varying length would cost a sensor 25 bytes for each batch. Rows of a fi
 - **The clock** is the sum of the monotonic time that leaders measured between entries, and one entry adds ten minutes at most. A day's files expire after eight further days. The extra day covers a clock that is slewed, and 144 jumps.
 - **Old tables** are read as they are, and then spill. Entries that an earlier release logged are replayed with its own rule for expiry, or two replicas with different snapshots could store different links.
 
+## Measurements
+
+**Ten simulated days at full size,** in one run of 39 minutes on a busy machine. Four simulated nodes had the settings of a real one, and wrote real files. One token brought 14.8 million names. Each sensor sent 64 batches a day, which leaves as much to remember as any higher rate.
+The counts below are running totals. No name was refused, every retry got its first watermark, and the count of links was exact after each day. About a third of the retries came exactly a week after their batch.
+
+| Day | Batches | Retries | Files on one node | Snapshot of one shard | Fault after that day |
+|--:|--:|--:|--:|--:|---|
+| 1 | 4,000,000 | 2,928 | 55 MB in 7 | 7.3 MB | All nodes lose power. |
+| 2 | 8,000,000 | 11,508 | 176 MB in 11 | 7.3 MB | The monotonic clock jumps by a year. |
+| 3 | 12,000,000 | 25,884 | 297 MB in 14 | 7.1 MB | One disk is emptied, and another after each of the next three days. |
+| 7 | 28,000,000 | 139,945 | 778 MB in 30 | 7.2 MB | Files on one node are damaged ten times. |
+| 8 | 32,000,000 | 219,788 | 897 MB in 32 | 7.1 MB | All nodes lose power. |
+| 9 | 36,000,000 | 299,878 | 964 MB in 31 | 7.0 MB | |
+| 10 | 40,000,000 | 379,984 | 964 MB in 30 | 7.2 MB | |
+
+The simulated nodes share one heap, so this run does not show a node's memory. A simulated power cut does not tear these files either, which a unit test does instead. `ProducerWeekTest` is the same run at a five-hundredth of the size, and took 11 s.
+
+**40,000 sensors restart,** against four real nodes of 1 GB on two cores. In each start, a sensor sent up to four batches in two minutes.
+
+| Release | Start | Sensors locked out |
+|---|--:|--:|
+| 0.2.1 | 1 | 0 |
+| 0.2.1 | 2 | 37,075 |
+| This design, on the same folders | 3 | 0 |
+| This design | 4 | 0 |
+
+Four batches that 0.2.1 had saved kept their watermarks, the final count of 509,776 links was exact, and no node held more than 536 MiB. These names still fitted in memory, so `ManyProducersIT` is what shows the files on real processes.
+Both releases closed many connections, because a node of 1 GB holds about 10,000, and the slowest batches took up to two minutes.
+
+**An ordinary batch** takes six lookups in a hash map at its leader, as before. One node at 625 small batches a second used 23.9% and 23.4% of a core with 0.2.1, and 23.6% and 23.2% now. That is two runs of each, side by side, and the new build had other changes too.
+
 ## What I got wrong on the way
 
 - I first meant to write small files and never merge them. With more busy producers than the table holds, every batch would then write a record of 640 bytes that is never reclaimed: 35 GB a day for each shard, at 625 batches a second. Protecting returned producers from eviction only moved the refusals elsewhere. Merging keeps one record of a producer for each day, so too many busy producers now cost time and are not refused.
