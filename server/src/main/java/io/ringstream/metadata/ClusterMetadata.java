@@ -197,6 +197,13 @@ public record ClusterMetadata(
         : nodes.stream().sorted(Comparator.comparing(this::isSlow)).toList();
   }
 
+  /** A shard's replicas in the order in which to read them: ready ones first, slow ones last. */
+  public List<Integer> readersOf(int shard, Set<Integer> ready) {
+    return slowLast(placement(shard).holders()).stream()
+        .sorted(Comparator.comparing(node -> !ready.contains(node)))
+        .toList();
+  }
+
   /**
    * The most stages that one generation may have in memory. Both generations fit even when a node
    * is lost. A ring gets this long only while stages seal faster than they retire.

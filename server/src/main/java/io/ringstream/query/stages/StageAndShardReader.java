@@ -17,7 +17,6 @@ import io.ringstream.service.ReplyMemory;
 import io.ringstream.shard.protocol.ShardMessages.Fetch;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -42,11 +41,7 @@ record StageAndShardReader(
 
   /** Tries the shard's replicas in turn, those that are known to be ready first. */
   <R> CompletableFuture<R> askShard(int shard, RpcRequest<R> request) {
-    List<Integer> replicas =
-        metadata.slowLast(metadata.placement(shard).holders()).stream()
-            .sorted(Comparator.comparing(node -> !ready.contains(node)))
-            .toList();
-    return endpoint.callAny(replicas, request, CALL_MILLIS);
+    return endpoint.callAny(metadata.readersOf(shard, ready), request, CALL_MILLIS);
   }
 
   /** The links at those addresses, in the same order, with their tags as of that watermark. */
