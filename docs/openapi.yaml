@@ -624,7 +624,14 @@ paths:
       operationId: dryRun
       tags: [cuts]
       summary: Count what a cut would drop, and drop nothing
-      description: It counts as of its watermark, so without the jobs that have yet to take effect. If a cut takes effect while it counts, it gets 503.
+      description: |
+        It counts as of its watermark, so without the jobs that have yet to take effect. One request reads for about
+        two seconds. If that is not enough, `exact` is false, and the counts are estimates that can miss all the links
+        of one sensor or host. To get the exact count, send the same `drop` with the reply's `cursor`, to any node,
+        until `exact` is true. The cursor of an exact reply adds the links that were saved since.
+
+        A count keeps the `now` of its first request. If a cut takes effect during a request, that gets 503, and the
+        same cursor then counts from the beginning. If the holds have changed, a cursor gets 409.
       requestBody:
         required: true
         content:
@@ -637,6 +644,7 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/DryRun"}
+        "409": {$ref: "#/components/responses/Conflict"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
@@ -2424,6 +2432,7 @@ components:
       additionalProperties: false
       properties:
         drop: {$ref: "#/components/schemas/Predicate"}
+        cursor: {type: string, maxLength: 65536, description: From an earlier reply for the same predicate.}
     NewHold:
       type: object
       required: [keep]
@@ -2513,13 +2522,18 @@ components:
         taggings: {type: array, items: {$ref: "#/components/schemas/Job"}}
     DryRun:
       type: object
-      required: [watermark, would_drop, would_keep, held, exact]
+      required: [watermark, would_drop, would_keep, held, exact, would_drop_at_least, would_drop_at_most, suggested_max_dropped, progress, cursor]
       properties:
         watermark: {$ref: "#/components/schemas/Watermark"}
         would_drop: {type: integer}
         would_keep: {type: integer, description: "All other links, the held ones included."}
         held: {type: integer, description: "The links that match, and that only a hold would save."}
-        exact: {type: boolean, description: "False if a sample was scaled up, for want of time."}
+        exact: {type: boolean, description: "False while the three counts are scaled up from a part of the store."}
+        would_drop_at_least: {type: integer, description: The exact count is surely no lower.}
+        would_drop_at_most: {type: integer, description: "The exact count is surely no higher. This takes all that was not read as matching, even links that earlier cuts dropped."}
+        suggested_max_dropped: {type: integer, description: "A limit for the cut. It is the upper bound plus 100 links and 5%, or 25% if one request was not enough."}
+        progress: {type: number, minimum: 0, maximum: 1, description: The share of the store that has been read.}
+        cursor: {type: string, description: Continues the count.}
 
     Policy:
       oneOf:
@@ -2536,29 +2550,20 @@ components:
         every_seconds: {type: integer, minimum: 1, maximum: 315360000}
     Aging:
       description: |
-        When a disk is fuller than `threshold`, drops the oldest links so that about
-        the share `keep` is left. Links with any of `except_tags` stay. It waits for the room that another cut
-        is making. Its cut has a `max_dropped` that catches a wrong estimate, and if it fails on that, the next
-        aims at half as much. After four such failures the policy
-        orders nothing more, and the status warns of it, until it is changed, or removed and set again.
-        Links of one time go together. It stops short of a time that would leave less than half of
-        `keep`, even if it can then drop nothing.
-
-        A link stays until both its `time` and its `received` are `min_age_seconds` old, so a flood
-        cannot push recent links out. If the older links are under a tenth of what it should drop,
-        it drops nothing, and the status warns of it. So it does while a flood of any age is over a fifth
-        of all links. A flood is what one period has beyond one and a half times the busiest earlier
-        period of that length, or links that are backdated over the history and far outnumber it.
-        docs/command-line.md has the whole rule.
+        When a disk is fuller than `threshold`, or refuses a batch, aging drops the oldest links of the largest senders,
+        so that about the share `keep` of all links is left. Each token keeps all its links, or about as many as every
+        other trimmed token. Links within the retention, held links and links with any of `except_tags` always stay.
+        The status warns if too little may go. After four failed cuts in a row, the policy orders nothing more until
+        it is changed, or removed and set again. A policy that a release before 0.3 stored waits until it is set again.
       type: object
-      required: [kind, threshold, keep]
+      required: [kind, threshold, keep, min_age_seconds]
       additionalProperties: false
       properties:
         kind: {const: aging}
         threshold: {type: number, exclusiveMinimum: 0, exclusiveMaximum: 1}
         keep: {type: number, exclusiveMinimum: 0, exclusiveMaximum: 1}
         except_tags: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/Label"}}
-        min_age_seconds: {type: integer, minimum: 0, default: 604800}
+        min_age_seconds: {type: integer, minimum: 0, maximum: 315360000, description: "The retention. No link goes until both its `time` and its `received` are this old. With 0, a link of any age may go."}
     Policies:
       type: object
       required: [policies]

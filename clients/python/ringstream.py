@@ -308,8 +308,11 @@ class Client:
         return self._call("GET", "/v1/status")
 
     def dry_run(self, drop):
-        """What a cut with this CEL predicate would drop, and what holds would save."""
-        return self._call("POST", "/v1/dry-runs", body=_encode({"drop": drop}))
+        """Counts exactly what a cut would drop, and what holds would save. That reads every stored link."""
+        request = {"drop": drop}
+        while not (run := self._call("POST", "/v1/dry-runs", body=_encode(request)))["exact"]:
+            request["cursor"] = run["cursor"]
+        return run
 
     def cut(self, id, drop, *, max_dropped=None, wait=3600):
         """Deletes the links saved so far that match the CEL predicate, and returns the cut.

@@ -144,7 +144,7 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(graph.nodes[c]["hops"], 2)
 
     def test_a_policy_is_set_and_removed(self):
-        policy = {"kind": "aging", "threshold": 0.99, "keep": 0.9, "except_tags": []}
+        policy = {"kind": "aging", "threshold": 0.99, "keep": 0.9, "except_tags": [], "min_age_seconds": 86_400}
         self.assertIn("python", self.client.set_policy("python", policy))
         self.assertIn("python", self.client.policies())
         self.assertNotIn("python", self.client.remove_policy("python"))

@@ -16,23 +16,20 @@ public sealed interface Policy {
   record Schedule(String drop, long everySeconds) implements Policy {}
 
   /**
-   * When a disk is fuller than {@code threshold} (0 to 1), drops the oldest links so that about the
-   * share {@code keep} is left. Links with any of {@code exceptTags} stay.
+   * When a disk is fuller than {@code threshold} (0 to 1), drops the oldest links of the largest
+   * senders, so that about the share {@code keep} of all links is left. Links with any of {@code
+   * exceptTags} stay.
    *
-   * @param minAgeSeconds a link stays until both its {@code time} and its {@code received} are this
-   *     old, so that a flood cannot push recent links out; 0 sets no minimum
+   * @param minAgeSeconds the retention: a link stays until both its {@code time} and its {@code
+   *     received} are this old. With 0, a link of any age may go.
    */
   record Aging(double threshold, double keep, List<String> exceptTags, Long minAgeSeconds)
       implements Policy {
-    public static final long DEFAULT_MIN_AGE_SECONDS = 7 * 24 * 60 * 60;
+    /** What the policies that version 0.1 stored, which had no retention, are shown with. */
+    private static final long UNSTATED_MIN_AGE_SECONDS = 7 * 24 * 60 * 60;
 
     public Aging {
-      // This also covers the policies that version 0.1 stored.
-      minAgeSeconds = Objects.requireNonNullElse(minAgeSeconds, DEFAULT_MIN_AGE_SECONDS);
-    }
-
-    public Aging(double threshold, double keep, List<String> exceptTags) {
-      this(threshold, keep, exceptTags, DEFAULT_MIN_AGE_SECONDS);
+      minAgeSeconds = Objects.requireNonNullElse(minAgeSeconds, UNSTATED_MIN_AGE_SECONDS);
     }
   }
 }

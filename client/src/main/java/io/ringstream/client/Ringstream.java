@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -269,9 +270,38 @@ public final class Ringstream implements AutoCloseable {
     return call(get("/v1/status"), Status.class);
   }
 
-  /** What a cut with this CEL predicate would drop. */
+  /** Counts exactly what a cut with this CEL predicate would drop. That reads every stored link. */
   public DryRun dryRun(String drop) {
-    return call(new Request("POST", "/v1/dry-runs").json(Map.of("drop", drop)), DryRun.class);
+    return dryRun(drop, estimate -> true);
+  }
+
+  /**
+   * The same, but {@code goesOn} is shown an estimate about every two seconds. If it returns false,
+   * that estimate is the result.
+   */
+  public DryRun dryRun(String drop, Predicate<DryRun> goesOn) {
+    DryRun run = countBriefly(Map.of("drop", drop));
+    while (!run.exact() && goesOn.test(run)) {
+      run = countBriefly(Map.of("drop", drop, "cursor", run.cursor()));
+    }
+    return run;
+  }
+
+  /**
+   * Adds the links that were saved since to an exact dry run of the same predicate.
+   *
+   * @throws Refusal with the code {@code conflict} if the holds have changed since
+   */
+  public DryRun updateDryRun(String drop, DryRun earlier) {
+    DryRun run = earlier;
+    do {
+      run = countBriefly(Map.of("drop", drop, "cursor", run.cursor()));
+    } while (!run.exact());
+    return run;
+  }
+
+  private DryRun countBriefly(Map<String, String> body) {
+    return call(new Request("POST", "/v1/dry-runs").json(body), DryRun.class);
   }
 
   /** Orders that the links saved so far be deleted, if they match the CEL predicate. */

@@ -93,7 +93,7 @@ class RingstreamTest {
     try (var node =
             replying(
                 Reply.ok("{'whole':true,'watermark':1}"),
-                Reply.ok("{'watermark':2,'would_drop':0}"),
+                Reply.ok("{'watermark':2,'would_drop':0,'exact':true}"),
                 Reply.ok("{'cuts':[{'state':'done','scope':1,'watermark':3}]}"));
         var cluster = Ringstream.connect(List.of(node.url()))) {
       cluster.status();
@@ -284,7 +284,7 @@ class RingstreamTest {
 
   @Test
   void policiesKeepTheirKindBothWays() throws IOException {
-    var policy = new Policy.Aging(0.9, 0.5, List.of("incident-7"));
+    var policy = new Policy.Aging(0.9, 0.5, List.of("incident-7"), 604_800L);
     try (var node =
             new FakeNode(
                 put ->

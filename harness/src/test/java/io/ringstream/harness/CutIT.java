@@ -146,7 +146,9 @@ class CutIT {
             .send(Request.post("/v1/dry-runs", Map.of("drop", "sensor == 'dry'")))
             .as(DryRun.class);
 
-    assertThat(dryRun).isEqualTo(new DryRun(dryRun.watermark(), 7, links - 7, 0, true));
+    assertThat(dryRun)
+        .isEqualTo(
+            new DryRun(dryRun.watermark(), 7, links - 7, 0, true, 7, 7, 107, 1, dryRun.cursor()));
     assertThat(client.summary().links()).isEqualTo(links);
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Job;
 import io.ringstream.api.Policy;
+import io.ringstream.api.Secrets;
 import io.ringstream.api.Status;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.LocalCluster;
@@ -82,26 +83,48 @@ class PoliciesIT {
     client.save(Handmade.lines(300, i -> line("hub", "old:" + i, Instant.ofEpochSecond(i), "tap")));
     client.save(Handmade.lines(700, i -> line("hub", "new:" + i, tomorrow.plusSeconds(i), "tap")));
 
-    Map<String, Object> byDefault = Map.of("kind", "aging", "threshold", 1e-12, "keep", 0.5);
-    client.send(Request.put("/v1/policies/aging", byDefault));
-    awaitWarning(client, "only about 0 of 1,000 links are past its minimum age");
+    Map<String, Object> unstated = Map.of("kind", "aging", "threshold", 1e-12, "keep", 0.5);
+    Reply refused = client.send(Request.put("/v1/policies/aging", unstated));
+    assertThat(refused.status()).isEqualTo(422);
+    assertThat(refused.json().get("detail").asText()).contains("min_age_seconds", "retention");
+
+    set(client, "aging", new Policy.Aging(1e-12, 0.5, List.of(), 3600L));
+    awaitWarning(client, "1,000 links, of which 0 are past the retention");
     assertThat(client.cuts()).isEmpty();
 
     set(client, "aging", new Policy.Aging(1e-12, 0.5, List.of(), 1L));
-    // The history has 300 links, and half as many again are no flood.
-    awaitWarning(client, "about 250 of 1,000 links, from");
-    assertThat(client.cuts()).as("cuts that would make room for a flood").isEmpty();
-
-    client.send(Request.put("/v1/cuts/flood", Map.of("drop", "dst.matches('^new:(...|[5-9].)$')")));
-    awaitGone(client, "old:0");
-    assertThat(client.group("old:299").size()).isPositive();
-    assertThat(client.connected("new:0", "new:49")).isTrue();
+    awaitGone(client, "old:299");
+    awaitWarning(client, "700 links, of which 0 are past the retention");
+    assertThat(client.summary().links()).isEqualTo(700);
 
     client.send(Request.delete("/v1/policies/aging"));
     Await.until(
         "the warning to go",
         client::status,
-        status -> status.warnings().stream().noneMatch(text -> text.contains("minimum age")));
+        status -> status.warnings().stream().noneMatch(text -> text.contains("retention")));
+  }
+
+  @Test
+  void aFloodThatIsBackdatedOverAnotherTokensHistoryDisplacesOnlyItsOwnLinks() {
+    LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(3));
+    Client client = cluster.client();
+    String secret = "the-secret-of-a-stolen-sensor-token";
+    client.send(
+        Request.put(
+            "/v1/tokens/stolen", Map.of("role", "sensor", "sha256", Secrets.sha256(secret))));
+    client.save(
+        Handmade.lines(5_000, i -> line("office", "o:" + i, day(1).plusSeconds(20L * i), "tap")));
+    var thief = new Client(List.of(cluster.endpoint(0).bearing(secret)));
+    for (int batch = 0; batch < 10; batch++) {
+      int first = 10_000 * batch;
+      thief.save(Handmade.lines(10_000, i -> nth(first + i)));
+    }
+
+    set(client, "aging", new Policy.Aging(1e-12, 0.5, List.of(), 0L));
+    awaitGone(client, "host:0");
+
+    assertThat(client.group("office").size()).isEqualTo(5_001);
+    assertThat(client.summary().links()).isBetween(52_000L, 53_000L);
   }
 
   private static double diskFill(Status status) {

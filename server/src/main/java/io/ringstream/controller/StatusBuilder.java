@@ -20,6 +20,8 @@ import io.ringstream.platform.config.SecurityConfig;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -59,6 +61,7 @@ record StatusBuilder(
     long saved = state.ledger().saved();
     var recovery =
         new RecoveryWarnings(state, liveness, DiskRoom.of(liveness, state, ringProgress));
+    Map<String, String> policies = policyWarnings();
     return new Status(
         whole,
         asker.node(),
@@ -70,7 +73,7 @@ record StatusBuilder(
         Stream.of(
                 membership(asker.node()),
                 ringWarnings(generations.getFirst(), recovery),
-                policyWarnings(),
+                List.copyOf(policies.values()),
                 nodeWarnings(nodes, recovery),
                 slowWarnings(),
                 recovery.all(),
@@ -81,7 +84,7 @@ record StatusBuilder(
         nodes,
         shards,
         generations,
-        List.of());
+        List.copyOf(policies.keySet()));
   }
 
   private Status.Node node(NodeAddress member) {
@@ -224,16 +227,25 @@ record StatusBuilder(
     return warnings;
   }
 
-  private List<String> policyWarnings() {
+  /** The warning of each policy that deletes nothing until it is set again, by its id. */
+  private Map<String, String> policyWarnings() {
     ClusterMetadata metadata = state.metadata();
-    return metadata.policies().entrySet().stream()
-        .filter(policy -> policy.getValue().hasGivenUp(metadata.cutsOfPolicy(policy.getKey())))
-        .map(
-            policy ->
-                "The policy "
-                    + policy.getKey()
-                    + " has given up, since its last cuts all failed: order a cut by hand, and then remove it and set it again.")
-        .toList();
+    var warnings = new TreeMap<String, String>();
+    for (var policy : metadata.policies().entrySet()) {
+      String id = policy.getKey();
+      if (policy.getValue().mustBeSetAgain()) {
+        warnings.put(
+            id,
+            "The policy %s deletes nothing until it is set again, because aging has changed: it now trims the largest senders first, and only its retention protects a token's links from that token's own flood. State the retention: ringstream policy aging %1$s --threshold PERCENT --keep PERCENT --min-age TIME, with any --except-tag that it has."
+                .formatted(id));
+      } else if (policy.getValue().hasGivenUp(metadata.cutsOfPolicy(id))) {
+        warnings.put(
+            id,
+            "The policy %s has given up, since its last cuts all failed: order a cut by hand, and then remove it and set it again."
+                .formatted(id));
+      }
+    }
+    return warnings;
   }
 
   private List<String> nodeWarnings(List<Status.Node> nodes, RecoveryWarnings recovery) {

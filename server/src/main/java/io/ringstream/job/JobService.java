@@ -1,6 +1,5 @@
 package io.ringstream.job;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.ringstream.api.Backup;
@@ -23,13 +22,10 @@ import io.ringstream.controller.protocol.ControllerMessages.ListHolds;
 import io.ringstream.controller.protocol.ControllerMessages.ListPolicies;
 import io.ringstream.controller.protocol.ControllerMessages.Policies;
 import io.ringstream.controller.protocol.ControllerMessages.PolicyDecision;
-import io.ringstream.controller.protocol.ControllerMessages.ReadFinalWatermark;
-import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
 import io.ringstream.controller.protocol.ControllerMessages.RemovePolicy;
 import io.ringstream.controller.protocol.ControllerMessages.SetHold;
 import io.ringstream.controller.protocol.ControllerMessages.SetPolicy;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
-import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.JobRecord;
@@ -40,17 +36,12 @@ import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.SharedRead;
-import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.predicate.Formula;
 import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
-import io.ringstream.shard.protocol.ShardMessages.CountMatches;
-import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -60,18 +51,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Validates jobs, and submits them to the controller. Any thread may call. */
 public final class JobService implements ClusterApi.Jobs {
   private static final long TIMEOUT_MILLIS = 3_000;
-  private static final long COUNT_MATCHES_MILLIS = 2_000;
   private static final long RETRY_MILLIS = 300;
 
   private final LoopRpc endpoint;
   private final EventLoop compiler;
-  private final PredicateCompileQueue predicates;
+  private final JobPredicates predicates;
+  private final LinkCounter counter;
   private final MetadataCache metadataCache;
   private final ControllerClient controller;
   private final JobArchiveReader archive;
@@ -87,7 +77,8 @@ public final class JobService implements ClusterApi.Jobs {
       ClusterClock calendar) {
     this.endpoint = endpoint;
     this.compiler = compiler;
-    this.predicates = new PredicateCompileQueue(compiler);
+    this.predicates = new JobPredicates(compiler, calendar);
+    this.counter = new LinkCounter(endpoint, metadataCache, controller, predicates);
     this.metadataCache = metadataCache;
     this.controller = controller;
     this.archive = new JobArchiveReader(metadataCache.archive(), compiler);
@@ -98,7 +89,8 @@ public final class JobService implements ClusterApi.Jobs {
   public CompletableFuture<Job> place(
       Job.Kind kind, String id, String predicate, @Nullable String tag, Author author) {
     long now = calendar.millis();
-    return compileNow(predicate, now, author.name())
+    return predicates
+        .compileNow(predicate, now, author.name())
         .thenCompose(
             formula ->
                 submit(
@@ -127,7 +119,8 @@ public final class JobService implements ClusterApi.Jobs {
   public CompletableFuture<Job> placeLimitedCut(
       String id, String drop, long maxDropped, Author author) {
     long now = calendar.millis();
-    return compileNow(drop, now, author.name())
+    return predicates
+        .compileNow(drop, now, author.name())
         .thenCompose(
             formula ->
                 submit(
@@ -150,7 +143,8 @@ public final class JobService implements ClusterApi.Jobs {
       PolicyDecision decision, String id, String drop, @Nullable Long maxDropped, long now) {
     Author author = Author.cluster(StoredPolicy.author(decision.name()));
     calendar.requireAgreed(now);
-    return compileNow(drop, now)
+    return predicates
+        .compileNow(drop, now)
         .thenApply(
             formula ->
                 new JobSpec(
@@ -164,7 +158,8 @@ public final class JobService implements ClusterApi.Jobs {
         () -> {
           Map<String, StoredHold> holds =
               spec.kind() == Job.Kind.CUT ? metadataCache.metadata().holds() : Map.of();
-          return compileHolds(holds, null, spec.atMillis())
+          return predicates
+              .compileHolds(holds, null, spec.atMillis())
               .thenCompose(
                   held ->
                       one(
@@ -192,38 +187,6 @@ public final class JobService implements ClusterApi.Jobs {
                 RpcException.cause(failure) instanceof Refusal refusal
                         && refusal.code() == Code.UNAVAILABLE
                     ? endpoint.loop().pause(RETRY_MILLIS).thenCompose(_ -> request.get())
-                    : failedFuture(failure));
-  }
-
-  /**
-   * What the holds and {@code spared} keep from a cut that is submitted at that time, if anything.
-   */
-  private CompletableFuture<Optional<Formula>> compileHolds(
-      Map<String, StoredHold> holds, @Nullable String spared, long nowMillis) {
-    CompletableFuture<List<Formula>> all =
-        completedFuture(
-            holds.values().stream().flatMap(hold -> Stream.ofNullable(hold.alsoKeeps())).toList());
-    Collection<String> predicates = StoredHold.predicates(holds).values();
-    for (String keep : Stream.concat(predicates.stream(), Stream.ofNullable(spared)).toList()) {
-      all =
-          all.thenCompose(
-              earlier ->
-                  compileHold(keep, nowMillis)
-                      .thenApply(
-                          next -> Stream.concat(earlier.stream(), Stream.of(next)).toList()));
-    }
-    return all.thenApply(
-        each -> each.isEmpty() ? Optional.empty() : Optional.of(new Formula.Or(each)));
-  }
-
-  /** A hold that compiled when it was set may fail at another time. It then keeps every link. */
-  private CompletableFuture<Formula> compileHold(String keep, long nowMillis) {
-    return compileNow(keep, nowMillis)
-        .exceptionallyCompose(
-            failure ->
-                RpcException.cause(failure) instanceof Refusal refusal
-                        && refusal.code() == Code.INVALID_PREDICATE
-                    ? completedFuture(new Formula.Constant(true))
                     : failedFuture(failure));
   }
 
@@ -291,16 +254,8 @@ public final class JobService implements ClusterApi.Jobs {
   }
 
   @Override
-  public CompletableFuture<DryRun> dryRun(String predicate) {
-    return countMatches(predicate, null, 0)
-        .thenApply(
-            countMatches ->
-                new DryRun(
-                    countMatches.watermark(),
-                    countMatches.shards().stream().mapToLong(CountedMatches::matching).sum(),
-                    countMatches.shards().stream().mapToLong(CountedMatches::others).sum(),
-                    countMatches.shards().stream().mapToLong(CountedMatches::held).sum(),
-                    countMatches.shards().stream().allMatch(CountedMatches::exact)));
+  public CompletableFuture<DryRun> dryRun(String predicate, @Nullable String cursor) {
+    return counter.dryRun(predicate, cursor, calendar.millis());
   }
 
   @Override
@@ -326,94 +281,8 @@ public final class JobService implements ClusterApi.Jobs {
     return controller.call(new ConfirmTime(nowMillis, author), TIMEOUT_MILLIS);
   }
 
-  /** Each shard's count of a predicate's matches, at one watermark. */
-  record Findings(long watermark, List<CountedMatches> shards) {}
-
-  /**
-   * Aging passes {@code spared}: the links that it is true of count as held, and it gets samples.
-   */
-  CompletableFuture<Findings> countMatches(
-      String predicate, @Nullable String spared, int slicesBefore) {
-    long now = calendar.millis();
-    return compileNow(predicate, now)
-        .thenCompose(
-            formula ->
-                controller
-                    .call(new ReadFinalWatermark(), TIMEOUT_MILLIS)
-                    .thenCompose(
-                        present ->
-                            holdsAt(present)
-                                .thenCompose(holds -> compileHolds(holds, spared, now))
-                                .thenCompose(
-                                    held ->
-                                        countMatchesAll(
-                                            formula,
-                                            held.orElse(null),
-                                            present,
-                                            slicesBefore,
-                                            spared != null))));
-  }
-
-  private CompletableFuture<Map<String, StoredHold>> holdsAt(ReadResponse present) {
-    ClusterMetadata metadata = metadataCache.metadata();
-    return metadata.version() >= present.metadataVersion()
-        ? completedFuture(metadata.holds())
-        : controller.call(new ListHolds(), TIMEOUT_MILLIS).thenApply(HoldList::holds);
-  }
-
-  private CompletableFuture<Findings> countMatchesAll(
-      Formula formula,
-      @Nullable Formula held,
-      ReadResponse present,
-      int slicesBefore,
-      boolean withSample) {
-    ClusterMetadata metadata = metadataCache.metadata();
-    var shards = new ArrayList<CompletableFuture<CountedMatches>>();
-    for (int shard = 0; shard < metadata.shards().size(); shard++) {
-      long end = present.positions()[shard];
-      var request =
-          new CountMatches(
-              shard,
-              end,
-              present.watermark(),
-              present.metadataVersion(),
-              formula,
-              held,
-              COUNT_MATCHES_MILLIS,
-              slicesBefore,
-              withSample);
-      shards.add(
-          askReplicas(metadata, request).exceptionallyCompose(_ -> askAgain(metadata, request)));
-    }
-    return Futures.all(shards)
-        .thenApply(countedMatches -> new Findings(present.watermark(), countedMatches));
-  }
-
-  private CompletableFuture<CountedMatches> askReplicas(
-      ClusterMetadata metadata, CountMatches request) {
-    List<Integer> replicas = metadata.placement(request.shard()).holders();
-    return endpoint.callAny(replicas, request, COUNT_MATCHES_MILLIS + 1_000);
-  }
-
-  /** A replica may be slightly behind the controller, so the request is retried once. */
-  private CompletableFuture<CountedMatches> askAgain(
-      ClusterMetadata metadata, CountMatches request) {
-    return endpoint.loop().pause(RETRY_MILLIS).thenCompose(_ -> askReplicas(metadata, request));
-  }
-
-  /** Compiles as of a time just read, on which a majority must agree if the predicate uses it. */
-  private CompletableFuture<Formula> compileNow(String predicate, long nowMillis) {
-    return compileNow(predicate, nowMillis, PredicateCompileQueue.SHARED_TURN);
-  }
-
-  private CompletableFuture<Formula> compileNow(String predicate, long nowMillis, String token) {
-    return predicates
-        .compile(predicate, nowMillis, token)
-        .thenApply(
-            formula -> {
-              calendar.requireAgreedFor(predicate, nowMillis);
-              return formula;
-            });
+  LinkCounter counter() {
+    return counter;
   }
 
   CompletableFuture<Formula> compile(String predicate, long nowMillis) {

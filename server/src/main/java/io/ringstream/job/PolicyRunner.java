@@ -15,7 +15,7 @@ import io.ringstream.metadata.StoredHold;
 import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.rpc.RpcException;
-import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
+import io.ringstream.shard.protocol.SenderLinks;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,8 +39,8 @@ public final class PolicyRunner {
   private static final long CHECK_EVERY_MILLIS = 1_000;
   private static final long REST_MILLIS = 60_000;
 
-  /** That many places in a shard give its times to about a twentieth of its links. */
-  private static final int MIN_SLICES = 16;
+  /** Aging reads every link before it refuses, so it then rests this many times as long. */
+  private static final int REST_PER_WORK = 3;
 
   /** A time this far in the future was taken from a clock that has since been put back. */
   private static final long MAX_FUTURE_MILLIS = 60_000;
@@ -53,6 +53,9 @@ public final class PolicyRunner {
   private final BooleanSupplier leads;
   private final Predicate<String> waitsForTime;
   private final HoldCheck holds;
+
+  /** The ids of the policies that are deciding on a cut, which may take aging minutes. */
+  private final Set<String> deciding = ConcurrentHashMap.newKeySet();
 
   /** Policies that were refused for a reason that lasts. Futures end on several threads. */
   private final Set<StoredPolicy> resting = ConcurrentHashMap.newKeySet();
@@ -139,27 +142,41 @@ public final class PolicyRunner {
     // The status warns of clocks that do not agree.
     if (metadata != null && leads.getAsBoolean() && calendar.isAgreed()) {
       for (var policy : metadata.policies().entrySet()) {
-        if (resting.contains(policy.getValue()) || waitsForTime.test(policy.getKey())) {
-          continue;
+        if (!resting.contains(policy.getValue())
+            && !waitsForTime.test(policy.getKey())
+            && deciding.add(policy.getKey())) {
+          decide(work, metadata, policy.getKey(), policy.getValue());
         }
-        work =
-            work.thenCompose(_ -> run(metadata, policy.getKey(), policy.getValue()))
-                .thenRun(() -> refusals.remove(policy.getKey()))
-                .exceptionallyCompose(
-                    failure -> putOff(policy.getKey(), policy.getValue(), failure));
       }
     }
     work.thenRun(() -> loop.after(CHECK_EVERY_MILLIS, this::check));
   }
 
-  /** A policy that fails must not keep the others from running. */
-  private CompletableFuture<Void> putOff(String name, StoredPolicy policy, Throwable failure) {
+  /** A policy that fails, or takes long, must not keep the others from running. */
+  private void decide(
+      CompletableFuture<?> holdsChecked,
+      ClusterMetadata metadata,
+      String name,
+      StoredPolicy policy) {
+    long startMillis = loop.nowMillis();
+    holdsChecked
+        .thenCompose(_ -> run(metadata, name, policy))
+        .thenRun(() -> refusals.remove(name))
+        .exceptionallyCompose(
+            failure -> putOff(name, policy, failure, loop.nowMillis() - startMillis))
+        .thenRun(() -> deciding.remove(name));
+  }
+
+  private CompletableFuture<Void> putOff(
+      String name, StoredPolicy policy, Throwable failure, long workedMillis) {
     Throwable cause = RpcException.cause(failure);
     if (cause instanceof Refusal refusal && !refusal.code().isTemporary()) {
       LOG.warn("The policy {} deletes nothing: {}", name, refusal.getMessage());
       refusals.put(name, refusal.detail());
       resting.add(policy);
-      loop.after(restMillis(policy.policy()), () -> resting.remove(policy));
+      loop.after(
+          Math.max(restMillis(policy.policy()), REST_PER_WORK * workedMillis),
+          () -> resting.remove(policy));
     } else {
       LOG.info("The policy {} will be tried again: {}", name, cause.getMessage());
       if (cause instanceof Refusal refusal && refusal.code() == Code.BACKPRESSURE) {
@@ -169,7 +186,7 @@ public final class PolicyRunner {
     return completedFuture(null);
   }
 
-  /** With a short minimum age, links become old enough sooner. */
+  /** With a short retention, links become old enough sooner. */
   private static long restMillis(Policy policy) {
     return policy instanceof Policy.Aging aging && aging.minAgeSeconds() > 0
         ? Math.min(REST_MILLIS, aging.minAgeSeconds() * 1_000)
@@ -179,7 +196,9 @@ public final class PolicyRunner {
   /** A policy waits for its own last cut, and for no other job. */
   private CompletableFuture<?> run(ClusterMetadata metadata, String name, StoredPolicy standing) {
     List<JobRecord> earlier = metadata.cutsOfPolicy(name);
-    if (!earlier.stream().allMatch(JobRecord::hasEnded) || standing.hasGivenUp(earlier)) {
+    if (!earlier.stream().allMatch(JobRecord::hasEnded)
+        || standing.hasGivenUp(earlier)
+        || standing.mustBeSetAgain()) {
       return completedFuture(false);
     }
     return switch (standing.policy()) {
@@ -231,9 +250,9 @@ public final class PolicyRunner {
   private CompletableFuture<?> age(
       PolicyDecision decision, Policy.Aging aging, List<JobRecord> earlier, Usage now) {
     StoredPolicy standing = decision.policy();
-    var planner = new AgingPlanner(aging, calendar.instant());
+    var planner = new AgingPlanner(aging, calendar.instant(), earlier, now.linksSaved());
     calendar.requireAgreed(planner.now().toEpochMilli());
-    boolean isOver = now.diskFill() >= aging.threshold();
+    boolean isOver = now.diskFill() >= aging.threshold() || now.diskFull();
     if (isOver && now.freeing()) {
       if (waitedMillis(standing) >= REST_MILLIS) {
         throw new Refusal(
@@ -246,7 +265,7 @@ public final class PolicyRunner {
     if (!isOver) {
       return completedFuture(false);
     }
-    if (!planner.mayFollow(earlier, now)) {
+    if (!planner.mayFollow()) {
       if (now.diskFull()) {
         throw new Refusal(
             Code.CONFLICT,
@@ -255,9 +274,8 @@ public final class PolicyRunner {
       return completedFuture(false);
     }
     restAfterLackOfTags(earlier);
-    return sample(planner, List.of())
-        .thenApply(
-            found -> planner.plan(found, now.linksStored(), standing.failuresInARow(earlier)))
+    return countBySender(decision, planner, now)
+        .thenApply(planner::plan)
         .thenCompose(
             plan ->
                 plan.map(
@@ -273,26 +291,29 @@ public final class PolicyRunner {
                     .orElseGet(() -> completedFuture(false)));
   }
 
-  /**
-   * A busy node, or a costly hold, leaves time for few slices. So it counts until it has enough.
-   */
-  private CompletableFuture<List<CountedMatches>> sample(
-      AgingPlanner planner, List<CountedMatches> earlier) {
-    int slicesBefore =
-        earlier.stream()
-            .filter(shard -> !shard.exact())
-            .mapToInt(CountedMatches::slices)
-            .min()
-            .orElse(0);
+  /** A plan that was made under other holds would take more from a sender than it should. */
+  private CompletableFuture<List<SenderLinks>> countBySender(
+      PolicyDecision decision, AgingPlanner planner, Usage now) {
+    Map<String, StoredHold> holdsAtStart = metadataCache.metadata().holds();
+    Runnable checkStillWanted =
+        () -> {
+          ClusterMetadata metadata = metadataCache.metadata();
+          if (!leads.getAsBoolean()
+              || !decision.policy().equals(metadata.policies().get(decision.name()))
+              || !holdsAtStart.equals(metadata.holds())) {
+            throw Refusal.unavailable(
+                "The policy, the holds or the controller changed while it counted.");
+          }
+        };
     return service
-        .countMatches(
-            planner.oldEnough(), "!(" + AgingPlanner.unspared(planner.aging()) + ")", slicesBefore)
-        .thenApply(found -> AgingPlanner.merged(earlier, found.shards()))
-        .thenCompose(
-            all ->
-                all.stream().allMatch(shard -> shard.exact() || shard.slices() >= MIN_SLICES)
-                    ? completedFuture(all)
-                    : sample(planner, all));
+        .counter()
+        .countBySender(
+            planner.oldEnough(),
+            holdsAtStart,
+            "!(" + AgingPlanner.unspared(planner.aging()) + ")",
+            planner.now().toEpochMilli(),
+            now.linksStored(),
+            checkStillWanted);
   }
 
   /** Whoever has cancelled a tagging may be about to order a better one. */

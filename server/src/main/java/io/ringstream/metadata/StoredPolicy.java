@@ -8,14 +8,23 @@ import java.util.List;
  * A policy, and who set it when.
  *
  * @param jobsBefore how many jobs had been placed by then, which no wrong clock can blur
+ * @param trimsBySender false if a release before 0.3 stored it, in which aging had another rule
  */
 public record StoredPolicy(
-    Policy policy, String by, long sinceMillis, @JsonProperty("ordersBefore") int jobsBefore) {
-  /** Each try of aging reads all links, so it gives up if its estimates keep being wrong. */
+    Policy policy,
+    String by,
+    long sinceMillis,
+    @JsonProperty("ordersBefore") int jobsBefore,
+    boolean trimsBySender) {
+  /** Each try of aging reads all links, so it gives up if its cuts keep failing. */
   private static final int MAX_FAILURES = 4;
 
   /** The metadata keeps this many of a policy's latest cuts. */
   static final int REMEMBERED_CUTS = 4;
+
+  public StoredPolicy(Policy policy, String by, long sinceMillis, int jobsBefore) {
+    this(policy, by, sinceMillis, jobsBefore, true);
+  }
 
   /** The author that is recorded for the cuts of that policy. */
   public static String author(String name) {
@@ -40,6 +49,11 @@ public record StoredPolicy(
             .filter(cut -> cut.number() > jobsBefore)
             .filter(cut -> !(cut.state() instanceof JobRecord.Failed end && end.isForLackOfTags()))
             .count();
+  }
+
+  /** Whoever set it did not agree to what aging deletes today, so it deletes nothing. */
+  public boolean mustBeSetAgain() {
+    return policy instanceof Policy.Aging && !trimsBySender;
   }
 
   public boolean hasGivenUp(List<JobRecord> itsCuts) {

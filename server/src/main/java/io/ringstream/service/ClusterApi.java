@@ -181,7 +181,7 @@ public interface ClusterApi {
     /** Cancels a job that has not taken effect, or lifts a mute that has. */
     CompletableFuture<Job> withdraw(Job.Kind kind, String id, Author author);
 
-    CompletableFuture<DryRun> dryRun(String predicate);
+    CompletableFuture<DryRun> dryRun(String predicate, @Nullable String cursor);
 
     CompletableFuture<Holds> holds();
 

@@ -181,12 +181,23 @@ class StatusBuilderTest {
         Status.Delays.NONE);
   }
 
+  @Test
+  void anAgingPolicyOfAnEarlierReleaseIsShownAsWaiting() {
+    var aging = new StoredPolicy(new Policy.Aging(0.8, 0.5, List.of(), 0L), "desk", 0, 0, false);
+    var weekly = new StoredPolicy(new Policy.Schedule("false", 60), "desk", 0, 0, false);
+
+    Status status = describe(founded().withPolicies(Map.of("safety", aging, "weekly", weekly)));
+
+    assertThat(status.waitingPolicies()).containsExactly("safety");
+    assertThat(status.warnings()).anyMatch(text -> text.contains("policy aging safety"));
+  }
+
   private static JobRecord cut(int number, boolean purged) {
     return TestMetadata.failedAging(number, 0).in(new JobRecord.Done(number, 1, 1, purged));
   }
 
   private List<String> warningsAfterFailedCuts(int failures) {
-    var policy = new StoredPolicy(new Policy.Aging(0.8, 0.5, List.of()), "desk", 0, 0);
+    var policy = new StoredPolicy(new Policy.Aging(0.8, 0.5, List.of(), 604_800L), "desk", 0, 0);
     ClusterMetadata metadata = founded().withPolicies(Map.of("aging", policy));
     for (int number = 1; number <= failures; number++) {
       metadata = metadata.with(TestMetadata.failedAging(number, 0));

@@ -402,8 +402,8 @@ public final class FakeCluster
   }
 
   @Override
-  public CompletableFuture<DryRun> dryRun(String predicate) {
-    return answer(new DryRun(WATERMARK, 5, 4, 1, true), "dryRun", predicate);
+  public CompletableFuture<DryRun> dryRun(String predicate, String cursor) {
+    return answer(new DryRun(WATERMARK, 5, 4, 1, true, 5, 5, 105, 1, "next"), "dryRun", predicate);
   }
 
   @Override
@@ -413,7 +413,8 @@ public final class FakeCluster
 
   @Override
   public CompletableFuture<Map<String, Policy>> policies() {
-    return answer(Map.of("full", new Policy.Aging(0.8, 0.5, List.of("keep"))), "policies");
+    return answer(
+        Map.of("full", new Policy.Aging(0.8, 0.5, List.of("keep"), 604_800L)), "policies");
   }
 
   @Override

@@ -28,13 +28,15 @@ import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.ManualRpc;
 import io.ringstream.predicate.Formula;
 import io.ringstream.service.Author;
+import io.ringstream.shard.protocol.MatchTally;
+import io.ringstream.shard.protocol.SenderLinks;
+import io.ringstream.shard.protocol.SenderLinks.LinkAge;
 import io.ringstream.shard.protocol.ShardMessages.CountMatches;
 import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -61,40 +63,51 @@ class PolicyRunnerTest {
   @TempDir private Path data;
 
   @Test
-  void afterACutThatWouldHaveDroppedTooMuchTheNextAimsAtHalfAsMuch() {
-    run(1, 0);
-
-    assertThat(nextCut()).contains(Instant.ofEpochMilli(25).toString());
-  }
-
-  @Test
-  void theCutsLimitComesFromTheStoredLinksAndNotFromTheSample() {
-    usage = new Usage(9, 100, 50, 0.95, false, false);
+  void theCutMayDropATenthOfAllLinksMoreThanPlanned() {
     run(0, 0);
     nextCut();
 
-    assertThat(peers.waiting(SubmitJob.class).getFirst().spec().maxDropped()).isEqualTo(30);
+    assertThat(peers.waiting(SubmitJob.class).getFirst().spec().maxDropped()).isEqualTo(60);
   }
 
   @Test
-  void aSampleOfFewSlicesIsContinuedElsewhereUntilItIsFair() {
+  void agingDecidesOnlyWhenEveryLinkHasBeenCounted() {
     run(0, 0);
-    var slicesBefore = new ArrayList<Integer>();
-    for (long first : new long[] {76, 1, 51, 26}) {
-      peers.reply(ReadFinalWatermark.class, _ -> true, new ReadResponse(9, new long[] {100}, 1));
-      loop.runFor(0);
-      slicesBefore.add(peers.waiting(CountMatches.class).getFirst().slicesBefore());
-      long[] times = LongStream.range(first, first + 25).toArray();
-      peers.reply(
-          CountMatches.class,
-          _ -> true,
-          new CountedMatches(100, 0, 0, false, times, 4, List.of(), List.of()));
-      loop.runFor(0);
-    }
+    reply(20, "office", LongStream.rangeClosed(1, 20).toArray());
+    assertThat(peers.waiting(SubmitJob.class)).isEmpty();
 
-    assertThat(slicesBefore).containsExactly(0, 4, 8, 12);
+    reply(100, "flood", LongStream.rangeClosed(21, 100).toArray());
+
     assertThat(peers.waiting(SubmitJob.class).getFirst().spec().predicate())
-        .containsPattern("00:00:00.05[01]Z");
+        .contains("flood", "00:00:00.070Z")
+        .doesNotContain("office");
+  }
+
+  @Test
+  void aScheduleDoesNotWaitWhileAgingCounts() {
+    StoredPolicy aging = withPolicy(0).policies().get("aging");
+    var schedule = new StoredPolicy(SCHEDULE, "desk", SET_AT_MILLIS, 0);
+    run(TestMetadata.founding(1).withPolicies(Map.of("aging", aging, "schedule", schedule)));
+    loop.runFor(1_500);
+
+    assertThat(peers.waiting(ReadFinalWatermark.class)).hasSize(1);
+    assertThat(peers.waiting(SubmitJob.class)).hasSize(1);
+  }
+
+  @Test
+  void aDiskThatRefusesABatchCountsAsFullBelowTheThreshold() {
+    usage = new Usage(9, 100, 100, 0.6, true, false);
+    run(0, 0);
+
+    assertThat(nextCut()).contains(Instant.ofEpochMilli(50).toString());
+  }
+
+  @Test
+  void anAgingPolicyOfAnEarlierReleaseDeletesNothing() {
+    var old = new StoredPolicy(new Policy.Aging(0.8, 0.5, List.of(), 0L), "desk", 0, 0, false);
+    run(TestMetadata.founding(1).withPolicies(Map.of("aging", old)));
+
+    assertThat(peers.waiting(ReadFinalWatermark.class)).isEmpty();
   }
 
   @Test
@@ -204,18 +217,6 @@ class PolicyRunnerTest {
   }
 
   @Test
-  void linksThatShareOneTimeAreNotAllDroppedForTheSakeOfAFew() {
-    long[] mostlyOneTime = LongStream.rangeClosed(1, 100).map(time -> Math.min(time, 6)).toArray();
-
-    assertThat(
-            AgingPlanner.threshold(List.of(new CountedMatches(100, 0, true, mostlyOneTime)), 0.1))
-        .hasValue(5);
-    assertThat(
-            AgingPlanner.threshold(List.of(new CountedMatches(100, 0, true, new long[100])), 0.5))
-        .isEmpty();
-  }
-
-  @Test
   void aPolicyThatIsRefusedRestsForAMinuteBeforeItSurveysAgain() {
     run(0, 0);
     countMatches(new long[100]);
@@ -271,9 +272,19 @@ class PolicyRunnerTest {
   }
 
   private void countMatches(long[] times) {
+    reply(100, "office", times);
+  }
+
+  /** Answers one turn of the count, in which links of one sender were found. */
+  private void reply(long positionsRead, String sender, long[] times) {
+    List<LinkAge> ages = LongStream.of(times).mapToObj(time -> new LinkAge(time, 0)).toList();
+    var found =
+        new CountedMatches(
+            new MatchTally(0, 100, positionsRead, positionsRead, 0, 0),
+            List.of(new SenderLinks(sender, times.length, times.length, ages)));
     peers.reply(ReadFinalWatermark.class, _ -> true, new ReadResponse(9, new long[] {100}, 1));
     loop.runFor(0);
-    peers.reply(CountMatches.class, _ -> true, new CountedMatches(100, 0, true, times));
+    peers.reply(CountMatches.class, _ -> true, found);
     loop.runFor(0);
   }
 }

@@ -40,35 +40,47 @@ public final class CutCommand extends JobCommand {
       names = "--max-dropped",
       paramLabel = "COUNT",
       description =
-          "Fail, and drop nothing, if more links would go. Default: a little above the count that is shown.")
+          "Fail, and drop nothing, if more links would go. Default: a little above the exact count, for which all links are read first.")
   private @Nullable Long maxDropped;
 
   @Override
   public Integer call() throws IOException {
     Terminal terminal = remote.terminal();
     try (Ringstream cluster = remote.connect()) {
-      DryRun dryRun = selection.submit(terminal, cluster::dryRun);
+      // A command that is run again with its id must repeat the limit, though the count has
+      // changed.
+      Optional<Job> earlier = placing.chosenId().flatMap(id -> find(cluster, id));
+      boolean isLimitGiven = maxDropped != null || earlier.isPresent();
+      DryRun dryRun = count(cluster, dryRunOnly || !isLimitGiven);
       if (dryRunOnly) {
         remote.show(dryRun, out -> out.print(describe(dryRun)));
         return Exit.OK;
       }
       terminal.note("Drop: " + selection.predicate());
       terminal.note(describe(dryRun));
-      Long limit = limit(cluster, dryRun);
+      Long limit = limit(earlier, dryRun);
       if (limit != null) {
         terminal.note(
             "The cut fails, and drops nothing, if more than "
                 + Formatting.number(limit)
-                + " would go.");
+                + (isLimitGiven
+                    ? " would go."
+                    : " would go, besides links that arrive until it is ordered."));
       }
       if (!yes && !terminal.confirm("Delete them for good?")) {
         terminal.note("Nothing was ordered.");
         return Exit.NO;
       }
+      // The links may still be arriving, and both the count and the answer may have taken minutes.
+      Long finalLimit =
+          isLimitGiven
+              ? limit
+              : limit(earlier, cluster.updateDryRun(selection.predicate(), dryRun));
       return place(
           cluster,
           Job.Kind.CUT,
-          (id, drop) -> limit == null ? cluster.cut(id, drop) : cluster.cut(id, drop, limit));
+          (id, drop) ->
+              finalLimit == null ? cluster.cut(id, drop) : cluster.cut(id, drop, finalLimit));
     }
   }
 
@@ -82,20 +94,19 @@ public final class CutCommand extends JobCommand {
     return cluster.cuts();
   }
 
-  /**
-   * A command that is run again with its id must repeat the limit, though the count has changed.
-   */
-  private @Nullable Long limit(Ringstream cluster, DryRun dryRun) {
+  private DryRun count(Ringstream cluster, boolean exactly) {
+    Terminal terminal = remote.terminal();
+    return selection.submit(
+        terminal, drop -> LinkSelection.count(cluster, terminal, drop, _ -> exactly));
+  }
+
+  private @Nullable Long limit(Optional<Job> earlier, DryRun dryRun) {
     if (maxDropped != null) {
       return maxDropped;
     }
-    Optional<Job> earlier = placing.chosenId().flatMap(id -> find(cluster, id));
-    return earlier.isPresent() ? earlier.get().maxDropped() : Long.valueOf(limitFor(dryRun));
-  }
-
-  /** It leaves room for links that arrive before the cut is ordered, and for a sample's error. */
-  static long limitFor(DryRun dryRun) {
-    return dryRun.wouldDrop() + dryRun.wouldDrop() / (dryRun.exact() ? 20 : 4) + 100;
+    return earlier.isPresent()
+        ? earlier.get().maxDropped()
+        : Long.valueOf(dryRun.suggestedMaxDropped());
   }
 
   private static Optional<Job> find(Ringstream cluster, String id) {
@@ -110,9 +121,15 @@ public final class CutCommand extends JobCommand {
   }
 
   private static String describe(DryRun dryRun) {
-    return "%s%s would go, and %s would stay.%s"
+    if (!dryRun.exact()) {
+      return "Between %s and %s links would go, since only %s of the store was read. --dry-run counts them exactly."
+          .formatted(
+              Formatting.number(dryRun.wouldDropAtLeast()),
+              Formatting.number(dryRun.wouldDropAtMost()),
+              Formatting.percent(dryRun.progress()));
+    }
+    return "%s would go, and %s would stay.%s"
         .formatted(
-            dryRun.exact() ? "" : "Judging by a sample, ",
             Formatting.count(dryRun.wouldDrop(), "link"),
             dryRun.wouldKeep() == 0 ? "NONE" : Formatting.number(dryRun.wouldKeep()),
             dryRun.held() == 0

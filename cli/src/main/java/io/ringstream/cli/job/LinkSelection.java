@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -97,7 +98,7 @@ final class LinkSelection {
   /** Whoever has mistyped a name or a tag must not believe that the evidence is now protected. */
   static void warnIfNoneIsKept(Ringstream cluster, Terminal terminal, String keep) {
     try {
-      DryRun run = cluster.dryRun(keep);
+      DryRun run = count(cluster, terminal, keep, soFar -> soFar.wouldDrop() + soFar.held() == 0);
       if (run.wouldDrop() + run.held() == 0) {
         terminal.note("Warning: no stored link was found for " + keep + ". Check its spelling.");
       }
@@ -117,5 +118,20 @@ final class LinkSelection {
   static String quote(String text) {
     String escaped = text.replace("\\", "\\\\").replace("\"", "\\\"");
     return '"' + escaped.replace("\n", "\\n").replace("\r", "\\r") + '"';
+  }
+
+  /** Makes a dry run and shows its progress, until it is exact or {@code goesOn} is false of it. */
+  static DryRun count(
+      Ringstream cluster, Terminal terminal, String predicate, Predicate<DryRun> goesOn) {
+    try {
+      return cluster.dryRun(
+          predicate,
+          soFar -> {
+            terminal.progress("Counting the links: " + Formatting.percent(soFar.progress()));
+            return goesOn.test(soFar);
+          });
+    } finally {
+      terminal.endProgress();
+    }
   }
 }

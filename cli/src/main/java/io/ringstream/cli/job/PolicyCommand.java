@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
       "List or set the policies by which the cluster cuts by itself.",
       "There are none at first.%n",
       "  ringstream policy schedule weekly --every 7d --older-than 30d",
-      "  ringstream policy aging safety --threshold 85 --keep 50%n"
+      "  ringstream policy aging safety --threshold 85 --keep 50 --min-age 30d%n"
     })
 public final class PolicyCommand implements Callable<Integer> {
   @Mixin private Remote remote;
@@ -58,9 +58,11 @@ public final class PolicyCommand implements Callable<Integer> {
 
     @Option(
         names = "--min-age",
+        required = true,
         paramLabel = "TIME",
-        description = "Spare links whose time or arrival is more recent than this. Default: 7d.")
-    Duration minAge = Duration.ofSeconds(Policy.Aging.DEFAULT_MIN_AGE_SECONDS);
+        description =
+            "The retention, such as 30d. No link goes until both its time and its arrival are this old.")
+    Duration minAge = Duration.ZERO;
 
     /** The HTTP interface takes shares. Read as percentages, they would drop nearly everything. */
     Policy.Aging policy() {
@@ -101,7 +103,8 @@ public final class PolicyCommand implements Callable<Integer> {
         selection.exceptTags());
   }
 
-  @Command(description = "Drop the oldest links whenever the cluster gets too full.")
+  @Command(
+      description = "Drop the oldest links of the largest senders whenever a disk gets too full.")
   void aging(@Parameters(paramLabel = "ID") String id, @Mixin AgingOptions options)
       throws IOException {
     Policy.Aging policy = options.policy();
@@ -150,7 +153,7 @@ public final class PolicyCommand implements Callable<Integer> {
       case Policy.Schedule(String drop, long seconds) ->
           "every " + Formatting.period(Duration.ofSeconds(seconds)) + ", drop " + drop;
       case Policy.Aging(double threshold, double keep, List<String> tags, Long minAge) ->
-          "when over %s full, keep the newest %s of the links%s%s"
+          "when over %s full, trim the largest senders, and keep %s of the links%s%s"
               .formatted(
                   Formatting.percent(threshold),
                   Formatting.percent(keep),

@@ -13,7 +13,7 @@ import picocli.CommandLine;
 class PolicyCommandTest {
   @Test
   void percentagesBecomeShares() {
-    assertThat(aging("85", "50")).isEqualTo(new Policy.Aging(0.85, 0.5, List.of()));
+    assertThat(aging("85", "50")).isEqualTo(new Policy.Aging(0.85, 0.5, List.of(), 3600L));
   }
 
   @Test
@@ -22,9 +22,23 @@ class PolicyCommandTest {
     assertThatThrownBy(() -> aging("85", "0.5")).isInstanceOf(Failure.class);
   }
 
+  @Test
+  void theRetentionMustBeStated() {
+    var options = new PolicyCommand.AgingOptions();
+
+    assertThatThrownBy(() -> CommandLine.populateCommand(options, "--threshold=85", "--keep=50"))
+        .hasMessageContaining("--min-age");
+  }
+
   private static Policy.Aging aging(String threshold, String keep) {
     return CommandLine.populateCommand(
-            new PolicyCommand.AgingOptions(), "--threshold", threshold, "--keep", keep)
+            new PolicyCommand.AgingOptions(),
+            "--threshold",
+            threshold,
+            "--keep",
+            keep,
+            "--min-age",
+            "PT1H")
         .policy();
   }
 

@@ -33,7 +33,7 @@ public final class PolicyUpdater {
       throw new Refusal(
           Code.CONFLICT, "There are " + MAX_POLICIES + " policies already: remove one.");
     }
-    if (known == null || !known.policy().equals(request.policy())) {
+    if (known == null || known.mustBeSetAgain() || !known.policy().equals(request.policy())) {
       pendingState.reviseIfItFits(pendingState.metadata().withPolicies(policies));
       cancelCuts(pendingState, request.id());
     }

@@ -70,7 +70,10 @@ public final class JobEndpoints {
   }
 
   public CompletableFuture<DryRun> dryRun(AdmittedRequest call) {
-    return cluster.jobs().dryRun(call.json().only("drop").text("drop"));
+    JsonBody body = call.json().only("drop", "cursor");
+    return cluster
+        .jobs()
+        .dryRun(body.text("drop"), body.has("cursor") ? body.text("cursor") : null);
   }
 
   public CompletableFuture<Holds.Hold> hold(AdmittedRequest call) {
@@ -130,10 +133,12 @@ public final class JobEndpoints {
     List<String> tags =
         body.has("except_tags") ? body.texts("except_tags", MAX_EXCEPT_TAGS) : List.of();
     tags.forEach(tag -> StrictDecoding.label("except_tags", tag, 0, Link.MAX_TAG_BYTES));
-    long minAgeSeconds =
-        body.has("min_age_seconds")
-            ? body.whole("min_age_seconds", 0, MAX_PERIOD_SECONDS)
-            : Policy.Aging.DEFAULT_MIN_AGE_SECONDS;
+    if (!body.has("min_age_seconds")) {
+      throw StrictDecoding.invalid(
+          "min_age_seconds",
+          "is required. It is the retention: aging drops no link that is younger");
+    }
+    long minAgeSeconds = body.whole("min_age_seconds", 0, MAX_PERIOD_SECONDS);
     return new Policy.Aging(body.share("threshold"), body.share("keep"), tags, minAgeSeconds);
   }
 }

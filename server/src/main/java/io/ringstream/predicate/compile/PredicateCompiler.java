@@ -26,13 +26,15 @@ import java.util.Map;
  * only entry point to dev.cel.
  */
 public final class PredicateCompiler {
+  public static final int MAX_CHARS = 32_768;
+
   private static final int MAX_NESTED_LOOPS = 6;
 
   static final CelOptions OPTIONS =
       CelOptions.current()
           .enablePrattParser(true)
           .enableHeterogeneousNumericComparisons(true)
-          .maxExpressionCodePointSize(32_768)
+          .maxExpressionCodePointSize(MAX_CHARS)
           .maxParseRecursionDepth(64)
           .maxParseExpressionNodeCount(5_000)
           .build();

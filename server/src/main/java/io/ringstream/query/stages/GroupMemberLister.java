@@ -7,7 +7,7 @@ import io.ringstream.api.Freshness;
 import io.ringstream.api.Link;
 import io.ringstream.forest.EntityLookup;
 import io.ringstream.forest.GroupMemberRange;
-import io.ringstream.query.groups.CursorSigner;
+import io.ringstream.model.CursorSigner;
 import io.ringstream.ring.protocol.RingMessages.ReadView;
 import io.ringstream.shard.read.WatermarkLinkReader;
 import java.util.ArrayList;

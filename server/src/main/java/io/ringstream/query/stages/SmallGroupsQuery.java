@@ -7,7 +7,7 @@ import io.ringstream.api.Refusal;
 import io.ringstream.forest.GroupSizeHistogram;
 import io.ringstream.forest.StageSetPage;
 import io.ringstream.forest.StageSetScanner;
-import io.ringstream.query.groups.CursorSigner;
+import io.ringstream.model.CursorSigner;
 import io.ringstream.query.stages.GroupListingScan.Found;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

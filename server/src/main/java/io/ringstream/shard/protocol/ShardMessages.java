@@ -134,59 +134,34 @@ public final class ShardMessages {
   public record Fetched(List<Link> links) {}
 
   /**
-   * Asks any replica what a cut would drop at that watermark, at which the shard ended at {@code
-   * to}.
+   * Asks any replica to go on counting what a cut would drop at that watermark.
    *
-   * @param slicesBefore how many slices earlier samples have read. This one begins elsewhere.
-   * @param withSample whether the reply is to have a {@code sample}
+   * @param earlier how far the count has come
+   * @param sampleEvery 0 for a dry run. Otherwise the reply has counts by sender, with the age of
+   *     one matching link in this many.
    */
   public record CountMatches(
       int shard,
-      long to,
+      MatchTally earlier,
       long watermark,
       long metadataVersion,
       Formula formula,
       @Nullable Formula held,
       long budgetMillis,
-      int slicesBefore,
-      boolean withSample)
-      implements RpcRequest<CountedMatches> {}
+      long sampleEvery)
+      implements RpcRequest<CountedMatches> {
+    public boolean countsBySender() {
+      return sampleEvery > 0;
+    }
 
-  /**
-   * Counts, scaled up from a sample of that many {@code slices} unless {@code exact}.
-   *
-   * @param matching the links that the cut would drop
-   * @param held those of the others that match, and that a hold saves
-   * @param matchingTimes the times of some of the matching links, drawn at random
-   * @param sample some of all the links, drawn at random
-   * @param lastOfEachDay the matching link that arrived last, for each day of times and of arrivals
-   */
-  public record CountedMatches(
-      long matching,
-      long others,
-      long held,
-      boolean exact,
-      long[] matchingTimes,
-      int slices,
-      List<SampledLink> sample,
-      List<SampledLink> lastOfEachDay) {
-    public CountedMatches(long matching, long others, boolean exact, long[] matchingTimes) {
-      this(matching, others, 0, exact, matchingTimes, 1, List.of(), List.of());
+    @Override
+    public boolean bulk() {
+      return countsBySender();
     }
   }
 
-  /**
-   * A stored link.
-   *
-   * @param matches whether the cut would drop it
-   * @param arrivedPerStored how many links had arrived around it for each that is still stored
-   */
-  public record SampledLink(
-      long position,
-      long timeMillis,
-      long receivedMillis,
-      boolean matches,
-      double arrivedPerStored) {}
+  /** The {@code tally} includes earlier requests, while {@code senders} covers only this one. */
+  public record CountedMatches(MatchTally tally, List<SenderLinks> senders) {}
 
   /** Asks any replica for the next links from {@code from}, for a backup at that watermark. */
   public record Export(int shard, long from, long to, long watermark, long metadataVersion)

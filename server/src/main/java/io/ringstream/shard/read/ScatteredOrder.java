@@ -14,22 +14,18 @@ public final class ScatteredOrder {
   private long next;
 
   public ScatteredOrder(long slices) {
-    this(slices, slices / 2);
-  }
-
-  ScatteredOrder(long slices, long first) {
     this.slices = slices;
     long step = Math.round(slices * GOLDEN_RATIO);
     while (slices > 0 && LongMath.gcd(step, slices) != 1) {
       step++;
     }
     this.stride = step;
-    this.next = first;
+    this.next = slices / 2;
   }
 
-  /** Where the order is after that many steps from the middle, as a share of the whole. */
-  static double shareAfter(int steps) {
-    return (0.5 + steps * GOLDEN_RATIO) % 1;
+  /** The slice that is visited after that many others, if the first one is slice 0. */
+  long at(long visits) {
+    return visits * stride % slices;
   }
 
   public long next() {

@@ -162,25 +162,16 @@ public final class ShardReadService {
     ReadFilter rules =
         rules(metadata, request.shard(), metadata.jobsInEffectAt(request.watermark()), replica);
     var surveyor = new MatchCounter(request);
-    var sampler =
-        new LinkSampler(
-            loop,
-            replica.store(),
-            rules,
-            request.to(),
-            request.budgetMillis(),
-            request.slicesBefore());
-    if (request.withSample() && request.slicesBefore() == 0) {
-      sampler.showDays(surveyor);
-    }
-    return sampler
+    return new LinkSampler(loop, replica.store(), rules, request.earlier(), request.budgetMillis())
         .feed(surveyor)
         .thenApply(
-            seen -> {
-              if (metadataCache.metadata().cutAfter(request.watermark()).isPresent()) {
+            positionsRead -> {
+              // The controller refuses aging's cut if another one has made room since it counted.
+              if (!request.countsBySender()
+                  && metadataCache.metadata().cutAfter(request.watermark()).isPresent()) {
                 throw RpcException.declined("a cut has taken effect meanwhile");
               }
-              return surveyor.result(seen);
+              return surveyor.result(positionsRead);
             });
   }
 

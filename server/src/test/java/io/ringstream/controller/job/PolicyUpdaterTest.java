@@ -17,7 +17,10 @@ import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.RingCheckpoint;
+import io.ringstream.metadata.StoredPolicy;
+import io.ringstream.platform.codec.CborCodec;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,8 +28,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A policy's cut takes effect only while the grounds on which it was decided stand. */
 class PolicyUpdaterTest extends JobQueueFixture {
-  private static final Policy FIRST = new Policy.Aging(0.8, 0.5, List.of());
-  private static final Policy CORRECTED = new Policy.Aging(0.8, 0.5, List.of("case"));
+  private static final Policy FIRST = new Policy.Aging(0.8, 0.5, List.of(), 3600L);
+  private static final Policy CORRECTED = new Policy.Aging(0.8, 0.5, List.of("case"), 3600L);
 
   private PolicyDecision decision;
 
@@ -56,6 +59,20 @@ class PolicyUpdaterTest extends JobQueueFixture {
 
     assertThat(job("safety~1").state()).isInstanceOf(JobRecord.Cancelled.class);
     assertThat(state().metadata().building()).isNull();
+  }
+
+  @Test
+  void aPolicyOfAnEarlierReleaseWaitsUntilItIsSetAgainEvenUnchanged() {
+    var stored =
+        Map.of("policy", List.of("Aging", Map.of("threshold", 0.8, "keep", 0.5)), "by", "desk");
+    StoredPolicy old = CborCodec.decode(CborCodec.encode(stored), StoredPolicy.class);
+    assertThat(old.policy()).isEqualTo(new Policy.Aging(0.8, 0.5, List.of(), 604_800L));
+    assertThat(old.mustBeSetAgain()).isTrue();
+    commit(next -> next.revise(next.metadata().withPolicies(Map.of("safety", old))));
+
+    set(old.policy());
+
+    assertThat(state().metadata().policies().get("safety").mustBeSetAgain()).isFalse();
   }
 
   @Test

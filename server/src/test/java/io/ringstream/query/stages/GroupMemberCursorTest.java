@@ -7,7 +7,7 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Refusal;
 import io.ringstream.metadata.RingEpochId;
-import io.ringstream.query.groups.CursorSigner;
+import io.ringstream.model.CursorSigner;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -15,6 +15,7 @@ import io.ringstream.model.Chunks;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.compile.PredicateCompiler;
+import io.ringstream.shard.protocol.MatchTally;
 import io.ringstream.shard.protocol.ShardMessages.CountMatches;
 import io.ringstream.shard.state.ShardStateMachine;
 import io.ringstream.shard.store.PositionRange;
@@ -75,12 +76,13 @@ class CostlyPredicateTest {
   @Test
   void aDryRunGivesWayWithinAChunk() {
     var loop = new ManualEventLoop();
-    var counter = new MatchCounter(new CountMatches(0, LINKS, 1, 1, costly, null, 0, 0, false));
+    MatchTally unread = MatchTally.EMPTY.extendedTo(LINKS);
+    var counter = new MatchCounter(new CountMatches(0, unread, 1, 1, costly, null, 0, 0));
 
-    var seen = new LinkSampler(loop, replica.store(), filter(founding), LINKS, 0, 0).feed(counter);
+    var seen = new LinkSampler(loop, replica.store(), filter(founding), unread, 0).feed(counter);
     loop.runFor(0);
 
-    assertThat(seen.resultNow().positionsSeen()).isLessThan(LINKS);
+    assertThat(seen.resultNow()).isLessThan(LINKS);
   }
 
   @Test

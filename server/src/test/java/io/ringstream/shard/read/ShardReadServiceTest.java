@@ -20,6 +20,7 @@ import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.ManualRpc;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.predicate.Formula;
+import io.ringstream.shard.protocol.MatchTally;
 import io.ringstream.shard.protocol.ShardMessages.CountMatches;
 import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
 import io.ringstream.shard.protocol.ShardMessages.Export;
@@ -28,8 +29,10 @@ import io.ringstream.shard.protocol.ShardMessages.Feed;
 import io.ringstream.shard.state.ShardStateMachine;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,7 +44,7 @@ class ShardReadServiceTest {
   private static final long WATERMARK = 5;
   private static final Formula ALL = new Formula.Constant(true);
   private static final CountMatches DRY_RUN =
-      new CountMatches(0, LINKS, WATERMARK, 1, ALL, null, 1_000, 0, false);
+      new CountMatches(0, MatchTally.EMPTY.extendedTo(LINKS), WATERMARK, 1, ALL, null, 1_000, 0);
 
   private final ManualEventLoop scan = new ManualEventLoop();
   private final ManualRpc peers = new ManualRpc();
@@ -82,6 +85,34 @@ class ShardReadServiceTest {
   }
 
   @Test
+  void aCountThatIsInterruptedAndExtendedReadsEveryLinkOnce() {
+    for (long first = 1; first < 90_000; first += 3_000) {
+      List<Link> links =
+          LongStream.range(first, first + 3_000)
+              .mapToObj(time -> new Link("a", "b", Instant.ofEpochMilli(time), "s", List.of()))
+              .toList();
+      copy.store().append(Chunks.pack(links));
+      copy.store().commit();
+    }
+    var times = new ArrayList<Long>();
+    MatchTally tally = answer(DRY_RUN).tally();
+
+    for (long end : new long[] {50_001, LINKS + 90_000}) {
+      tally = tally.extendedTo(end);
+      while (!tally.isComplete()) {
+        CountedMatches turn = answer(new CountMatches(0, tally, WATERMARK, 1, ALL, null, 0, 1));
+        assertThat(turn.senders().getFirst().links()).isLessThanOrEqualTo(4_096);
+        turn.senders().getFirst().sample().forEach(age -> times.add(age.timeMillis()));
+        tally = turn.tally();
+      }
+    }
+
+    assertThat(tally.matching()).isEqualTo(LINKS + 90_000);
+    assertThat(times.stream().sorted().toList())
+        .isEqualTo(LongStream.rangeClosed(1, 90_000).boxed().toList());
+  }
+
+  @Test
   void aDryRunDoesNotApplyACutThatWasCancelledWhileItRan() {
     hear(
         cutOfAll(new JobRecord.Running())
@@ -91,7 +122,7 @@ class ShardReadServiceTest {
 
     hear(cutOfAll(new JobRecord.Cancelled()));
 
-    assertThat(answer(DRY_RUN).matching()).isEqualTo(LINKS);
+    assertThat(answer(DRY_RUN).tally().matching()).isEqualTo(LINKS);
   }
 
   @Test

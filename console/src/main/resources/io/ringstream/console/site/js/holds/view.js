@@ -99,7 +99,8 @@ async function preview(hold, result) {
     call("GET", "holds"),
   ]);
   const all = run.would_drop + run.would_keep;
-  const matched = run.would_drop + run.held;
+  // A hold may be urgent, so it does not wait for an exact count.
+  const matched = run.exact ? run.would_drop + run.held : run.would_drop_at_least;
   const share = all && matched / all;
   const replaces = Object.hasOwn(holds, hold.id);
   const set = async () => fill(result, await place(hold).catch((refusal) => explain(refusal, set)));
@@ -110,10 +111,11 @@ async function preview(hold, result) {
       "p",
       {},
       "Keeps ",
-      el("strong", {}, `${run.exact ? "" : "about "}${count(matched, "link")}`),
+      el("strong", {}, `${run.exact ? "" : "at least "}${count(matched, "link")}`),
       ` of ${number(all)} (${percent(share)})`,
     ),
     bar(share, "good"),
+    !run.exact && el("p.hint", {}, `Only ${percent(run.progress)} of the store was read.`),
     replaces &&
       el("div.warning", {}, "It replaces this hold:", el("pre", {}, legible(holds[hold.id].keep))),
     el(

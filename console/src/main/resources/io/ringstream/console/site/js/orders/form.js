@@ -2,6 +2,7 @@
 import { address } from "../address.js";
 import { call } from "../api.js";
 import { el, fill } from "../dom.js";
+import { countExactly } from "../dry-run.js";
 import { badge, bar, button, idField, panel } from "../parts.js";
 import { explain } from "../refusal.js";
 import { count, disarm, legible, number, percent, rearm, typedPredicate } from "../text.js";
@@ -131,17 +132,16 @@ function fields(terms) {
 
 async function preview(order, result, placed) {
   const asked = new Date().toISOString();
-  const run = await call("POST", "dry-runs", { drop: order.where });
+  const run = await countExactly({ drop: order.where }, result.firstChild);
   const all = run.would_drop + run.would_keep;
   const isCut = order.kind === "cut";
   // Holds save links from a cut only. A mute or a tagging reaches them too.
   const reached = run.would_drop + (isCut ? 0 : run.held);
   const share = all && reached / all;
-  const about = run.exact ? "" : "about ";
-  const links = about + count(reached, "link");
-  // The limit leaves room for links that arrive meanwhile, and for a sample's error.
-  const limit = reached + Math.floor(reached / (run.exact ? 20 : 4)) + 100;
-  const give = () => place({ ...order, limit, watermark: run.watermark }, result, placed);
+  const links = count(reached, "link");
+  const limit = run.suggested_max_dropped;
+  const counted = { ...order, watermark: run.watermark, cursor: run.cursor };
+  const give = () => (isCut ? placeCut : place)(counted, result, placed);
   const hasHeld = isCut && run.held > 0;
   const verb = { cut: "Delete", mute: "Mute", tagging: "Tag" }[order.kind];
   return el(
@@ -155,12 +155,12 @@ async function preview(order, result, placed) {
       ` of ${number(all)} (${percent(share)})`,
     ),
     bar(share, isCut ? "bad" : "busy"),
-    hasHeld && el("p", {}, `Holds save ${about}${count(run.held, "other matching link")}.`),
+    hasHeld && el("p", {}, `Holds save ${count(run.held, "other matching link")}.`),
     reached + run.held === 0 && el("p", {}, badge("bad", "No match"), " ", NAMES_HAVE_PREFIXES),
     el(
       "p.hint",
       {},
-      `${run.exact ? "Counted" : "Estimated from a sample"} as of ${asked.slice(11, 19)}Z. More may match by the time it is ordered.`,
+      `Counted as of ${asked.slice(11, 19)}Z. More may match by the time it is ordered.`,
     ),
     el(
       "div.actions",
@@ -193,6 +193,7 @@ function confirmCut(order, links, share, give) {
         `That is ${percent(share)} of all that is stored. A cut can be cancelled while it runs, but not once it is done.`,
       ),
       el("p", {}, `It fails, and drops nothing, if more than ${number(order.limit)} would go.`),
+      el("p", {}, "That limit rises with the matching links that arrive until you order the cut."),
       el(
         "div.actions",
         {},
@@ -203,6 +204,21 @@ function confirmCut(order, links, share, give) {
   );
   document.querySelector("main").append(dialog);
   dialog.showModal();
+}
+
+/** The limit takes in the matching links that have arrived since the preview. */
+async function placeCut(order, result, onPlaced) {
+  const hint = el("p.hint", {}, "Counting…");
+  fill(result, hint);
+  try {
+    const run = await countExactly({ drop: order.where, cursor: order.cursor }, hint);
+    await place({ ...order, limit: run.suggested_max_dropped }, result, onPlaced);
+  } catch (refusal) {
+    fill(
+      result,
+      explain(refusal, () => placeCut(order, result, onPlaced)),
+    );
+  }
 }
 
 /** A retry keeps the order's id. Once it is placed, the form's next order needs another. */

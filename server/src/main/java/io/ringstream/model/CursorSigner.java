@@ -1,9 +1,7 @@
-package io.ringstream.query.groups;
+package io.ringstream.model;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
-import io.ringstream.model.Label;
-import io.ringstream.model.NameHasher;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;

@@ -1,0 +1,206 @@
+package io.ringstream.job;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.DryRun;
+import io.ringstream.api.Refusal;
+import io.ringstream.controller.client.ControllerClient;
+import io.ringstream.controller.protocol.ControllerMessages.HoldList;
+import io.ringstream.controller.protocol.ControllerMessages.ListHolds;
+import io.ringstream.controller.protocol.ControllerMessages.ReadFinalWatermark;
+import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.StoredHold;
+import io.ringstream.model.CursorSigner;
+import io.ringstream.model.NameHasher;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.rpc.Futures;
+import io.ringstream.predicate.Formula;
+import io.ringstream.shard.protocol.MatchTally;
+import io.ringstream.shard.protocol.SenderLinks;
+import io.ringstream.shard.protocol.ShardMessages.CountMatches;
+import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the stored links that a predicate matches, for dry runs and for aging. It works in turns,
+ * in each of which every shard reads for two seconds at most. Any thread may call.
+ */
+final class LinkCounter {
+  private static final long TIMEOUT_MILLIS = 3_000;
+  private static final long TURN_MILLIS = 2_000;
+  private static final long RETRY_MILLIS = 300;
+
+  private final LoopRpc endpoint;
+  private final MetadataCache metadataCache;
+  private final ControllerClient controller;
+  private final JobPredicates predicates;
+
+  /** What the shards are to count. See {@link CountMatches}. */
+  private record Question(Formula formula, Optional<Formula> held, long sampleEvery) {}
+
+  LinkCounter(
+      LoopRpc endpoint,
+      MetadataCache metadataCache,
+      ControllerClient controller,
+      JobPredicates predicates) {
+    this.endpoint = endpoint;
+    this.metadataCache = metadataCache;
+    this.controller = controller;
+    this.predicates = predicates;
+  }
+
+  /** Takes one turn of a dry run: the first, or the one after that which gave the cursor. */
+  CompletableFuture<DryRun> dryRun(String predicate, @Nullable String cursor, long nowMillis) {
+    return readPresent()
+        .thenCompose(
+            present ->
+                holdsAt(present)
+                    .thenCompose(holds -> dryRun(predicate, cursor, nowMillis, present, holds)));
+  }
+
+  private CompletableFuture<DryRun> dryRun(
+      String predicate,
+      @Nullable String cursor,
+      long nowMillis,
+      ReadResponse present,
+      Map<String, StoredHold> holds) {
+    ClusterMetadata metadata = metadataCache.metadata();
+    var signer = new CursorSigner(metadata.key(), "dry run " + predicate);
+    long holdsHash =
+        new NameHasher(metadata.key())
+            .of(new TreeMap<>(StoredHold.predicates(holds)).toString())
+            .low();
+    DryRunCursor earlier =
+        cursor == null
+            ? DryRunCursor.empty(nowMillis, holdsHash)
+            : DryRunCursor.decode(signer.open(cursor).array());
+    if (earlier.holdsHash() != holdsHash) {
+      throw new Refusal(
+          Code.CONFLICT, "The holds have changed since the count began: count again.");
+    }
+    if (metadata.cutAfter(earlier.watermark()).isPresent()) {
+      earlier = DryRunCursor.empty(earlier.nowMillis(), holdsHash);
+    }
+    DryRunCursor from = earlier.isComplete() ? earlier.extendedTo(present) : earlier;
+    return compile(predicate, holds, null, from.nowMillis(), 0)
+        .thenCompose(
+            question -> takeTurn(question, from.shards(), from.watermark(), from.metadataVersion()))
+        .thenApply(replies -> from.advancedTo(tallies(replies)))
+        .thenApply(reached -> reached.describe(signer.close(reached.encode())));
+  }
+
+  /**
+   * Reads every stored link, and counts by sender those that match and those that do not.
+   *
+   * @param spared the predicate of links that, like held ones, do not count as matching
+   * @param checkStillWanted runs after each turn, and ends the count by throwing
+   */
+  CompletableFuture<List<SenderLinks>> countBySender(
+      String predicate,
+      Map<String, StoredHold> holds,
+      String spared,
+      long nowMillis,
+      long linksStored,
+      Runnable checkStillWanted) {
+    return compile(predicate, holds, spared, nowMillis, SenderCensus.sampleEvery(linksStored))
+        .thenCompose(
+            question -> countOn(question, List.of(), new SenderCensus(), checkStillWanted));
+  }
+
+  /**
+   * The first turn fixes where the shards end. Each turn sees the jobs that are done by then, so
+   * that frequent small cuts cannot keep the count from ending.
+   */
+  private CompletableFuture<List<SenderLinks>> countOn(
+      Question question, List<MatchTally> earlier, SenderCensus census, Runnable checkStillWanted) {
+    return readPresent()
+        .thenCompose(
+            present -> {
+              List<MatchTally> from =
+                  earlier.isEmpty()
+                      ? LongStream.of(present.positions())
+                          .mapToObj(MatchTally.EMPTY::extendedTo)
+                          .toList()
+                      : earlier;
+              return takeTurn(question, from, present.watermark(), present.metadataVersion());
+            })
+        .thenCompose(
+            replies -> {
+              checkStillWanted.run();
+              replies.forEach(reply -> reply.senders().forEach(census::add));
+              List<MatchTally> reached = tallies(replies);
+              return reached.stream().allMatch(MatchTally::isComplete)
+                  ? completedFuture(census.senders())
+                  : countOn(question, reached, census, checkStillWanted);
+            });
+  }
+
+  private CompletableFuture<ReadResponse> readPresent() {
+    return controller.call(new ReadFinalWatermark(), TIMEOUT_MILLIS);
+  }
+
+  private CompletableFuture<Map<String, StoredHold>> holdsAt(ReadResponse present) {
+    ClusterMetadata metadata = metadataCache.metadata();
+    return metadata.version() >= present.metadataVersion()
+        ? completedFuture(metadata.holds())
+        : controller.call(new ListHolds(), TIMEOUT_MILLIS).thenApply(HoldList::holds);
+  }
+
+  private CompletableFuture<Question> compile(
+      String predicate,
+      Map<String, StoredHold> holds,
+      @Nullable String spared,
+      long nowMillis,
+      long sampleEvery) {
+    return predicates
+        .compileNow(predicate, nowMillis)
+        .thenCompose(
+            formula ->
+                predicates
+                    .compileHolds(holds, spared, nowMillis)
+                    .thenApply(held -> new Question(formula, held, sampleEvery)));
+  }
+
+  private CompletableFuture<List<CountedMatches>> takeTurn(
+      Question question, List<MatchTally> shards, long watermark, long metadataVersion) {
+    return Futures.all(
+        IntStream.range(0, shards.size())
+            .mapToObj(
+                shard ->
+                    new CountMatches(
+                        shard,
+                        shards.get(shard),
+                        watermark,
+                        metadataVersion,
+                        question.formula(),
+                        question.held().orElse(null),
+                        TURN_MILLIS,
+                        question.sampleEvery()))
+            .map(request -> askReplicas(request).exceptionallyCompose(_ -> askAgain(request)))
+            .toList());
+  }
+
+  private CompletableFuture<CountedMatches> askReplicas(CountMatches request) {
+    List<Integer> replicas = metadataCache.metadata().placement(request.shard()).holders();
+    return endpoint.callAny(replicas, request, TURN_MILLIS + 1_000);
+  }
+
+  /** A replica may be slightly behind the controller, so the request is retried once. */
+  private CompletableFuture<CountedMatches> askAgain(CountMatches request) {
+    return endpoint.loop().pause(RETRY_MILLIS).thenCompose(_ -> askReplicas(request));
+  }
+
+  private static List<MatchTally> tallies(List<CountedMatches> replies) {
+    return replies.stream().map(CountedMatches::tally).toList();
+  }
+}
