@@ -15,8 +15,9 @@ import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.MissingLinksException;
 import io.ringstream.shard.store.PositionRange;
 import io.ringstream.shard.store.StoredChunk;
-import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
@@ -109,8 +110,14 @@ final class MigrationReport {
   }
 
   private List<Path> files() {
-    File[] all = folder.toFile().listFiles((_, name) -> name.endsWith(SUFFIX));
-    return all == null ? List.of() : Stream.of(all).map(File::toPath).toList();
+    if (!Files.exists(folder)) {
+      return List.of();
+    }
+    try (Stream<Path> all = Files.list(folder)) {
+      return all.filter(file -> file.toString().endsWith(SUFFIX)).toList();
+    } catch (IOException failure) {
+      throw new UncheckedIOException("Cannot list " + folder, failure);
+    }
   }
 
   private static void write(Path file, Collection<ObjectNode> lines) {
@@ -121,7 +128,7 @@ final class MigrationReport {
   /** A file that is damaged, or that an operator has just deleted, counts as empty. */
   private static List<ObjectNode> read(Path file) {
     try (var lines =
-        Json.MAPPER.readerFor(ObjectNode.class).<ObjectNode>readValues(file.toFile())) {
+        Json.MAPPER.readerFor(ObjectNode.class).<ObjectNode>readValues(Files.readAllBytes(file))) {
       return lines.readAll();
     } catch (IOException _) {
       return List.of();
