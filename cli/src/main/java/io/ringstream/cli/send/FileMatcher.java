@@ -70,7 +70,7 @@ final class FileMatcher {
       return;
     }
     Map.Entry<Listed, LogFile> anchor =
-        only(last, findAll(last, listing.all())).orElseThrow(() -> LostPlace.noFile());
+        only(last, findAll(last, listing.all())).orElseThrow(LostPlace::noFile);
     add(0, anchor.getKey(), anchor.getValue());
     reopenEarlier(saved.subList(0, saved.size() - 1));
     addLater(missedAfter(anchor.getKey(), last.sinceMillis()));
@@ -137,7 +137,10 @@ final class FileMatcher {
       // Those were copied from it, so it is opened again after them.
       files.remove(last);
       matched.remove(name);
-    } else if (name == null && !last.isEmpty() && last.isIntact()) {
+    } else if (name == null
+        && last.isIntact()
+        && (!last.isEmpty() || (hasMissed && last.bytesOnDisk() > 0))) {
+      // Its lines may also be in a file that has replaced it.
       throw LostPlace.noFile();
     } else if (!last.isIntact() && !hasMissed) {
       warnings.add(
@@ -338,7 +341,7 @@ final class FileMatcher {
     return it -> !listing.isLog(it) && it.modifiedMillis() >= millis;
   }
 
-  /** The one that fits. Of several, none can be it that was last modified before it was opened. */
+  /** The one file that fits. Among several, rotations from before the file's time are ruled out. */
   private Optional<Map.Entry<Listed, LogFile>> only(Place place, Map<Listed, LogFile> fits)
       throws LostPlace {
     var left = new LinkedHashMap<>(fits);

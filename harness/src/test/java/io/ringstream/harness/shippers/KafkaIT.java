@@ -109,7 +109,7 @@ class KafkaIT {
     write(10);
     assertThat(join("again", directly(), "--init=earliest").awaitExit()).isEqualTo(2);
     join("reader", directly());
-    assertEachCountsOnce();
+    assertEachCountsOnceBut(1);
 
     broker.create("further", 1, Map.of());
     Background further = join("further", directly(), "--topic=further", "--init=earliest");

@@ -1,0 +1,60 @@
+# Knowing a followed file
+
+- **Decision:** `send --follow` knows a file by the SHA-256 of all that was sent from it. If no file or several files begin with those bytes, it stops and says what to pass.
+- **Stands:** yes.
+- **Evidence:** tests, including a seeded model and the real logrotate.
+- **Repeat it:** `bin/mvn test -pl cli -am -Dtest=FollowModelTest -Dfollow.seeds=5000 -Dsurefire.failIfNoSpecifiedTests=false`, and `LogrotateIT`.
+
+## The problem
+
+Version 0.2.1 knew a file by its first 4 KiB and the last 1 KiB that were sent, and learned the names of rotations from where
+files turned up. About forty [bugs](bugs/README.md) were recorded against the command. Six known issues remained, in which it
+took one file for another, or an edited log for a new one, and so skipped or repeated lines.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Longer or more samples | Not built. Two sorted dumps can differ in any one line. |
+| Inodes alone | Not built. `copytruncate` keeps the inode, compression changes it, and a freed one is soon reused. An inode now counts only while the file is held open. |
+| Go on with a warning when the file is not found | Not built. An edited log and a rotation to an unknown name look alike, and going on sends the first twice. |
+| The full hash, and a stop when it is ambiguous | Chosen. |
+
+A copy that `copytruncate` made can be shorter than what was sent. The plan was to keep hashes at the ends of recent batches,
+but a copy need not end at one. Each read is confirmed by a listing anyway, so the command sees the copy before it sends anything
+beyond it, and stores the copy's own hash.
+
+A state of 0.2.1 has only the two samples. They find each file once more, and the full hash is taken then.
+`FollowUpgradeTest` reads states that this release really wrote. Versions 0.1 and 0.2.0 stored none.
+
+## Wrong guesses
+
+- **The size.** The aim was 700 lines in place of 2,323. The classes that identify files have about 1,530, with the conversion
+  of old states and `--resume-at`. The hash settles only the file that was being read. Files from which nothing has been sent,
+  unfinished copies and late writers still need rules.
+- **That times of modification could go.** They remain as a lower bound, for a log that has sent nothing and for numbers that count up.
+
+The model found four faults in the first version. The rarest showed in 2 of 10,000 runs.
+
+1. A copy was passed over because a destroyed line had made the log newer than its copy.
+2. A file without a hash was known as "the one before", which was another file once its neighbour had been closed or had become a copy.
+3. A log that was emptied and refilled with the same last 4 KiB looked untouched, since the listing had changed earlier, at the copy.
+4. In that same case, the copy was read both as a file of its own and as the rest of the log.
+
+## What it costs
+
+Other names and folders need `--rotated`. A restart hashes the open files again, and a rotation hashes the current one; neither
+was timed. The command stops if it has sent a line that `copytruncate` destroyed and the copy has no record. Two warnings are gone:
+of late lines in a closed file, and of the gap that a writer's hole showed after a truncation.
+
+## The known issues that this ended
+
+| Issue | Test |
+|---|---|
+| A missed file with another name was not sent | `LostPlaceTest.rotationsWithOtherNamesAreSentOnceTheyAreNamed` |
+| Rotations after an empty start went unnoticed | `RotatedFilesTest.rotationWithAnExtensionAfterAnEmptyStartIsReported` and `firstFileThatAgedOutBeforeItsFirstRecordWasSeenIsReported`. Without a hash, only a warning is possible. |
+| Files that began and ended alike were skipped | `AlikeFilesTest.missedDumpIsSentThoughOnlyItsMiddleDiffers` and `dumpThatComesAndGoesIsSentThoughNoOtherIsKept` |
+| A later file was opened under a listed name and inode | `MissedFilesTest.missedFileIsSentThoughAnotherTakesItsNameAndInodeAsItIsOpened` |
+| An edited log or a touched rotation was sent again | `LostPlaceTest.logThatIsEditedIsNotSentAgain`, `MissedFilesTest.theOldestOfThousandsOfRotationsIsNotSentWhenItGetsANewTime` |
+| A dump was sent twice under `copytruncate` | `AlikeFilesTest.dumpIsSentOnceThoughTheLogIsCopiedAgainWhileItsCopyIsSought` |
+| A changed rotation was sent again | `AlikeFilesTest.dumpThatWasEditedIsNotSentAgain` and `dumpThatWasCompressedBeforeItsLastLineIsNotSentAgain` |
