@@ -86,6 +86,8 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [Logs are read in their less usual forms, and names of nobody join nobody](log-variants.md) | Yes | Before and after |
 | [A committed table gives realms their short names, and senders state their sites](realms-and-sites.md) | Yes | Tests |
 | [`send` splits files and does not parse them](sending-files.md) | Yes | Reasoned |
+| [A followed file is known by the hash of all that was sent](following.md) | Yes | Tests |
+| [A Kafka group begins only with `--init`](kafka-init.md) | Yes | Tests |
 | [A table's layout is stated, and never guessed](tables.md) | Yes | Measured |
 | [The Kafka consumer commits a batch before it sends it](shippers.md) | Yes | Tests |
 | [Our own code evaluates CEL predicates](predicates.md) | Yes | Rivals |

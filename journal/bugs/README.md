@@ -312,12 +312,12 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [`send --follow` skipped a file that svlogd had rotated while it was down](follow-skips-a-missed-file-of-svlogd-in-silence.md)
 - [`send --follow` skipped a missed file that began with the same records as another](follow-skips-a-missed-dump.md)
 - [`send --follow` skipped a dump that was rotated as soon as it was written](follow-skips-a-dump-rotated-at-once.md)
-- [`send --follow` sends a rotated dump again if it is edited, or lacks a late line (open)](follow-repeats-a-changed-dump.md)
-- [`send --follow` can open a later file in place of the one that it listed (open)](follow-opens-a-later-file-with-the-same-inode.md)
+- [`send --follow` sends a rotated dump again if it is edited, or lacks a late line](follow-repeats-a-changed-dump.md)
+- [`send --follow` can open a later file in place of the one that it listed](follow-opens-a-later-file-with-the-same-inode.md)
 - [`send --follow` sent old rotations again once their time had changed](follow-resends-old-rotations.md)
 - [`send --follow` sent a rotation in xz or bzip2 as records](follow-reads-xz-as-records.md)
-- [`send --follow` sends an edited log again (open)](follow-resends-an-edited-log.md)
-- [`send --follow` skips a rotation such as `app.1.log` in silence after an empty start (open)](follow-is-silent-about-a-rotation-after-an-empty-start.md)
+- [`send --follow` sends an edited log again](follow-resends-an-edited-log.md)
+- [`send --follow` skips a rotation such as `app.1.log` in silence after an empty start](follow-is-silent-about-a-rotation-after-an-empty-start.md)
 - [`send --follow` ended with code 2 if it started between a log's rename and its next file](follow-ends-if-it-starts-amid-a-rotation.md)
 - [After a restart, `send --follow` called a short file lost, and then sent it again](follow-doubles-a-short-rotation.md)
 - [An edge list with weights was dated 1970 with no warning](edges-with-weights-are-dated-1970.md)

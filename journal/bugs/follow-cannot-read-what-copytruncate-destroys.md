@@ -1,5 +1,7 @@
 # With `copytruncate`, `send --follow` can lose lines that are written between the copy and the truncation
 
+**Superseded:** [a followed file is now known by its hash](../following.md), and that entry names the present tests.
+
 **Found by:** an independent test of the senders. It is open, and no reader can fix it.
 
 **How it showed:** A line that is written after logrotate has copied the log, and before it empties it, is in neither file.

@@ -1,5 +1,7 @@
 # After a restart, `send --follow` called a short file lost, and then sent it again
 
+**Superseded:** [a followed file is now known by its hash](../following.md), and that entry names the present tests.
+
 **Found by:** an independent test of the clients.
 
 **How it showed:** logrotate made names such as `app.1.log.gz`, and the command had stopped under 1 KiB into a file. 320 links were stored for 310 lines, after a false warning.

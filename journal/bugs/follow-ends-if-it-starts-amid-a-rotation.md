@@ -1,5 +1,7 @@
 # `send --follow` ended with code 2 if it started between a log's rename and its next file
 
+**Superseded:** [a followed file is now known by its hash](../following.md), and that entry names the present tests.
+
 **Found by:** an independent test of the senders.
 
 **How it showed:** It said that it could not read the log. If the writer makes the next file, as under logrotate's `nocreate`, it did so until the next line was written.

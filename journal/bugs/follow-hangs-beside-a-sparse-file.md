@@ -1,5 +1,7 @@
 # `send --follow` hung beside a large sparse file
 
+**Superseded:** [a followed file is now known by its hash](../following.md), and that entry names the present tests.
+
 **Found by:** an independent test of the fixes.
 
 **How it showed:** Beside a `lastlog` of 400 GB of holes, it sent nothing at its start, or after a rotation.

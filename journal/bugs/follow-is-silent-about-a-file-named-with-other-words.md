@@ -1,5 +1,7 @@
 # `send --follow` said nothing of a missed file whose name had nothing in common with the last
 
+**Superseded:** [a followed file is now known by its hash](../following.md), and that entry names the present tests.
+
 **Found by:** the project's own record.
 
 **How it showed:** The log was rotated to `monday` and then to `tuesday` while the command was stopped. `tuesday` was neither sent nor named.

@@ -1,5 +1,7 @@
 # `send --follow` lost or repeated lines when a writer came back to a file after 32 others
 
+**Superseded:** [a followed file is now known by its hash](../following.md), and that entry names the present tests.
+
 **Found by:** a review of the fix for late writers.
 
 **How it showed:** The late lines were never sent, or the whole file was sent again if it was short. Nothing was said.

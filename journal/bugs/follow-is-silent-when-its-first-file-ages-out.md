@@ -1,5 +1,7 @@
 # `send --follow` said nothing if its first file was deleted before its first batch
 
+**Superseded:** [a followed file is now known by its hash](../following.md), and that entry names the present tests.
+
 **Found by:** an independent test of the clients.
 
 **How it showed:** Stopped before any batch, and started after that file had aged out of the rotation, it sent the later files with no warning.

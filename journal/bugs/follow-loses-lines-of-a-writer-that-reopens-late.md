@@ -1,5 +1,7 @@
 # `send --follow` lost, or doubled, lines that reached a rotated file late
 
+**Superseded:** [a followed file is now known by its hash](../following.md), and that entry names the present tests.
+
 **Found by:** an independent test of the fixes to the senders.
 
 **How it showed:** A second writer wrote to the old file 2 s after the new one was begun. Its lines were lost in

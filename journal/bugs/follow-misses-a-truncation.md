@@ -1,5 +1,7 @@
 # `send --follow` missed a truncation, skipped lines, and saved a name that nobody wrote
 
+**Superseded:** [a followed file is now known by its hash](../following.md), and that entry names the present tests.
+
 **Found by:** an independent test of the senders.
 
 **How it showed:** The log was emptied during an outage and grew past its old length. 1,500 lines were lost, and the

@@ -1,5 +1,7 @@
 # `send --follow` missed files that were rotated into another folder while it was down
 
+**Superseded:** [a followed file is now known by its hash](../following.md), and that entry names the present tests.
+
 **Found by:** a review of the first fixes to `send --follow`.
 
 **How it showed:** With logrotate's `olddir`, a restart warned only of the last file that had been read. If the log had

@@ -1,5 +1,7 @@
 # `send --follow` can open a later file in place of the one that it listed (open)
 
+**Superseded:** [a followed file is now known by its hash](../following.md), and that entry names the present tests.
+
 **Found by:** `FollowModelTest` with `-Dfollow.seeds=1000`. It has not been seen on real processes.
 
 **How it showed:** Several rotations with compression came between a listing and the opening of a listed file. Seed 349 lost a line without a warning, which depends on how the file system uses inodes again.

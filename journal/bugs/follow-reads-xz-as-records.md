@@ -1,5 +1,7 @@
 # `send --follow` sent a rotation in xz or bzip2 as records
 
+**Superseded:** [a followed file is now known by its hash](../following.md), and that entry names the present tests.
+
 **Found by:** an independent test of the clients.
 
 **How it showed:** With `--rotated 'LOG*'`, the command ended with code 2 at the compressed bytes, and again at every start.

@@ -1,5 +1,7 @@
 # `send --follow` sends a rotated dump again if it is edited, or lacks a late line (open)
 
+**Superseded:** [a followed file is now known by its hash](../following.md), and that entry names the present tests.
+
 **Found by:** an independent test of the fixes to `send --follow`.
 
 **How it showed:** A log's files began with the same 4 KiB. A second writer added one line to a rotation before gzip and one after, and the command was restarted. It sent 201 of 602 lines twice, and said nothing.

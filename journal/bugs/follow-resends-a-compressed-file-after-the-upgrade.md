@@ -1,5 +1,7 @@
 # After an upgrade, `send --follow` sent a file with long lines again
 
+**Superseded:** [a followed file is now known by its hash](../following.md), and that entry names the present tests.
+
 **Found by:** an independent test of the fix for long headers, which had caused it.
 
 **How it showed:** A file that had been sent and compressed was sent again at the next rotation: 240 links for 140 records.

@@ -1,5 +1,7 @@
 # `send --follow` sends an edited log again (open)
 
+**Superseded:** [a followed file is now known by its hash](../following.md), and that entry names the present tests.
+
 **Found by:** an independent test of the clients.
 
 **How it showed:** `sed -i` removed a line of the log while the command ran. 409 links were stored for 210 lines, and nothing was said.

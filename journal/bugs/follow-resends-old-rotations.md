@@ -1,5 +1,7 @@
 # `send --follow` sent old rotations again once their time had changed
 
+**Superseded:** [a followed file is now known by its hash](../following.md), and that entry names the present tests.
+
 **Found by:** an independent test of the clients.
 
 **How it showed:** Over 64 rotations were kept, and a script compressed the old ones, or `cp -r` moved the folder. Links that a cut had dropped were stored again, and nothing was said.

@@ -1,5 +1,7 @@
 # `send --follow` sent a neighbour's log as its own
 
+**Superseded:** [a followed file is now known by its hash](../following.md), and that entry names the present tests.
+
 **Found by:** an independent test of the fixes.
 
 **How it showed:** With logs fw1 and fw2 in one folder, rotated to `fw1.1.txt` or `fw1-DATE.txt`, each command also sent

@@ -1,5 +1,7 @@
 # `send --follow` sent a short file twice if it grew during a listing
 
+**Superseded:** [a followed file is now known by its hash](../following.md), and that entry names the present tests.
+
 **Found by:** `FollowModelTest`, a seeded model of writers, rotations and crashes, which also moves between any two looks at the folder.
 An independent test had once seen 212 lines twice, and could not repeat it.
 

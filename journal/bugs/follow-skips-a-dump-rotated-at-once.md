@@ -1,5 +1,7 @@
 # `send --follow` skipped a dump that was rotated as soon as it was written
 
+**Superseded:** [a followed file is now known by its hash](../following.md), and that entry names the present tests.
+
 **Found by:** an independent test of the fixes to `send --follow`.
 
 **How it showed:** A job wrote a sorted dump and ran logrotate at once, so the file came and went between two polls. Six of six such dumps were never sent, and nothing was said.

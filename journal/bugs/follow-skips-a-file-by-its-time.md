@@ -1,5 +1,7 @@
 # `send --follow` skipped a rotated file because of its time
 
+**Superseded:** [a followed file is now known by its hash](../following.md), and that entry names the present tests.
+
 **Found by:** `FollowModelTest`, a seeded model of writers, rotations and crashes, which also moves between any two looks at the folder.
 
 **How it showed:** About one run in ten lost lines in silence. On real processes, a missed file with the same time as the one before it was never sent.

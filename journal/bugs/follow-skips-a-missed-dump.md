@@ -1,5 +1,7 @@
 # `send --follow` skipped a missed file that began with the same records as another
 
+**Superseded:** [a followed file is now known by its hash](../following.md), and that entry names the present tests.
+
 **Found by:** the project's own record.
 
 **How it showed:** Sorted dumps were rotated by logrotate while the command was stopped or paused. About 2,800 of 7,700 records were never sent, and nothing was said.

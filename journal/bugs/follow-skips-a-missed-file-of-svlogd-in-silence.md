@@ -1,5 +1,7 @@
 # `send --follow` skipped a file that svlogd had rotated while it was down
 
+**Superseded:** [a followed file is now known by its hash](../following.md), and that entry names the present tests.
+
 **Found by:** an independent test of the fixes to the senders.
 
 **How it showed:** After two rotations of `current` to `@TAI64N.s`, 1,000 of 1,500 lines were saved. A first fix added a warning.

@@ -1,5 +1,7 @@
 # `send --follow` skipped a missed file under a CSV header of over 4 KiB
 
+**Superseded:** [a followed file is now known by its hash](../following.md), and that entry names the present tests.
+
 **Found by:** an independent test of the clients.
 
 **How it showed:** With 250 columns, the middle one of three files was never sent, and nothing was said.

@@ -1,5 +1,7 @@
 # `send --follow` skipped a rotated file that lay beside the log
 
+**Superseded:** [a followed file is now known by its hash](../following.md), and that entry names the present tests.
+
 **Found by:** an independent test of the fixes to the senders.
 
 **How it showed:** After two rotations while it was stopped, the middle file was never sent: if the files began with

@@ -1,5 +1,7 @@
 # `send --follow` skipped a whole file if the log was rotated twice while it was held up
 
+**Superseded:** [a followed file is now known by its hash](../following.md), and that entry names the present tests.
+
 **Found by:** an independent test of the senders.
 
 **How it showed:** During an outage of 25 s, the 400 links of the middle file were never sent, and nothing was

@@ -1,5 +1,7 @@
 # `send --follow` skipped missed files in silence if their suffixes differed in letters
 
+**Superseded:** [a followed file is now known by its hash](../following.md), and that entry names the present tests.
+
 **Found by:** an independent test of the fixes to the senders.
 
 **How it showed:** After rotations to `app.log-31Jan2027` and `app.log-01Feb2027`, 200 of 400 lines were saved, with no

@@ -1,5 +1,7 @@
 # After a restart, `send --follow` took a missed file for the copy of one that had only a header
 
+**Superseded:** [a followed file is now known by its hash](../following.md), and that entry names the present tests.
+
 **Found by:** an independent test of the fixes to the senders. One of those fixes had caused it.
 
 **How it showed:** 100 lines that came late to that file were never sent, or a short file was sent twice.

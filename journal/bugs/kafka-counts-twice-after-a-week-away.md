@@ -1,5 +1,7 @@
 # `kafka` counted messages twice after it had been away for over a week
 
+**Superseded:** [a Kafka group now begins only with `--init`](../kafka-init.md), and that entry names the present tests.
+
 **Found by:** an independent test of the senders. One case is open.
 
 **How it showed:** An open batch was sent again after the cluster's promise to know it had ended. Worse, Kafka forgets

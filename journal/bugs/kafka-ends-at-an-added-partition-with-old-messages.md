@@ -1,5 +1,7 @@
 # `kafka` ended at an added partition that had old messages
 
+**Superseded:** [a Kafka group now begins only with `--init`](../kafka-init.md), and that entry names the present tests.
+
 **Found by:** an independent test of the check for forgotten groups, which had caused it.
 
 **How it showed:** A running command ended with code 2 when its topic got a partition whose first message was dated over a week ago. It named the remedy, and nothing was lost.

@@ -1,5 +1,7 @@
 # A forgotten group of two members saved old messages again without asking
 
+**Superseded:** [a Kafka group now begins only with `--init`](../kafka-init.md), and that entry names the present tests.
+
 **Found by:** an independent test of the fix for added partitions, which had caused it.
 
 **How it showed:** One member refused a partition with old messages and ended. The other took it over and saved its 100 messages again.

@@ -1,5 +1,7 @@
 # `kafka` did not warn of a topic that was created again while it was stopped
 
+**Superseded:** [a Kafka group now begins only with `--init`](../kafka-init.md), and that entry names the present tests.
+
 **Found by:** an independent test of the clients.
 
 **How it showed:** It read the new topic, and said nothing of the old one's unread messages.
