@@ -118,6 +118,18 @@ class KafkaIT {
   }
 
   @Test
+  void logsGetTheSiteThatTheCommandStates() throws IOException {
+    String question = "{'_path':'dns','ts':1767225600,'id.orig_h':'10.0.0.5','query':'a.example'}";
+    broker.write(topic, 0, List.of(question.replace('\'', '"')));
+
+    join("only", directly(), "--format", "zeek", "--site", "oslo");
+
+    Await.until(
+        "the link", () -> cluster.client().group("domain:a.example"), found -> found.size() > 0);
+    assertThat(cluster.client().connected("host:oslo/10.0.0.5", "domain:a.example")).isTrue();
+  }
+
+  @Test
   void aPartitionThatIsAddedWithOldMessagesIsRead() throws IOException {
     write(10);
     Background member = join("only", directly(), "-Xmetadata.max.age.ms=500");
