@@ -125,6 +125,31 @@ class ConsoleDeskIT extends ConsoleFixture {
     assertThat(cut("after-lifting").dropped()).isEqualTo(1);
   }
 
+  @Test
+  void aLiftDoesNotUndoAHoldThatWasSetAgainWhileItWasOnItsWay() {
+    client.send(Request.put("/v1/holds/again", Map.of("keep", "false")));
+    open("#/holds");
+    browser.run(
+        """
+        const realFetch = window.fetch;
+        window.fetch = async (url, options) => {
+          if (options.method === "DELETE") {
+            window.fetch = realFetch;
+            const headers = { authorization: options.headers.authorization };
+            await realFetch(url, { method: "PUT", headers, body: '{"keep":"false"}' });
+          }
+          return realFetch(url, options);
+        };
+        """);
+
+    browser.click("[aria-label='Lift hold again']");
+    browser.click("#confirm");
+
+    browser.await(".refusal", "This was changed meanwhile");
+    assertThat(client.send(Request.get("/v1/holds/again")).status()).isEqualTo(200);
+    client.send(Request.delete("/v1/holds/again"));
+  }
+
   private Job cut(String id) {
     client.jobCut(id, "sensor == 'held'");
     return client.awaitCut(id, Client::hasEnded);
