@@ -2,7 +2,7 @@
 
 - **Decision:** each node keeps the newest committed round that it has seen. The controller's members vote for no log that lacks it, and a leader that lacks it refuses everything.
 - **Stands:** yes. [The safety argument](../docs/older-disks.md) describes the result.
-- **Evidence:** reasoned, and shown by fault tests. The cost was not measured.
+- **Evidence:** reasoned, and shown by fault tests.
 - **Repeat it:** `OlderDisksIT`, `FirstGrowthIT`, `OlderDisksTest`, and `bin/simulate 1 80`.
 
 ## The problem
@@ -23,6 +23,11 @@ witnesses, because they are heard only after the election, when the version numb
 | No vote until every node has been asked | After a power cut with one node lost, its six seconds would come before the election and not overlap it. So only the leader waits, and a witness that starts late stops the cluster without saving the good log. |
 | Sync the mark before acting on a reply | It adds two syncs to the main loop four times a second. An older mark is only a weaker witness, so a background thread writes it once a second. |
 | Under `trust-disk`, rebuild the controller from a witness's metadata | It would keep the lost holds. But the positions, checkpoints, watches and audit log are not in the metadata, and would contradict it. Not built. |
+
+## What it costs
+
+After a power cut from which one node does not return, the leader waits for that node. On six nodes that shared four busy cores, the first fresh answer came after 11.2 s in 0.2.1,
+and after 16.7 s with witnesses. That was one run of each, by hand. The effect on ingest was not measured.
 
 ## Wrong guesses
 

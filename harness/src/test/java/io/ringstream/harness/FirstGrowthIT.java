@@ -63,7 +63,12 @@ class FirstGrowthIT {
   @Test
   void aWaitingNodeGivesTheStatusButStoresNoSecret() throws IOException {
     String url = alone.config().security().url(listingBoth.config().members().getLast());
-    Script.run("status", "--dir", cluster.dir(), "--url", url).requireSuccess();
+    String trust = cluster.authority().map(file -> "--ca " + file).orElse("");
+    Command status =
+        Script.shell(
+            "RINGSTREAM_TOKEN=%s ringstream status --url %s %s"
+                .formatted(cluster.token(), url, trust));
+    assertThat(status.output()).contains("as node 1 sees it: 1 of 1 node up");
     // It asks for the jobs and the audit log once a second.
     Await.sleep(Duration.ofSeconds(3));
 
