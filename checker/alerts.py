@@ -30,6 +30,11 @@ def watches(events):
     return {event["path"].rpartition("/")[2]: event["request"] for event in events["watch"] if event["status"] == 200}
 
 
+def is_named(graph, name):
+    """A watch without targets sees muted links too."""
+    return any(graph.visible(graph.history.incident.get(original(name), ()), lambda _: True, True))
+
+
 def matching(graph, watches):
     """Returns the pairs of a watch and a name that match in this graph. Each watch lies within one copy."""
     pairs = set()
@@ -37,14 +42,14 @@ def matching(graph, watches):
         targets = {graph.root(original(name)) for name in watch.get("b", [])}
         roots = {name: graph.root(original(name)) for name in watch["a"]}
         pairs |= {(id, name) for name, root in roots.items()
-                  if root is not None and ("b" not in watch or root in targets)}
+                  if (root is not None and root in targets if "b" in watch else is_named(graph, name))}
     return pairs
 
 
 def check_truth(graph, alert, watches, findings):
     watch = watches.get(alert["watch"], {"a": []})
     is_watched = alert["a"] in watch["a"] and alert["b"] in watch.get("b", [None])
-    is_true = graph.connected(original(alert["a"]), original(alert["b"] or alert["a"]))
+    is_true = graph.connected(original(alert["a"]), original(alert["b"])) if alert["b"] else is_named(graph, alert["a"])
     findings.require("ALERTS_TRUE", is_watched and is_true, "a false alert", alert)
 
 

@@ -94,6 +94,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [Each cut carries the holds in force](holds.md) | Yes | Reasoned |
 | [Aging spares young links](minimum-age.md) | Yes | Reasoned |
 | [The controller polls the forest for watched names](watches.md) | Yes | Before and after |
+| [A watch without targets sees muted links](watches-see-muted-links.md) | Yes | Tests |
 | [The console's canvas grows as a tree](console.md) | Yes | Before and after |
 | [Every node has the tokens' hashes, under a lease](tokens.md) | Yes | Reasoned |
 | [BoringSSL handles TLS](tls.md) | Yes | Rivals |

@@ -28,6 +28,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WatchesIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
@@ -63,6 +65,39 @@ class WatchesIT {
         .extracting(Alert::a, Alert::b)
         .containsExactly(tuple(HOSTILE, "vault"), tuple(HOSTILE, "vault"));
     assertThat(alerts.getLast().watermark()).isStrictlyBetween(ended, endedAgain);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20_000})
+  void aMuteNeitherHidesNorRepeatsTheAlertsOfAWatchWithoutTargets(int otherNames) {
+    String id = "muted-" + otherNames;
+    List<String> names =
+        Stream.of("before", "earlier", "meanwhile", "cut").map(it -> id + it).toList();
+    var feed = new ArrayList<>(Indicators.unseen(otherNames).stream().map(it -> id + it).toList());
+    feed.addAll(names);
+    put(id, Map.of("a", names.subList(0, 1)));
+    client.save(line(id, names.get(0)) + line(id, names.get(1)));
+    awaitAlerts(id, 1);
+    client.send(Request.put("/v1/mutes/" + id, Map.of("where", "src == '" + id + "'")));
+    Await.until("the mute", () -> client.summary().mutes(), mutes -> mutes.contains(id));
+
+    put(id, Map.of("a", feed));
+    awaitAlerts(id, 2);
+    client.save(line(id, names.get(2)));
+    awaitAlerts(id, 3);
+    client.save(line(id, names.get(3)));
+    cut(id, "dst == '" + names.get(3) + "'");
+    assertThat(alertsOf(id)).extracting(Alert::a).isEqualTo(names);
+    cluster.restart(client.status().controlLeader());
+    client.save(line(id, names.get(3)));
+    assertThat(awaitAlerts(id, 5).getLast().a()).isEqualTo(names.get(3));
+
+    client.send(Request.delete("/v1/mutes/" + id));
+    Await.until("the mute's end", () -> client.summary().mutes(), List::isEmpty);
+    // Removing a watch waits for all the alerts that are due.
+    assertThat(client.send(Request.delete("/v1/watches/" + id)).status()).isEqualTo(200);
+    assertThat(alertsOf(id)).hasSize(5);
+    client.awaitHealthy();
   }
 
   @Test

@@ -161,6 +161,10 @@ final class WatchCoordinator implements WatchLog {
           "Watches have not been checked for %d s, because the ring gives no fresh answers. Their alerts will come late."
               .formatted(evaluator.stalledMillis() / 1_000));
     }
+    if (!state.watches().isEmpty() && evaluator.isReadingHistory()) {
+      warnings.add(
+          "The muted links are being searched for watched names. Until that ends, alerts about muted links come late, and cuts and mutes wait.");
+    }
     if (holdsUpAJob()) {
       warnings.add(
           "A job waits until the watches can be checked. If the ring cannot be repaired, remove all watches with --abandon-alerts: the job then goes ahead, and their alerts that are due are never raised.");

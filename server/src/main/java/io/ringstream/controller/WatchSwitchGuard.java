@@ -95,7 +95,8 @@ final class WatchSwitchGuard {
       return true;
     } else if (pendingState.freeze() != null) {
       barrier.check(pendingState.watches(), pendingState.ringWatermark());
-    } else if (barrier.beginAttempt(lagAtMost)) {
+    } else if (!barrier.readHistory(pendingState.watches(), pendingState.ringWatermark())
+        && barrier.beginAttempt(lagAtMost)) {
       pendingState.freezeRings(building);
     }
     return false;

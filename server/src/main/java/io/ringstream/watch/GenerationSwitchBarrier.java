@@ -58,6 +58,17 @@ public final class GenerationSwitchBarrier {
   }
 
   /**
+   * Goes on reading the muted links if a check is behind in them, and says whether one is. That can
+   * take minutes, so it is not done while questions wait for frozen rings.
+   */
+  public boolean readHistory(WatchState state, long watermark) {
+    if (next.isReadingHistory()) {
+      next.refresh(state, watermark);
+    }
+    return next.isReadingHistory() || evaluator.isReadingHistory();
+  }
+
+  /**
    * Whether the rings are to be frozen now. Their lag must leave half of the attempt for the check.
    * If it never does, the attempts get longer all the same.
    */

@@ -64,18 +64,22 @@ public record PackedNameList(byte[] utf8, int[] ends) {
     return low < size() && get(low).equals(name) ? low : -1;
   }
 
-  boolean containsAll(PackedNameList other) {
+  /** For each name, its index in the other list, or -1 if that lacks it. */
+  int[] indexesIn(PackedNameList other) {
+    int[] indexes = new int[size()];
     int at = 0;
-    for (int i = 0; i < other.size(); i++) {
-      String name = other.get(i);
-      while (at < size() && get(at).compareTo(name) < 0) {
+    for (int i = 0; i < indexes.length; i++) {
+      String name = get(i);
+      while (at < other.size() && other.get(at).compareTo(name) < 0) {
         at++;
       }
-      if (at == size() || !get(at).equals(name)) {
-        return false;
-      }
+      indexes[i] = at < other.size() && other.get(at).equals(name) ? at : -1;
     }
-    return true;
+    return indexes;
+  }
+
+  boolean containsAll(PackedNameList other) {
+    return Arrays.stream(other.indexesIn(this)).allMatch(index -> index >= 0);
   }
 
   @Override

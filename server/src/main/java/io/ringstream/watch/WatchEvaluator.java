@@ -38,6 +38,7 @@ public final class WatchEvaluator {
 
   private final WatchLog log;
   private final GroupLookup lookup;
+  private final MutedLinkSearch mutedLinks;
   private final EventLoop loop;
   private final InstantSource calendar;
   private Map<String, WatchMatcher> matchers = Map.of();
@@ -76,6 +77,7 @@ public final class WatchEvaluator {
   public WatchEvaluator(WatchLog log, GroupLookup lookup, EventLoop loop, InstantSource calendar) {
     this.log = log;
     this.lookup = lookup;
+    this.mutedLinks = new MutedLinkSearch(lookup);
     this.loop = loop;
     this.calendar = calendar;
     this.currentAtMillis = loop.nowMillis();
@@ -106,6 +108,11 @@ public final class WatchEvaluator {
   /** How long there has been something to check without any pass being completed. */
   public long stalledMillis() {
     return idle || isCurrent(log.view()) ? 0 : loop.nowMillis() - currentAtMillis;
+  }
+
+  /** Whether some names wait for the muted links to be read. */
+  public boolean isReadingHistory() {
+    return mutedLinks.isBehind();
   }
 
   /** Runs passes without a pause until one has all its answers at that watermark or beyond. */
@@ -178,7 +185,8 @@ public final class WatchEvaluator {
     lookingUp = new Started(view, pass);
     startedMillis = loop.nowMillis();
     loop.when(
-        pass.run(lookup, searched),
+        pass.run(lookup, searched)
+            .thenCompose(_ -> mutedLinks.complete(pass, view.state(), next.values())),
         _ -> lookedUp(view, pass, true),
         _ -> lookedUp(view, pass, false));
   }

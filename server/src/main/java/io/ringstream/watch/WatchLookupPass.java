@@ -33,6 +33,7 @@ final class WatchLookupPass {
   private final List<Label> labels = new ArrayList<>();
   private final Map<Label, Integer> slotsOfGroups = new HashMap<>();
   private final BitSet known = new BitSet();
+  private final BitSet inDoubt = new BitSet();
 
   /** The slots that have yet to be sent round the ring. */
   private final BitSet forRing = new BitSet();
@@ -115,6 +116,24 @@ final class WatchLookupPass {
     return known.get(slot) ? labels.get(slot) : null;
   }
 
+  long generation() {
+    return generation;
+  }
+
+  /** A muted link has that slot's name, which then counts as a group of its own. */
+  void noteInLinks(int slot) {
+    known.set(slot);
+  }
+
+  /** The forest lacks that slot's name, but not all muted links have been read yet. */
+  void noteInDoubt(int slot) {
+    inDoubt.set(slot);
+  }
+
+  boolean isInDoubt(int slot) {
+    return inDoubt.get(slot);
+  }
+
   long lowestWatermark() {
     return lowest;
   }
@@ -123,9 +142,9 @@ final class WatchLookupPass {
     return highest;
   }
 
-  /** Whether all answers describe the same graph. */
+  /** Whether every name has an answer, and all describe the same graph. */
   boolean isAtOneWatermark() {
-    return lowest == highest;
+    return lowest == highest && inDoubt.isEmpty();
   }
 
   /** Whether all labels are of the same graph, so that unequal ones mean different groups. */
@@ -180,7 +199,7 @@ final class WatchLookupPass {
     }
   }
 
-  private void noteWatermark(long watermark) {
+  void noteWatermark(long watermark) {
     lowest = Math.min(lowest, watermark);
     highest = Math.max(highest, watermark);
   }

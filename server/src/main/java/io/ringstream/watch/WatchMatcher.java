@@ -50,6 +50,11 @@ final class WatchMatcher {
    */
   record Findings(int[] matched, int[] targets, int[] ended) {}
 
+  /** Takes a name's index, and the slot of its answer. */
+  interface SlotVisitor {
+    void visit(int name, int slot);
+  }
+
   /** For each name of a list, its fingerprint, or its group's label once it is an entity. */
   private static final class Tracked {
     final Label[] labels;
@@ -97,6 +102,17 @@ final class WatchMatcher {
 
   long revision() {
     return revision;
+  }
+
+  boolean hasTargets() {
+    return targets != null;
+  }
+
+  /** Visits the names of that pass that it has not found. */
+  void forEachUnknown(WatchLookupPass pass, SlotVisitor visitor) {
+    asked.stream()
+        .filter(name -> pass.group(names.slots[name]) == null)
+        .forEach(name -> visitor.visit(name, names.slots[name]));
   }
 
   boolean isFor(StoredWatch watch, long wantedGeneration) {
@@ -152,7 +168,8 @@ final class WatchMatcher {
       Label before = names.known.get(i) ? names.labels[i] : null;
       Label group = names.learn(i, pass);
       boolean keptLabel = group != null && group.equals(before);
-      boolean isExact = group == null || pass.hasComparableLabels();
+      boolean isExact =
+          group == null ? !pass.isInDoubt(names.slots[i]) : pass.hasComparableLabels();
       if (group != null && (targets == null || targetsByGroup.containsKey(group))) {
         unmatched.clear(i);
         if (!alerted.get(i)) {

@@ -18,11 +18,13 @@ import io.ringstream.platform.raft.ManualLog;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.Author;
 import io.ringstream.watch.GroupLookup;
+import io.ringstream.watch.IdentifiedNames;
 import io.ringstream.watch.PackedNameList;
 import io.ringstream.watch.WatchEnvironment;
 import io.ringstream.watch.WatchLists;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -123,6 +125,17 @@ class WatchCoordinatorTest implements CommitBatcher.Listener, GroupLookup {
   public CompletableFuture<Sightings> search(
       long generation, List<Label> names, SearchedStages earlier) {
     return failedFuture(RpcException.declined("the ring is full"));
+  }
+
+  @Override
+  public boolean hasMutes(long generation) {
+    return false;
+  }
+
+  @Override
+  public CompletableFuture<LinkSightings> searchLinks(
+      long generation, IdentifiedNames list, BitSet wanted, long[] from) {
+    throw new AssertionError("there is no mute");
   }
 
   @Override

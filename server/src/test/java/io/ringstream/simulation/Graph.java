@@ -58,6 +58,12 @@ final class Graph {
     return groups.getOrDefault(entity, Set.of());
   }
 
+  /** Whether any link names it, muted or not. */
+  boolean names(String entity) {
+    return groups.containsKey(entity)
+        || links.stream().anyMatch(link -> link.src().equals(entity) || link.dst().equals(entity));
+  }
+
   boolean has(Link link) {
     return unmuted.contains(link);
   }

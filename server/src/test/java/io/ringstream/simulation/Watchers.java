@@ -75,7 +75,9 @@ final class Watchers {
       assertThat(watch.a()).contains(alert.a());
       if (watch.b() == null) {
         assertThat(alert.b()).isNull();
-        assertThat(group).as("the group of %s", alert).isNotEmpty();
+        assertThat(matches(watch, alert.a(), alert.watermark()))
+            .as("a link for %s", alert)
+            .isTrue();
       } else {
         assertThat(watch.b()).contains(alert.b());
         assertThat(group).as("the group of %s", alert).contains(alert.b());
@@ -265,6 +267,8 @@ final class Watchers {
 
   private boolean matches(Watch.Definition watch, String name, long watermark) {
     Set<String> group = oracle.at(watermark).groupOf(name);
-    return watch.b() == null ? !group.isEmpty() : watch.b().stream().anyMatch(group::contains);
+    return watch.b() == null
+        ? oracle.at(watermark).names(name)
+        : watch.b().stream().anyMatch(group::contains);
   }
 }

@@ -160,7 +160,7 @@ final class Alerts {
         watch != null
             && watch.a().contains(alert.a())
             && (alert.b() == null
-                ? watch.b().isEmpty() && groups.root(a) != Groups.UNKNOWN
+                ? watch.b().isEmpty() && groups.isNamed(a)
                 : watch.b().contains(alert.b()) && groups.connected(a, workload.entity(alert.b())));
     verdict.require(holds, ALERTS_ARE_TRUE, alert);
     verdict.require(
@@ -192,8 +192,9 @@ final class Alerts {
           for (String name : watch.a()) {
             int root = groups.root(workload.entity(name));
             if (watch.acceptedNanos() <= acceptedByNanos
-                && root != Groups.UNKNOWN
-                && (targets.isEmpty() || targets.contains(root))) {
+                && (targets.isEmpty()
+                    ? groups.isNamed(workload.entity(name))
+                    : root != Groups.UNKNOWN && targets.contains(root))) {
               found.add(List.of(id, name));
             }
           }

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +36,7 @@ final class Graph {
   private long links;
 
   /** What one batch adds. {@code ends} holds pairs of entities that may be news. */
-  private record Gain(int[] ends, int links, long[] droppedBy, List<Link> cited) {}
+  private record Gain(int[] ends, int[] mutedEnds, int links, long[] droppedBy, List<Link> cited) {}
 
   Graph(Workload workload, Acks acks, List<Effect> effects, Evidence evidence) {
     this.workload = workload;
@@ -119,11 +120,16 @@ final class Graph {
     Batch batch = workload.batch(index);
     int[] ends = new int[2 * batch.size()];
     int endsUsed = 0;
+    IntStream.Builder mutedEnds = IntStream.builder();
     long[] dropped = new long[effects.size()];
     var cited = new ArrayList<Link>();
     for (int row = 0; row < batch.size(); row++) {
       int tags = rules.tags(batch, row, acks.watermark(index), dropped);
-      if (tags == Rules.DROPPED || rules.isMuted(batch, row, tags)) {
+      if (tags == Rules.DROPPED) {
+        continue;
+      }
+      if (rules.isMuted(batch, row, tags)) {
+        mutedEnds.add(batch.src()[row]).add(batch.dst()[row]);
         continue;
       }
       if (evidence.mayBeCited(batch, row)) {
@@ -135,7 +141,8 @@ final class Graph {
       }
     }
     int kept = batch.size() - (int) Arrays.stream(dropped).sum();
-    return new Gain(Arrays.copyOf(ends, endsUsed), kept, dropped, cited);
+    return new Gain(
+        Arrays.copyOf(ends, endsUsed), mutedEnds.build().toArray(), kept, dropped, cited);
   }
 
   private void store(int index, StoredLinks into) {
@@ -153,6 +160,7 @@ final class Graph {
     for (int i = 0; i < gain.ends().length; i += 2) {
       groups.join(gain.ends()[i], gain.ends()[i + 1]);
     }
+    Arrays.stream(gain.mutedEnds()).forEach(groups::noteInMutedLink);
     links += gain.links();
     Arrays.setAll(droppedBy, i -> droppedBy[i] + gain.droppedBy()[i]);
     citedLinks.addAll(gain.cited());

@@ -4,6 +4,7 @@ import io.ringstream.harness.workload.Batch;
 import io.ringstream.harness.workload.Dice;
 import io.ringstream.harness.workload.Workload;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** A textbook union-find, at twelve bytes an entity. Many may read it while nobody joins. */
 public final class Groups {
@@ -15,6 +16,7 @@ public final class Groups {
   /** For a root, the sum of its members' hashes, which tells one set of members from another. */
   private final long[] membership;
 
+  private final BitSet inMutedLinks = new BitSet();
   private long entities;
   private long count;
   private long largest;
@@ -38,6 +40,7 @@ public final class Groups {
 
   void clear() {
     Arrays.fill(cells, 0);
+    inMutedLinks.clear();
     entities = count = largest = 0;
   }
 
@@ -65,6 +68,15 @@ public final class Groups {
       at = cells[at] - 1;
     }
     return at;
+  }
+
+  void noteInMutedLink(int entity) {
+    inMutedLinks.set(entity);
+  }
+
+  /** Whether any link names it, muted or not. */
+  boolean isNamed(int entity) {
+    return root(entity) != UNKNOWN || (entity != UNKNOWN && inMutedLinks.get(entity));
   }
 
   boolean connected(int a, int b) {

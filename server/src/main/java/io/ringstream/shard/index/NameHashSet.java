@@ -7,6 +7,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -79,6 +80,13 @@ public final class NameHashSet {
       rehash();
     }
     return number;
+  }
+
+  /** A new set of the names that have those numbers. */
+  public NameHashSet only(BitSet numbers) {
+    var some = new NameHashSet(seed);
+    numbers.stream().forEach(number -> some.add(bytes, start(number), end(number)));
+    return some;
   }
 
   /** For each word of a dictionary, its number here, or {@link #ABSENT}. */

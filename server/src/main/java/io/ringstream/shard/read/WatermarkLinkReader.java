@@ -22,6 +22,9 @@ import java.util.List;
 /** One replica's links as they were at one watermark: with its cuts, tags and mutes applied. */
 public final class WatermarkLinkReader {
   private final MetadataCache metadataCache;
+  private final ClusterMetadata metadata;
+  private final int shard;
+  private final ShardStateMachine replica;
   private final long watermark;
   private final long seed;
   private final ReadFilter rules;
@@ -49,14 +52,35 @@ public final class WatermarkLinkReader {
       int shard,
       ShardStateMachine replica,
       long watermark) {
+    this(metadataCache, metadata, shard, replica, watermark, 0);
+  }
+
+  private WatermarkLinkReader(
+      MetadataCache metadataCache,
+      ClusterMetadata metadata,
+      int shard,
+      ShardStateMachine replica,
+      long watermark,
+      int leastJobs) {
+    this.metadata = metadata;
+    this.shard = shard;
+    this.replica = replica;
     this.metadataCache = metadataCache;
     this.watermark = watermark;
     seed = seedOf(metadata);
     rules =
         new ReadFilter(
-            metadata, shard, metadata.jobsInEffectAt(watermark), replica.purgedThrough());
+            metadata,
+            shard,
+            Math.max(leastJobs, metadata.jobsInEffectAt(watermark)),
+            replica.purgedThrough());
     store = replica.store();
     index = replica.index();
+  }
+
+  /** The same links as they will be once that many jobs have taken effect. */
+  public WatermarkLinkReader after(int jobs) {
+    return new WatermarkLinkReader(metadataCache, metadata, shard, replica, watermark, jobs);
   }
 
   /** A secret that all nodes share, for hashing names. */

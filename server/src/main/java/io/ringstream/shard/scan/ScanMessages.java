@@ -5,6 +5,7 @@ import io.ringstream.api.Link;
 import io.ringstream.model.HeapSize;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.predicate.Formula;
+import io.ringstream.watch.IdentifiedNames;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -143,6 +144,26 @@ public final class ScanMessages {
    */
   public record FoundNames(
       List<String> names, List<String> unverified, boolean finished, byte @Nullable [] endKey) {}
+
+  /**
+   * Asks which of some names the links from a position on have. Without the list, it is refused as
+   * not found if the node was last sent another.
+   *
+   * @param jobsThrough the links are read as after these jobs, of which the last may still run
+   * @param wanted a bit for each name of the list that is asked about
+   */
+  public record FindWatchedNames(
+      Scope scope,
+      Budget budget,
+      int jobsThrough,
+      long from,
+      String listId,
+      @Nullable IdentifiedNames list,
+      long[] wanted)
+      implements Scan<FoundWatchedNames> {}
+
+  /** No link before the position {@code reached} has any other of the wanted names. */
+  public record FoundWatchedNames(long[] found, long reached) {}
 
   /** Asks for the names with the most distinct neighbours in a sample of the links. */
   public record FindHubs(Scope scope, Budget budget, int limit) implements Scan<FoundHubs> {}

@@ -13,6 +13,7 @@ import io.ringstream.shard.scan.ScanMessages.Expand;
 import io.ringstream.shard.scan.ScanMessages.FindHubs;
 import io.ringstream.shard.scan.ScanMessages.FindLinks;
 import io.ringstream.shard.scan.ScanMessages.FindNames;
+import io.ringstream.shard.scan.ScanMessages.FindWatchedNames;
 import io.ringstream.shard.scan.ScanMessages.MeasureHubs;
 import io.ringstream.shard.scan.ScanMessages.Scan;
 import java.io.UncheckedIOException;
@@ -49,6 +50,7 @@ public final class ScanService {
     serve(FindNames.class, FindNamesTask::new);
     serve(FindHubs.class, FindHubsTask::new);
     serve(MeasureHubs.class, MeasureHubsTask::new);
+    serve(FindWatchedNames.class, new WatchedNameScans()::task);
   }
 
   private <R, Q extends Scan<R>> void serve(
