@@ -34,12 +34,13 @@ A state of 0.2.1 has only the two samples. They find each file once more, and th
   unfinished copies and late writers still need rules.
 - **That times of modification could go.** They remain as a lower bound, for a log that has sent nothing and for numbers that count up.
 
-The model found four faults in the first version. The rarest showed in 2 of 10,000 runs.
+The model found five faults in the first version. The rarest showed in 2 of 10,000 runs.
 
 1. A copy was passed over because a destroyed line had made the log newer than its copy.
 2. A file without a hash was known as "the one before", which was another file once its neighbour had been closed or had become a copy.
 3. A log that was emptied and refilled with the same last 4 KiB looked untouched, since the listing had changed earlier, at the copy.
 4. In that same case, the copy was read both as a file of its own and as the rest of the log.
+5. The fix for the third compared the log with its copy only when the log's size changed, so a refill of the same size lost an unread copy.
 
 ## What it costs
 

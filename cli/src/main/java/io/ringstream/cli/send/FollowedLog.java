@@ -115,6 +115,9 @@ final class FollowedLog implements AutoCloseable {
       throw LostPlace.unreadable(file.path(), damage).asFailure(places().getLast());
     }
     byte[] bytes = file.peek(maxBytes);
+    if (bytes.length > 0) {
+      listing.forgetComparison();
+    }
     boolean isSound =
         bytes.length > 0 && (status instanceof Status.Lost || isMatched()) && file.isIntact();
     return isSound ? bytes : new byte[0];

@@ -58,6 +58,11 @@ final class Listing implements AutoCloseable {
     return endsWithCopyOfLog;
   }
 
+  /** Makes the next check compare the log with its copy, even if the log's size is the same. */
+  void forgetComparison() {
+    comparedLogBytes = -1;
+  }
+
   boolean isCurrent() throws IOException {
     Optional<Listed> logNow = source.log();
     List<Listed> now = join(source.listNames(), logNow);

@@ -3,6 +3,7 @@ package io.ringstream.cli.send;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,6 +90,16 @@ class AlikeFilesTest extends FollowedLogFixture {
     write(SAME + "e f\n");
 
     assertThat(read()).hasSize(2001);
+  }
+
+  @Test
+  void unreadDumpIsSentFromItsCopyThoughTheNextHasTheSameLengthAndEnd() throws IOException {
+    write("c d\n" + SAME);
+    stamp(Files.copy(path, dir.resolve("log.1")));
+    log.poll();
+    stamp(Files.writeString(path, "e f\n" + SAME));
+
+    assertThat(Iterables.concat(read(), read())).hasSize(4002).contains("c d", "e f");
   }
 
   @Test
