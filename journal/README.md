@@ -92,7 +92,9 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [The Kafka consumer commits a batch before it sends it](shippers.md) | Yes | Tests |
 | [Our own code evaluates CEL predicates](predicates.md) | Yes | Rivals |
 | [Each cut carries the holds in force](holds.md) | Yes | Reasoned |
-| [Aging spares young links](minimum-age.md) | Yes | Reasoned |
+| [Aging spares young links](minimum-age.md) | Partly | Reasoned |
+| [Aging trims the largest senders](aging-by-sender.md) | Yes | Before and after |
+| [A dry run can be continued until it is exact](exact-counts.md) | Yes | Before and after |
 | [The controller polls the forest for watched names](watches.md) | Yes | Before and after |
 | [A watch without targets sees muted links](watches-see-muted-links.md) | Yes | Tests |
 | [The console's canvas grows as a tree](console.md) | Yes | Before and after |

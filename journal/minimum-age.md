@@ -1,9 +1,9 @@
 # A minimum age for aging
 
 - **Decision:** each cut that aging orders spares links whose `time` or `received` is under seven days old.
-- **Stands:** yes.
+- **Stands:** partly. The age must now be stated, and [aging by sender](aging-by-sender.md) has replaced the rule for floods.
 - **Evidence:** reasoned, from one reproduced attack.
-- **Repeat it:** `MinimumAgeTest`, and `PoliciesIT`.
+- **Repeat it:** `AgingPlannerTest`, and `PoliciesIT`.
 
 ## The problem
 

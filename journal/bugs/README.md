@@ -224,13 +224,13 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [A cluster of one that restarts waits for a second node that died while joining (open)](sole-node-waits-for-a-dead-joiner.md)
 - [A hold that no longer compiled made every backup unrestorable](accepted-hold-makes-every-backup-unrestorable.md)
 - [The 409 for a failed tagging with `now` advised an order that was itself refused](advice-for-a-failed-tagging-with-now-is-refused.md)
-- [Aging cannot thin links that share one time (open)](aging-cannot-thin-links-that-share-one-time.md)
+- [Aging cannot thin links that share one time](aging-cannot-thin-links-that-share-one-time.md)
 - [After a history with gaps, aging saw no flood and deleted that history](aging-misses-a-flood-after-a-weekly-history.md)
 - [Aging deleted history for a flood that was backdated, huge, or short after a long history](aging-misses-backdated-huge-and-short-floods.md)
-- [A flood that was backdated over an import made aging delete half of that import (partly open)](flood-backdated-over-an-import.md)
+- [A flood that was backdated over an import made aging delete half of that import](flood-backdated-over-an-import.md)
 - [On a sampled store, aging missed a small history and deleted it for a flood](aging-misses-a-history-between-its-slices.md)
 - [Aging took a steady stream for a flood after a gap in the history, and missed a flood after a short history](aging-stops-after-a-lifted-hold-or-an-outage.md)
-- [After a restore, a few links that cuts had spared make aging take a steady stream for a flood (open)](aging-stops-after-a-restore-of-spared-links.md)
+- [After a restore, a few links that cuts had spared make aging take a steady stream for a flood](aging-stops-after-a-restore-of-spared-links.md)
 - [A flood that was dated over the held days passed for a backlog, and aging deleted the history](young-flood-passes-for-a-backlog.md)
 - [Aging took a steady stream for a flood, if a regular cut thinned the older links](aging-takes-a-steady-stream-for-a-flood-if-noise-is-cut-earlier.md)
 - [Nodes that all return at new addresses never find each other](all-nodes-at-new-addresses-never-find-each-other.md)

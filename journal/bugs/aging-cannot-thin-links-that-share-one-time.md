@@ -1,5 +1,7 @@
 # Aging cannot thin links that share one time (open)
 
+**Superseded** by [aging by sender](../aging-by-sender.md), which names the present tests.
+
 - **Found by:** the project's own review
 - **How it showed:** A disk is full of an import whose links all have the same time. Aging warns, and cuts nothing.
 - **Cause:** Aging drops the oldest links, and none of these is older than another.

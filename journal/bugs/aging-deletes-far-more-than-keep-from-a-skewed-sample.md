@@ -1,5 +1,7 @@
 # Aging with a keep of 0.5 left 15%, because its sample saw only the newest links
 
+**Superseded** by [aging by sender](../aging-by-sender.md), which names the present tests.
+
 - **Found by:** an independent test of deletion
 - **How it showed:** On a shard of 309 slices, a dry run of the newer half said 98%, and aging deleted over 80% of the links.
 - **Cause:** The sample stepped through the slices by a fixed prime, which is -2 modulo 309. Aging trusted the sample, and its cut

@@ -1,5 +1,7 @@
 # After a history with gaps, aging saw no flood and deleted that history
 
+**Superseded** by [aging by sender](../aging-by-sender.md), which names the present tests.
+
 **Found by:** independent tests of [the fix for outages](aging-stops-after-a-lifted-hold-or-an-outage.md).
 
 **How it showed:** Ten weekly runs of 1,000 links were followed by 50,000 in five days. Aging left none of the history. The same happened after two runs, and after one import and a pause.

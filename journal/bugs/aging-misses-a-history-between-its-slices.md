@@ -1,5 +1,7 @@
 # On a sampled store, aging missed a small history and deleted it for a flood
 
+**Superseded** by [aging by sender](../aging-by-sender.md), which names the present tests.
+
 - **Found by:** reading the code, during [an earlier fix](aging-misses-backdated-huge-and-short-floods.md)
 - **How it showed:** A real node had 4,800 links of 24 days, a flood of 5 million, and a slow hold that made each count a sample. Aging ordered a cut of the whole history. It now warns and cuts nothing.
 - **Cause:** A count may read as few as 16 slices of a shard, and saw only their days. A history of several percent can lie between them. If one slice did hit it, that slice passed for one very busy day, which explained a flood of several days.

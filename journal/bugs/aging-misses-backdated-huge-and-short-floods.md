@@ -1,5 +1,7 @@
 # Aging deleted history for a flood that was backdated, huge, or short after a long history
 
+**Superseded** by [aging by sender](../aging-by-sender.md), which names the present tests.
+
 - **Found by:** independent reviews of [the rule for floods](flood-past-the-minimum-age-costs-the-history.md)
 - **How it showed:** Beside 25 days of history, a flood ten times as large and dated over those days cost half of them, and one 200 times as large cost all. After a year, a flood of 23% of the links passed.
 - **Cause:** Periods were compared only by the dates that senders choose. A history of under 1% was too small for the sample, and no period was shorter than a twentieth of the history.

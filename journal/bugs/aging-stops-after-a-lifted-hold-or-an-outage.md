@@ -1,5 +1,7 @@
 # Aging took a steady stream for a flood after a gap in the history, and missed a flood after a short history
 
+**Superseded** by [aging by sender](../aging-by-sender.md), which names the present tests.
+
 - **Found by:** an independent test of [the rule for floods](flood-past-the-minimum-age-costs-the-history.md)
 - **How it showed:** After an outage of ten days, or once a hold on one old day was lifted, aging warned of a flood and cut nothing. No release had that. And twelve days after a flood that had
   only three days before it, aging dropped those.

@@ -1,5 +1,7 @@
 # Aging took a steady stream for a flood, if a regular cut thinned the older links
 
+**Superseded** by [aging by sender](../aging-by-sender.md), which names the present tests.
+
 - **Found by:** an independent test of the fixes for deletion
 - **How it showed:** Four fifths of the links were lookups, which a cut dropped after a week. Aging warned of a flood, and never cut.
 - **Cause:** [The test for a flood](flood-makes-aging-delete-all-real-history.md) took the surviving old links for all that had arrived.

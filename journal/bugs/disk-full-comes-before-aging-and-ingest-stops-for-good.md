@@ -1,5 +1,7 @@
 # A large batch gets `disk_full` long before aging's threshold, and nothing warns
 
+**Superseded** by [aging by sender](../aging-by-sender.md), which names the present tests.
+
 **Found by** an independent test of [the fix for full disks](burst-into-a-filling-disk-stops-all-answers.md), which caused it.
 
 **How it showed.** With disks of 600 MB at 58%, a batch of 200,000 links was refused at every try. Aging, set to 85%, never ran, and the status was healthy.

@@ -1,5 +1,7 @@
 # After a cut of noise, a flood made aging delete all old history
 
+**Superseded** by [aging by sender](../aging-by-sender.md), which names the present tests.
+
 **Found by:** an independent test of the fixes for deletion.
 
 **How it showed:** Nine tenths of a stream had been cut. A sensor then sent three times the stored links, and aging left none of 4,500 old ones.

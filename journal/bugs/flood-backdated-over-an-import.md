@@ -1,5 +1,7 @@
 # A flood that was backdated over an import made aging delete half of that import (partly open)
 
+**Superseded** by [aging by sender](../aging-by-sender.md), which names the present tests.
+
 - **Found by:** a review of [the rule for backdated floods](aging-misses-backdated-huge-and-short-floods.md)
 - **How it showed:** 25 days of history were imported. A day later, ten times as many links came with the same dates. Aging dropped the older half of both.
 - **Cause:** A link counted as backdated only if it was dated into the time in which earlier links had *arrived*. An import arrives at once.

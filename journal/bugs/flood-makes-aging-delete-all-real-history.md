@@ -1,5 +1,7 @@
 # A flood made aging delete all real history that was past the minimum age
 
+**Superseded** by [aging by sender](../aging-by-sender.md), which names the present tests.
+
 - **Found by:** the project's own review, and shown by an independent test of deletion
 - **How it showed:** With 10,000 real links and a flood of 120,000, aging left under 10 real links and all of the flood.
 - **Cause:** Aging aimed at a share of all links, and took it from those that were old enough.

@@ -1,5 +1,7 @@
 # A flood that had outlasted the minimum age made aging delete the history before it
 
+**Superseded** by [aging by sender](../aging-by-sender.md), which names the present tests.
+
 - **Found by:** the review of [the first fix for floods](flood-makes-aging-delete-all-real-history.md)
 - **How it showed:** With 125 real links and a flood of 1,200 that was eight days old, aging dropped all real links. With a minimum age of 0, any flood did that.
 - **Cause:** Only links under the minimum age could count as a flood.

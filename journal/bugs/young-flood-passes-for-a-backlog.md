@@ -1,5 +1,7 @@
 # A flood that was dated over the held days passed for a backlog, and aging deleted the history
 
+**Superseded** by [aging by sender](../aging-by-sender.md), which names the present tests.
+
 - **Found by:** an independent test of [the changed rule for floods](aging-misses-backdated-huge-and-short-floods.md). No release had that change.
 - **How it showed:** A hold kept the newer half of a live stream. One sender sent a third of all links at once, dated evenly over the held days. Aging dropped all the history that it could, and did not warn.
 - **Cause:** `AgingSample.date` took young links for a backlog if they were dated after those that aging may drop, and counted them by their time. So the flood got the tolerance of the whole held period.

@@ -56,6 +56,7 @@ class PolicyRunnerTest {
   private static final Policy SCHEDULE = new Policy.Schedule("false", 2);
 
   private JobService service;
+  private Instant ownClock = Instant.ofEpochMilli(NOW_MILLIS);
   private boolean clocksAgree = true;
   private Usage usage = new Usage(9, 100, 100, 0.95, false, false);
   private final ManualEventLoop loop = new ManualEventLoop();
@@ -81,6 +82,17 @@ class PolicyRunnerTest {
     assertThat(peers.waiting(SubmitJob.class).getFirst().spec().predicate())
         .contains("flood", "00:00:00.070Z")
         .doesNotContain("office");
+  }
+
+  @Test
+  void theRetentionGoesByTheClustersTimeAndNotByThisNodesClock() {
+    ownClock = ownClock.plus(Duration.ofDays(8));
+    run(withPolicy(new Policy.Aging(0.8, 0.5, List.of(), 3L), 0));
+
+    assertThat(nextCut())
+        .startsWith(
+            "time < timestamp(\"%s\") && received < timestamp(\"%1$s\") &&"
+                .formatted(Instant.ofEpochMilli(NOW_MILLIS - 3_000)));
   }
 
   @Test
@@ -250,7 +262,7 @@ class PolicyRunnerTest {
         Configs.of("c", 0, TestMetadata.members(1), data, Duration.ZERO, Duration.ZERO);
     var endpoint = new LoopRpc(peers, loop);
     var control = new ControllerClient(config, endpoint, metadataCache);
-    var calendar = new ClusterClock(InstantSource.fixed(Instant.ofEpochMilli(NOW_MILLIS)), () -> 0);
+    var calendar = new ClusterClock(InstantSource.fixed(ownClock), () -> 0);
     calendar.adopt(new ClusterTime(NOW_MILLIS, clocksAgree));
     service = new JobService(endpoint, loop, metadataCache, control, calendar);
     var runner =
