@@ -2,6 +2,7 @@ package io.ringstream.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,13 +39,15 @@ class IngestCreditsTest {
   }
 
   @Test
-  @ExpectedToFail("After a change of the controller, a slow ring falls too far behind to answer")
+  @ExpectedToFail(
+      value = "After a change of the controller, a slow ring falls too far behind to answer",
+      withExceptions = KnownBug.class)
   void aSlowRingNeverLagsForLongerThanAQuestionWaits() {
     long ringPerSecond = 25_000;
     for (int second = 0; second < 30; second++) {
       run(1, 100_000, ringPerSecond);
 
-      assertThat((saved - fed) * 1_000 / ringPerSecond).isLessThan(4_500);
+      KnownBug.showsIn(() -> assertThat((saved - fed) * 1_000 / ringPerSecond).isLessThan(4_500));
     }
   }
 

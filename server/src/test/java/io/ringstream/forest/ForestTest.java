@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
+import io.ringstream.KnownBug;
 import io.ringstream.api.Link;
 import io.ringstream.forest.journal.JournalIndex;
 import io.ringstream.forest.journal.JournalOffset;
@@ -87,7 +88,9 @@ class ForestTest {
   }
 
   @Test
-  @ExpectedToFail("A path goes along the whole of a chain that grew at one end, whatever its limit")
+  @ExpectedToFail(
+      value = "A path goes along the whole of a chain that grew at one end, whatever its limit",
+      withExceptions = KnownBug.class)
   void theFirstLinkOfALongChainIsFoundWithoutWalkingAllOfIt() throws Exception {
     int length = 20_000;
     try (var forest = new Forest(2 * length)) {
@@ -115,7 +118,7 @@ class ForestTest {
       new MemberAndPathReader(0, counting, (JournalIndex) field(stage, "journalContents"))
           .path(0, length, 1);
 
-      assertThat(steps).hasValueLessThan(length / 10);
+      KnownBug.showsIn(() -> assertThat(steps).hasValueLessThan(length / 10));
     }
   }
 

@@ -3,6 +3,7 @@ package io.ringstream.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.ringstream.KnownBug;
 import io.ringstream.gateway.admission.GatewayFixture;
 import io.ringstream.gateway.admission.GatewayLimits;
 import java.time.Duration;
@@ -15,7 +16,9 @@ class LateReplyTest extends GatewayFixture {
   private static final long REPLY_MILLIS = 200;
 
   @Test
-  @ExpectedToFail("the timer of a reply's deadline needs the thread that is being held up")
+  @ExpectedToFail(
+      value = "the timer of a reply's deadline needs the thread that is being held up",
+      withExceptions = KnownBug.class)
   void aReplyKeepsItsDeadlineWhileTheGatewaysThreadDoesNotRun() throws Exception {
     start(new GatewayLimits(1 << 20, 40, 10, 2, NEVER_MILLIS, REPLY_MILLIS));
     cluster.gate =
@@ -30,7 +33,9 @@ class LateReplyTest extends GatewayFixture {
 
     connect().head("GET /v1/summary").read();
 
-    assertThat(Duration.ofNanos(System.nanoTime() - askedNanos))
-        .isLessThan(Duration.ofMillis(5 * REPLY_MILLIS));
+    KnownBug.showsIn(
+        () ->
+            assertThat(Duration.ofNanos(System.nanoTime() - askedNanos))
+                .isLessThan(Duration.ofMillis(5 * REPLY_MILLIS)));
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
+import io.ringstream.KnownBug;
 import io.ringstream.metadata.ArchiveLog.Entry;
 import io.ringstream.platform.rpc.RpcException;
 import java.io.IOException;
@@ -74,7 +75,9 @@ class ArchiveLogTest {
 
   /** Every record that is read is copied to the heap, so the allocation shows how much was. */
   @Test
-  @ExpectedToFail("The history of jobs is read whole at each start")
+  @ExpectedToFail(
+      value = "The history of jobs is read whole at each start",
+      withExceptions = KnownBug.class)
   void openingALongLogDoesNotReadAllOfIt() {
     List<Entry> history = entries(1, 200);
     new ArchiveLog(folder).append(0, history);
@@ -83,8 +86,10 @@ class ArchiveLogTest {
 
     var reopened = new ArchiveLog(folder);
 
-    assertThat(threads.getCurrentThreadAllocatedBytes() - before)
-        .isLessThan(history.stream().mapToLong(entry -> entry.bytes().length).sum());
+    KnownBug.showsIn(
+        () ->
+            assertThat(threads.getCurrentThreadAllocatedBytes() - before)
+                .isLessThan(history.stream().mapToLong(entry -> entry.bytes().length).sum()));
     assertThat(reopened.last()).isEqualTo(200);
   }
 

@@ -2,6 +2,7 @@ package io.ringstream.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.metadata.ClusterId;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.node.check.DataFolderChecker;
@@ -32,19 +33,21 @@ class UncheckedFilesTest {
   }
 
   @Test
-  @ExpectedToFail("A folder without that file passes for one of an earlier release")
+  @ExpectedToFail(
+      value = "A folder without that file passes for one of an earlier release",
+      withExceptions = KnownBug.class)
   void soIsOneThatIsMissing() throws IOException {
     Files.delete(data.resolve(ClusterId.FILE));
 
-    assertReported(ClusterId.FILE);
+    KnownBug.showsIn(() -> assertReported(ClusterId.FILE));
   }
 
   @Test
-  @ExpectedToFail("The last time is not checked")
+  @ExpectedToFail(value = "The last time is not checked", withExceptions = KnownBug.class)
   void soIsALastTimeThatIsCutShort() throws IOException {
     Files.writeString(data.resolve(LastTimeFile.NAME), "0000000176");
 
-    assertReported(LastTimeFile.NAME);
+    KnownBug.showsIn(() -> assertReported(LastTimeFile.NAME));
   }
 
   private void assertReported(String name) throws IOException {

@@ -3,6 +3,7 @@ package io.ringstream.shard;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Job;
 import io.ringstream.api.Link;
 import io.ringstream.forest.ForestTotals;
@@ -195,7 +196,9 @@ class ReplicaMaintenanceTest {
 
   /** A reader gives way over 16 times in such a chunk. */
   @Test
-  @ExpectedToFail("The purge of a costly cut rewrites a whole segment in one turn")
+  @ExpectedToFail(
+      value = "The purge of a costly cut rewrites a whole segment in one turn",
+      withExceptions = KnownBug.class)
   void otherWorkGoesOnWhileACostlyCutIsPurged() {
     var link = new Link("a", "b", Instant.EPOCH, "s", List.of());
     machine.store().append(Chunks.pack(Collections.nCopies(Chunk.MAX_LINKS, link)));
@@ -210,7 +213,7 @@ class ReplicaMaintenanceTest {
 
     purgeAfter(Job.Kind.CUT, Chunk.MAX_LINKS);
 
-    assertThat(turns).hasValueGreaterThan(16);
+    KnownBug.showsIn(() -> assertThat(turns).hasValueGreaterThan(16));
   }
 
   private void countTurnsUntilPurged(AtomicInteger turns) {

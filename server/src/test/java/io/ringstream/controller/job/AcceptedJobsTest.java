@@ -3,7 +3,9 @@ package io.ringstream.controller.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Job;
+import io.ringstream.api.Refusal;
 import io.ringstream.api.Secrets;
 import io.ringstream.api.Token;
 import io.ringstream.controller.AccessTokenUpdater;
@@ -70,12 +72,15 @@ class AcceptedJobsTest extends JobQueueFixture {
   }
 
   @Test
-  @ExpectedToFail("With a member away, cuts are refused once their copies of the holds take 8 MiB")
+  @ExpectedToFail(
+      value = "With a member away, cuts are refused once their copies of the holds take 8 MiB",
+      withExceptions = KnownBug.class)
   void cutsUnderLongHoldsGoOnHoweverLongAMemberIsAway() {
     var holds =
         new Formula.OneOf(new StringExpr.Field(StringExpr.Name.SRC), List.of("x".repeat(100_000)));
     for (int number = 1; number <= 100; number++) {
-      place(cut("c" + number, "true").sparing(holds));
+      var next = cut("c" + number, "true").sparing(holds);
+      KnownBug.showsAs(Refusal.class, () -> place(next));
       end("c" + number, DONE);
     }
 

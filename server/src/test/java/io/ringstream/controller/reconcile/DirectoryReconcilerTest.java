@@ -2,6 +2,7 @@ package io.ringstream.controller.reconcile;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Status;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.NodeLiveness;
@@ -135,12 +136,13 @@ class DirectoryReconcilerTest {
 
   @Test
   @ExpectedToFail(
-      "a full ring retires a stage that has one copy, so one lost disk forces a rebuild")
+      value = "a full ring retires a stage that has one copy, so one lost disk forces a rebuild",
+      withExceptions = KnownBug.class)
   void noStageRetiresWithOneCopy() {
     growTheRingToItsLimit();
     report(5, 0, 0);
 
-    assertThat(reconcile().retired()).isEqualTo(2);
+    KnownBug.showsIn(() -> assertThat(reconcile().retired()).isEqualTo(2));
   }
 
   private DirectoryAssignment reconcile() {

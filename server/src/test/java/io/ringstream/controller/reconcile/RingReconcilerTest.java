@@ -2,6 +2,7 @@ package io.ringstream.controller.reconcile;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Status;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.ControllerState;
@@ -73,7 +74,9 @@ class RingReconcilerTest {
   }
 
   @Test
-  @ExpectedToFail("a node with little bandwidth is not marked as slow, so it keeps its leaderships")
+  @ExpectedToFail(
+      value = "a node with little bandwidth is not marked as slow, so it keeps its leaderships",
+      withExceptions = KnownBug.class)
   void aNodeWhoseMessagesAreTooSlowForEveryPeerIsMarked() {
     var detector = new SlowNodeDetector(liveness, () -> nowMillis);
     for (int second = 0; second < 60; second++, nowMillis += 1_000) {
@@ -81,7 +84,7 @@ class RingReconcilerTest {
       liveness.suspectSlowLink(3, second % 3);
       detector.reconcile(pendingState);
     }
-    assertThat(pendingState.metadata().isSlow(3)).isTrue();
+    KnownBug.showsIn(() -> assertThat(pendingState.metadata().isSlow(3)).isTrue());
   }
 
   private void beat() {

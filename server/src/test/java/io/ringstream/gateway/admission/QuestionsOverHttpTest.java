@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Job.Kind;
 import io.ringstream.api.Policy;
@@ -89,7 +90,8 @@ class QuestionsOverHttpTest extends GatewayFixture {
     assertInvalid(wire.call("PUT /v1/cuts/c", "{\"drop\":\"true\",\"dry_run\":true}"), "dry_run");
     assertInvalid(wire.call("PUT /v1/cuts/.c", "{\"drop\":\"true\"}"), "id");
     assertInvalid(
-        wire.call("PUT /v1/policies/p", "{\"kind\":\"aging\",\"keep\":0.5}"), "threshold");
+        wire.call("PUT /v1/policies/p", "{\"kind\":\"aging\",\"keep\":0.5,\"min_age_seconds\":60}"),
+        "threshold");
     assertInvalid(
         wire.call("POST /v1/lookup", "{\"entities\":[\"a\",\"\\ud800\"]}"), "entities[1]");
     assertInvalid(wire.call("POST /v1/lookup", lookupOf(10_001)), "entities");
@@ -158,14 +160,16 @@ class QuestionsOverHttpTest extends GatewayFixture {
   }
 
   @Test
-  @ExpectedToFail("A client that closes its sending half is taken to have hung up")
+  @ExpectedToFail(
+      value = "A client that closes its sending half is taken to have hung up",
+      withExceptions = KnownBug.class)
   void aClientThatHasClosedItsSendingHalfGetsItsReply() throws IOException {
     cluster.gate = new CompletableFuture<>();
     wire.head("GET /v1/summary").shutdownOutput();
     // The answer must come well after the gateway has seen the end of the stream.
     cluster.gate = cluster.gate.completeOnTimeout(null, 4, TimeUnit.SECONDS);
     try {
-      assertThat(wire.read().status()).isEqualTo(200);
+      KnownBug.showsAs(IOException.class, () -> assertThat(wire.read().status()).isEqualTo(200));
     } finally {
       cluster.gate.complete(null);
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.ingest.format.BodyFormat;
@@ -25,14 +26,18 @@ class ParseTimerTest {
       new ParseTimer(() -> leftMillis, 4_500, () -> isRepeat, () -> cpuMillis * 1_000_000);
 
   @Test
-  @ExpectedToFail("A body that a busy node cannot parse in time never gets a final refusal")
+  @ExpectedToFail(
+      value = "A body that a busy node cannot parse in time never gets a final refusal",
+      withExceptions = KnownBug.class)
   void aBodyThatIsTooSlowAgainOnHalfACoreIsRefusedForGood() {
     isRepeat = true;
     leftMillis = 0;
     cpuMillis = 2_250;
 
-    assertThat(catchThrowableOfType(Refusal.class, timer::requireTimeLeft).code())
-        .isEqualTo(Code.TOO_LARGE);
+    KnownBug.showsIn(
+        () ->
+            assertThat(catchThrowableOfType(Refusal.class, timer::requireTimeLeft).code())
+                .isEqualTo(Code.TOO_LARGE));
   }
 
   @ParameterizedTest

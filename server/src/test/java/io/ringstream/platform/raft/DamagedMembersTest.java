@@ -4,6 +4,7 @@ import static io.ringstream.platform.raft.InProcessGroup.FOUNDERS;
 import static io.ringstream.platform.raft.InProcessGroup.await;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.KnownBug;
 import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.raft.RaftMessages.AskVote;
 import io.ringstream.platform.raft.RaftMessages.Rejoin;
@@ -61,8 +62,13 @@ class DamagedMembersTest {
   }
 
   @Test
-  @ExpectedToFail("The file of a log's members has no checksum")
+  @ExpectedToFail(
+      value = "The file of a log's members has no checksum",
+      withExceptions = KnownBug.class)
   void theDamageIsFound() {
-    assertThatThrownBy(() -> LogRecovery.plan(own, false)).isInstanceOf(CorruptFileException.class);
+    KnownBug.showsIn(
+        () ->
+            assertThatThrownBy(() -> LogRecovery.plan(own, false))
+                .isInstanceOf(CorruptFileException.class));
   }
 }

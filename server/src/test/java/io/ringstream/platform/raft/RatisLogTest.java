@@ -3,6 +3,7 @@ package io.ringstream.platform.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.KnownBug;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
@@ -106,7 +107,7 @@ class RatisLogTest {
   }
 
   @Test
-  @ExpectedToFail("The scrub does not read the vote")
+  @ExpectedToFail(value = "The scrub does not read the vote", withExceptions = KnownBug.class)
   void aScrubFindsAFlippedBitInTheVote() throws IOException {
     append(3, 1_000);
     Path vote = RaftLogVerifier.foldersIn(folder).getFirst().resolve(RaftLogVerifier.VOTE);
@@ -117,11 +118,13 @@ class RatisLogTest {
 
     log.scrub();
 
-    assertThat(Files.readAllBytes(vote)).isEqualTo(sound);
+    KnownBug.showsIn(() -> assertThat(Files.readAllBytes(vote)).isEqualTo(sound));
   }
 
   @Test
-  @ExpectedToFail("A mark that lacks its last bytes passes for one that does not name its inode")
+  @ExpectedToFail(
+      value = "A mark that lacks its last bytes passes for one that does not name its inode",
+      withExceptions = KnownBug.class)
   void checkFindsThatTheMarkIsCutShort() throws IOException {
     append(3, 1_000);
     Path own = RaftLogVerifier.foldersIn(folder).getFirst();
@@ -129,7 +132,7 @@ class RatisLogTest {
       mark.truncate(mark.size() - 3);
     }
 
-    assertThat(LogRecovery.plan(own, true).repairable()).isNotEmpty();
+    KnownBug.showsIn(() -> assertThat(LogRecovery.plan(own, true).repairable()).isNotEmpty());
   }
 
   @Test

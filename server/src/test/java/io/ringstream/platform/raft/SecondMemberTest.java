@@ -3,6 +3,7 @@ package io.ringstream.platform.raft;
 import static io.ringstream.platform.raft.InProcessGroup.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.raft.RaftMessages.AskVote;
 import io.ringstream.platform.raft.RaftMessages.RaftCall;
@@ -103,23 +104,27 @@ class SecondMemberTest {
   }
 
   @Test
-  @ExpectedToFail("A cluster of one that restarts waits for a second node that never joined")
+  @ExpectedToFail(
+      value = "A cluster of one that restarts waits for a second node that never joined",
+      withExceptions = KnownBug.class)
   void withoutAWitnessTheFirstGoesOnThoughTheSecondDiedBeforeItJoined() {
     group.stop(0);
     group.stop(1);
 
-    assertThat(group.taker(0, List.of(1)).opens(null)).isTrue();
+    KnownBug.showsIn(() -> assertThat(group.taker(0, List.of(1)).opens(null)).isTrue());
   }
 
   /** The placement then names both as members, while the log names one. */
   @Test
-  @ExpectedToFail("A shard of one that restarts waits for a dead joiner that is being replaced")
+  @ExpectedToFail(
+      value = "A shard of one that restarts waits for a dead joiner that is being replaced",
+      withExceptions = KnownBug.class)
   void withAWitnessTheFirstGoesOnThoughTheSecondIsBeingReplaced() throws Exception {
     LogEntryId floor = group.append(FIRST, "second ");
     group.stop(0);
     group.stop(1);
 
-    assertThat(group.taker(0, BOTH, List.of(2)).opens(floor)).isTrue();
+    KnownBug.showsIn(() -> assertThat(group.taker(0, BOTH, List.of(2)).opens(floor)).isTrue());
     group.append(FIRST, "third");
   }
 

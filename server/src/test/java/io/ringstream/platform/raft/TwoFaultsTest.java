@@ -3,6 +3,7 @@ package io.ringstream.platform.raft;
 import static io.ringstream.platform.raft.InProcessGroup.FOUNDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.platform.raft.RaftMessages.RaftCall;
 import io.ringstream.platform.rpc.RpcRequest;
 import java.nio.file.Path;
@@ -19,7 +20,9 @@ class TwoFaultsTest {
   private static final long SEVERAL_ELECTIONS_MILLIS = 4_000;
 
   @Test
-  @ExpectedToFail("a controller of three waits for the operator after a loss and a restart")
+  @ExpectedToFail(
+      value = "a controller of three waits for the operator after a loss and a restart",
+      withExceptions = KnownBug.class)
   void theControllerGoesOnAfterALossAndARestart(@TempDir Path folder) throws Exception {
     try (var group = new InProcessGroup(folder)) {
       group.found();
@@ -28,7 +31,7 @@ class TwoFaultsTest {
       group.open(1, RecoveryEpoch.ONLY);
       Thread.sleep(SEVERAL_ELECTIONS_MILLIS);
 
-      assertThat(group.log(1).isCaughtUp()).isTrue();
+      KnownBug.showsIn(() -> assertThat(group.log(1).isCaughtUp()).isTrue());
     }
   }
 
@@ -55,7 +58,9 @@ class TwoFaultsTest {
   }
 
   @Test
-  @ExpectedToFail("a shard's last replica cannot serve links that only the two lost ones had")
+  @ExpectedToFail(
+      value = "a shard's last replica cannot serve links that only the two lost ones had",
+      withExceptions = KnownBug.class)
   void theLastMemberServesWhatTheOtherTwoAcknowledged(@TempDir Path folder) throws Exception {
     try (var group = new InProcessGroup(folder)) {
       group.found();
@@ -66,7 +71,7 @@ class TwoFaultsTest {
       group.log(last).commitThrough(acknowledged);
       Thread.sleep(500);
 
-      assertThat(group.text(last)).isEqualTo("first second");
+      KnownBug.showsIn(() -> assertThat(group.text(last)).isEqualTo("first second"));
     }
   }
 

@@ -2,6 +2,7 @@ package io.ringstream.query.links;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Answer;
 import io.ringstream.api.Link;
 import io.ringstream.metadata.MetadataCache;
@@ -297,7 +298,9 @@ class TightBudgetTest {
   }
 
   @Test
-  @ExpectedToFail("A search gives no names while much of a shard is not indexed")
+  @ExpectedToFail(
+      value = "A search gives no names while much of a shard is not indexed",
+      withExceptions = KnownBug.class)
   void aSearchGivesSomeNamesWhileTheIndexIsFarBehind() {
     List<Link> burst = Collections.nCopies(4_000, new Link("x", "y", Instant.EPOCH, "", List.of()));
     IntStream.range(0, 70).forEach(_ -> shards.append(1, burst));
@@ -306,7 +309,7 @@ class TightBudgetTest {
     Answer.Search found =
         await(new NameSearch(context(2_000, 2 << 20), "10.0.", 5).find(_ -> null, true));
 
-    assertThat(found.entities()).isNotEmpty();
+    KnownBug.showsIn(() -> assertThat(found.entities()).isNotEmpty());
   }
 
   @Test

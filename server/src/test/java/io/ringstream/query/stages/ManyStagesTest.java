@@ -2,6 +2,7 @@ package io.ringstream.query.stages;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Link;
 import java.io.IOException;
 import java.time.Instant;
@@ -14,7 +15,7 @@ class ManyStagesTest {
   @Test
   @ExpectedToFail(
       value = "Members, trees and paths visit the stages that they cross one after another",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aPageOfAGroupThatGrewInEveryStageTakesFewerVisitsThanThereAreStages() throws IOException {
     List<Link> star =
         IntStream.range(0, 200)
@@ -24,7 +25,7 @@ class ManyStagesTest {
       ring.await(
           new GroupMemberLister(ring.queryContext(), "hub", 1_000, false).first(ring.sight("hub")));
 
-      assertThat(ring.visits).isLessThan(ring.stages());
+      KnownBug.showsIn(() -> assertThat(ring.visits).isLessThan(ring.stages()));
     }
   }
 }

@@ -2,6 +2,7 @@ package io.ringstream.shard.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Link;
 import io.ringstream.model.Batch;
 import io.ringstream.model.Chunks;
@@ -94,7 +95,9 @@ class MergedBatchesTest {
   }
 
   @Test
-  @ExpectedToFail("The count of links ever saved includes the empty batches of earlier releases")
+  @ExpectedToFail(
+      value = "The count of links ever saved includes the empty batches of earlier releases",
+      withExceptions = KnownBug.class)
   void soDoesOneFromBeforeTheUpgrade() {
     apply(List.of(batch("a", 2)));
     var empty = new BatchFragment(0, 0, true, new Batch.Origin("b", 0, 0), List.of());
@@ -106,7 +109,7 @@ class MergedBatchesTest {
 
     machine.open(Arrays.copyOfRange(snapshot, frameBytes, snapshot.length));
 
-    assertThat(machine.emptyBatches()).containsExactly(2);
+    KnownBug.showsIn(() -> assertThat(machine.emptyBatches()).containsExactly(2));
   }
 
   @Test
