@@ -92,7 +92,8 @@ The README lists [those that are still open](../../README.md#known-issues).
 
 ## Recovery
 
-- [A cut takes a disk's last byte for its journals (open)](cut-takes-the-last-byte-for-its-journals.md)
+- [A killed `local restart` leaves a node that no later command finds](killed-restart-leaves-a-node-that-nothing-finds.md)
+- [A cut takes a disk's last byte for its journals](cut-takes-the-last-byte-for-its-journals.md)
 - [After an upgrade, the larger reserve for a cut can stop answers](upgrade-with-the-larger-reserve-stops-answers.md)
 - [A cut did not fit on a disk that only the cluster had filled](ordinary-cut-fails-on-a-disk-that-the-cluster-filled.md)
 - [A follower without room asked for a snapshot only once](follower-short-of-room-asks-for-a-snapshot-only-once.md)
@@ -438,7 +439,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [A batch on a resumed TLS 1.2 session was cut off without a reply](resumed-tls-1.2-upload-is-cut-off.md)
 - [A tagging that had failed under 0.2.0, and had been retired, stopped no later cut](retired-tagging-of-0.2.0-stops-no-cut.md)
 - [A returning node fills its own small disk, stops, and cannot start](returning-node-fills-its-own-small-disk-and-cannot-start.md)
-- [A returning node with a large gap can still fill its own disk (open)](returning-node-with-a-gap-still-fills-its-disk.md)
+- [A returning node with a large gap can still fill its own disk](returning-node-with-a-gap-still-fills-its-disk.md)
 - [A second `token rotate` ended the secret that all sensors used](rotating-again-ends-the-secret-in-use.md)
 - [`scrub-every = 0s` kept a cut from being purged](scrub-every-zero-stops-purges.md)
 - [The scrub does not read votes, and `check` misses damage to three small files (open)](scrub-and-check-miss-damage-to-small-files.md)

@@ -8,6 +8,6 @@ In five such fills under load, on three nodes, ingest and answers went on each t
 **Cause.** A node must write its vote, its log and the metadata before it acts on them, and a failed write may have left half of one. So any failed write stops it.
 
 **Fix.** None. A node that stayed up could acknowledge nothing, and while it reports a full disk its shards take no links, so the cluster is better off without it.
-A file of ballast would not help, because the other program takes what it frees. Give each node a volume of its own.
+[A ballast file](../disk-ledger.md) now lets the node start again, unless the other program takes that room too. Give each node a volume of its own.
 
-**Test.** `FullDiskTest` is expected to fail.
+**Test.** `SmallDiskIT.aNodeStartsWithoutAFreeByteAndTakesLinksOnceThereIsRoom`.

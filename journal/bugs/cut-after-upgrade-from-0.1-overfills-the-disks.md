@@ -1,5 +1,7 @@
 # After an upgrade from 0.1, a cut filled the disks
 
+[One ledger on each node](../disk-ledger.md) has since replaced part of this fix.
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** Three nodes of 0.1 had disks of 400 MB, 60% full. After the upgrade the forest did not fit, and the status said that answers would be back by themselves.

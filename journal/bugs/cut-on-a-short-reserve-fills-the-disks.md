@@ -1,5 +1,7 @@
 # A cut filled disks whose reserve something else had used
 
+[One ledger on each node](../disk-ledger.md) has since replaced part of this fix.
+
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** Three disks of 500 MB were 40% used, and other files brought them to 80%. The status advised a cut. Within 9 s that cut had stopped all three nodes, and they stopped again at each start.

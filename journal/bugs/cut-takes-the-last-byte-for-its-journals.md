@@ -6,6 +6,6 @@
 
 **Cause.** By reading, only the directory's files of a job's forest stop at the margin. The journals of its ring do not, and a job fails for lack of room only after it has sealed a stage.
 
-**Fix.** None yet: **this is open.** A job could fail at once if a disk lacks the room for its first stages. That must still let a small store be cut.
+**Fix.** A job's journals and exports reserve from [the node's ledger](../disk-ledger.md), and the job fails at the first refusal.
 
-**Test.** `JobSchedulerTest.aCutFailsIfADiskHasNoRoomForItsJournals` is expected to fail.
+**Test.** `SmallDiskIT.aCutWithoutRoomFailsAndFitsOnceTheRoomThatItNamedIsFree`.

@@ -1,5 +1,7 @@
 # One node dies, and the repair fills the other nodes' disks until they stop too
 
+[One ledger on each node](../disk-ledger.md) has since replaced part of this fix.
+
 **Found by** an independent test of recovery.
 
 **How it showed.** Four nodes had disks at 78%, and one died. Each survivor was given a fourth replica, and copied it until the disk had no byte left.

@@ -1,5 +1,7 @@
 # A returning node fills its own small disk, stops, and cannot start
 
+[One ledger on each node](../disk-ledger.md) has since replaced part of this fix.
+
 **Found by** an independent check of clients' records under faults.
 
 **How it showed.** Three nodes had disks of 150 MB. One was killed at 50%, and the others filled to 90%. Back again, it reached the last byte within seconds, and further starts failed.
