@@ -314,6 +314,14 @@ public final class Ringstream implements AutoCloseable {
     return cuts().place(id, Map.of("drop", drop, "max_dropped", maxDropped));
   }
 
+  /** The same, but refused with {@code CONFLICT} if the holds have changed since the dry run. */
+  public Job cut(String id, String drop, long maxDropped, DryRun counted) {
+    return cuts()
+        .place(
+            id,
+            Map.of("drop", drop, "max_dropped", maxDropped, "dry_run_cursor", counted.cursor()));
+  }
+
   public Holds holds() {
     return call(get("/v1/holds"), Holds.class);
   }

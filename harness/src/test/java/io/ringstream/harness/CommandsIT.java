@@ -45,7 +45,11 @@ class CommandsIT {
     assertThat(ok("ringstream members a1 2>/dev/null").lines())
         .containsExactlyInAnyOrder("a1", "a2", "a3");
     assertThat(ok("ringstream path a3 a1"))
-        .containsSubsequence("a3", "seen by tap  tagged t", "a2", "a1");
+        .containsSubsequence("a3", "<-", "seen by tap  tagged t", "a2", "<-", "a1")
+        .doesNotContain("->");
+    assertThat(ok("ringstream path a1 a3"))
+        .containsSubsequence("a1", "->", "a2", "->", "a3")
+        .doesNotContain("<-");
     assertThat(ok("ringstream status")).contains("Healthy", "builder");
   }
 

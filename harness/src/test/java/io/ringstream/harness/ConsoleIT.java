@@ -215,7 +215,7 @@ class ConsoleIT extends ConsoleFixture {
 
     browser.await("[data-order='cut/tidy']", "5 dropped");
     assertThat(client.group("c:a").size()).isEqualTo(3);
-    assertThat(client.cuts().getFirst().maxDropped()).isEqualTo(105);
+    assertThat(client.cuts().getFirst().maxDropped()).isEqualTo(5);
   }
 
   @Test

@@ -118,24 +118,49 @@ public final class JobService implements ClusterApi.Jobs {
   @Override
   public CompletableFuture<Job> placeLimitedCut(
       String id, String drop, long maxDropped, Author author) {
+    return limitedCut(id, drop, maxDropped, author).thenCompose(spec -> submit(spec, author, null));
+  }
+
+  @Override
+  public CompletableFuture<Job> placeCountedCut(
+      String id, String drop, long maxDropped, String cursor, Author author) {
+    return limitedCut(id, drop, maxDropped, author)
+        .thenCompose(spec -> onceMoreIfBehind(() -> submitCounted(spec, cursor, author)));
+  }
+
+  private CompletableFuture<JobSpec> limitedCut(
+      String id, String drop, long maxDropped, Author author) {
     long now = calendar.millis();
     return predicates
         .compileNow(drop, now, author.name())
-        .thenCompose(
+        .thenApply(
             formula ->
-                submit(
-                    new JobSpec(
-                        Job.Kind.CUT,
-                        id,
-                        drop,
-                        formula,
-                        null,
-                        author.name(),
-                        now,
-                        null,
-                        maxDropped),
-                    author,
-                    null));
+                new JobSpec(
+                    Job.Kind.CUT, id, drop, formula, null, author.name(), now, null, maxDropped));
+  }
+
+  /** Once the holds have changed, only the repetition of an accepted order may go on. */
+  private CompletableFuture<Job> submitCounted(JobSpec spec, String cursor, Author author) {
+    return controller
+        .call(new ListHolds(), TIMEOUT_MILLIS)
+        .thenApply(HoldList::holds)
+        .thenCompose(
+            holds ->
+                counter.countedUnder(holds, spec.predicate(), cursor)
+                    ? submitUnder(holds, spec, author, null)
+                    : requireOrderedBefore(spec)
+                        .thenCompose(_ -> submitUnder(holds, spec, author, null)));
+  }
+
+  private CompletableFuture<Job> requireOrderedBefore(JobSpec spec) {
+    return find(spec.kind(), spec.id())
+        .exceptionallyCompose(
+            failure ->
+                failedFuture(
+                    RpcException.cause(failure) instanceof Refusal refusal
+                            && refusal.code() == Code.NOT_FOUND
+                        ? LinkCounter.holdsChanged()
+                        : failure));
   }
 
   /** Submits a policy's cut. The controller refuses it if the grounds for it have gone. */
@@ -155,24 +180,34 @@ public final class JobService implements ClusterApi.Jobs {
   private CompletableFuture<Job> submit(
       JobSpec spec, Author author, @Nullable PolicyDecision decision) {
     return onceMoreIfBehind(
-        () -> {
-          Map<String, StoredHold> holds =
-              spec.kind() == Job.Kind.CUT ? metadataCache.metadata().holds() : Map.of();
-          return predicates
-              .compileHolds(holds, null, spec.atMillis())
-              .thenCompose(
-                  held ->
-                      one(
-                          spec.kind(),
-                          spec.id(),
-                          earlier ->
-                              new SubmitJob(
-                                  spec.sparing(held.orElse(null)),
-                                  StoredHold.predicates(holds),
-                                  earlier,
-                                  author,
-                                  decision)));
-        });
+        () ->
+            submitUnder(
+                spec.kind() == Job.Kind.CUT ? metadataCache.metadata().holds() : Map.of(),
+                spec,
+                author,
+                decision));
+  }
+
+  /** The controller accepts a new cut only if exactly these holds are in force. */
+  private CompletableFuture<Job> submitUnder(
+      Map<String, StoredHold> holds,
+      JobSpec spec,
+      Author author,
+      @Nullable PolicyDecision decision) {
+    return predicates
+        .compileHolds(holds, null, spec.atMillis())
+        .thenCompose(
+            held ->
+                one(
+                    spec.kind(),
+                    spec.id(),
+                    earlier ->
+                        new SubmitJob(
+                            spec.sparing(held.orElse(null)),
+                            StoredHold.predicates(holds),
+                            earlier,
+                            author,
+                            decision)));
   }
 
   /**

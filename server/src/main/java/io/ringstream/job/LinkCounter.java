@@ -75,18 +75,14 @@ final class LinkCounter {
       ReadResponse present,
       Map<String, StoredHold> holds) {
     ClusterMetadata metadata = metadataCache.metadata();
-    var signer = new CursorSigner(metadata.key(), "dry run " + predicate);
-    long holdsHash =
-        new NameHasher(metadata.key())
-            .of(new TreeMap<>(StoredHold.predicates(holds)).toString())
-            .low();
+    CursorSigner signer = signer(predicate);
+    long holdsHash = hash(holds);
     DryRunCursor earlier =
         cursor == null
             ? DryRunCursor.empty(nowMillis, holdsHash)
             : DryRunCursor.decode(signer.open(cursor).array());
     if (earlier.holdsHash() != holdsHash) {
-      throw new Refusal(
-          Code.CONFLICT, "The holds have changed since the count began: count again.");
+      throw holdsChanged();
     }
     if (metadata.cutAfter(earlier.watermark()).isPresent()) {
       earlier = DryRunCursor.empty(earlier.nowMillis(), holdsHash);
@@ -97,6 +93,25 @@ final class LinkCounter {
             question -> takeTurn(question, from.shards(), from.watermark(), from.metadataVersion()))
         .thenApply(replies -> from.advancedTo(tallies(replies)))
         .thenApply(reached -> reached.describe(signer.close(reached.encode())));
+  }
+
+  /** Whether the dry run that gave the cursor counted under exactly these holds. */
+  boolean countedUnder(Map<String, StoredHold> holds, String predicate, String cursor) {
+    return DryRunCursor.decode(signer(predicate).open(cursor).array()).holdsHash() == hash(holds);
+  }
+
+  static Refusal holdsChanged() {
+    return new Refusal(Code.CONFLICT, "The holds have changed since the count began: count again.");
+  }
+
+  private CursorSigner signer(String predicate) {
+    return new CursorSigner(metadataCache.metadata().key(), "dry run " + predicate);
+  }
+
+  private long hash(Map<String, StoredHold> holds) {
+    return new NameHasher(metadataCache.metadata().key())
+        .of(new TreeMap<>(StoredHold.predicates(holds)).toString())
+        .low();
   }
 
   /**

@@ -172,6 +172,10 @@ public interface ClusterApi {
     /** Submits a cut that fails if it would drop more than {@code maxDropped} links. */
     CompletableFuture<Job> placeLimitedCut(String id, String drop, long maxDropped, Author author);
 
+    /** The same, but refused if the holds have changed since the dry run that gave the cursor. */
+    CompletableFuture<Job> placeCountedCut(
+        String id, String drop, long maxDropped, String cursor, Author author);
+
     /** Finds a job. For a mute that is being lifted or has been, it returns the unmute. */
     CompletableFuture<Job> find(Job.Kind kind, String id);
 

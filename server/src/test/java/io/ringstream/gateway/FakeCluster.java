@@ -360,6 +360,12 @@ public final class FakeCluster
   }
 
   @Override
+  public CompletableFuture<Job> placeCountedCut(
+      String id, String drop, long maxDropped, String cursor, Author author) {
+    return answer(done(Job.Kind.CUT, id), "placeCountedCut", id, drop, maxDropped, cursor);
+  }
+
+  @Override
   public CompletableFuture<Job> placeLimitedCut(
       String id, String drop, long maxDropped, Author author) {
     return answer(done(Job.Kind.CUT, id), "placeLimitedCut", id, drop, maxDropped, author.name());

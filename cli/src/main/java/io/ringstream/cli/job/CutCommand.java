@@ -80,7 +80,9 @@ public final class CutCommand extends JobCommand {
           cluster,
           Job.Kind.CUT,
           (id, drop) ->
-              finalLimit == null ? cluster.cut(id, drop) : cluster.cut(id, drop, finalLimit));
+              finalLimit == null
+                  ? cluster.cut(id, drop)
+                  : cluster.cut(id, drop, finalLimit, dryRun));
     }
   }
 

@@ -17,7 +17,8 @@ import picocli.CommandLine.Parameters;
     name = "path",
     description = {
       "Show why two entities are connected.",
-      "It is a shortest chain of stored links, unless it says that it may not be."
+      "It is a shortest chain of stored links, unless it says that it may not be.",
+      "A link marked -> goes from the name above it to the name below, and <- the other way."
     })
 public final class PathCommand extends LinkQuestion {
   @Parameters(index = "0", paramLabel = "A", description = "Where the chain starts.")
@@ -59,8 +60,9 @@ public final class PathCommand extends LinkQuestion {
     String here = a;
     terminal.print(here);
     for (Link link : chain.links()) {
-      here = link.src().equals(here) ? link.dst() : link.src();
-      terminal.print("  |  " + evidence(link));
+      boolean isForward = link.src().equals(here);
+      here = isForward ? link.dst() : link.src();
+      terminal.print((isForward ? "  |  ->  " : "  |  <-  ") + evidence(link));
       terminal.print(here);
     }
     if (chain.truncated()) {

@@ -37,13 +37,18 @@ public final class JobEndpoints {
   }
 
   public CompletableFuture<Job> cut(AdmittedRequest call) {
-    JsonBody body = call.json().only("drop", "max_dropped");
+    JsonBody body = call.json().only("drop", "max_dropped", "dry_run_cursor");
     String drop = body.text("drop");
-    if (!body.has("max_dropped")) {
+    if (!body.has("max_dropped") && !body.has("dry_run_cursor")) {
       return cluster.jobs().place(Kind.CUT, call.id(), drop, null, call.author());
     }
     long maxDropped = body.whole("max_dropped", 0, StrictDecoding.MAX_WHOLE);
-    return cluster.jobs().placeLimitedCut(call.id(), drop, maxDropped, call.author());
+    return body.has("dry_run_cursor")
+        ? cluster
+            .jobs()
+            .placeCountedCut(
+                call.id(), drop, maxDropped, body.text("dry_run_cursor"), call.author())
+        : cluster.jobs().placeLimitedCut(call.id(), drop, maxDropped, call.author());
   }
 
   public CompletableFuture<Job> mute(AdmittedRequest call) {

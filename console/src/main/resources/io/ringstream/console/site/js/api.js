@@ -54,8 +54,9 @@ export function call(method, path, body, tries = USUAL_TRIES) {
  * Saves a file as one batch. It has a producer of its own until it is saved, so that it counts once
  * however often it is tried or dropped, and even if the page is loaded again.
  */
-export async function upload(file, format) {
-  const key = `upload ${format} ${file.size} ${file.lastModified} ${file.name}`;
+export async function upload(file, terms) {
+  const query = new URLSearchParams(terms);
+  const key = `upload ${query} ${file.size} ${file.lastModified} ${file.name}`;
   // The producer is also the sensor of links that name none, so it begins with the file's name.
   const [unique] = crypto.getRandomValues(new BigUint64Array(1));
   const producer =
@@ -64,7 +65,7 @@ export async function upload(file, format) {
   sessionStorage.setItem(key, producer);
   const headers = { "ringstream-producer": producer, "ringstream-sequence": 0 };
   const body = new Upload(file, headers);
-  const receipt = await request("POST", () => `links?format=${format}`, body, USUAL_TRIES, key);
+  const receipt = await request("POST", () => `links?${query}`, body, USUAL_TRIES, key);
   sessionStorage.removeItem(key);
   return receipt;
 }

@@ -5,6 +5,9 @@ import { percent } from "./text.js";
 /**
  * @typedef {object} DryRun
  * @property {boolean} exact
+ * @property {number} would_drop
+ * @property {number} would_keep
+ * @property {number} suggested_max_dropped
  * @property {number} progress
  * @property {string} cursor
  */

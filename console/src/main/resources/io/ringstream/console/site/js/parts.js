@@ -40,7 +40,7 @@ export function idField(value, attributes) {
 }
 
 /** Asks before something that is hard to undo, and resolves to whether the user agreed. */
-export function confirm(question, consequence, verb) {
+export function confirm(question, consequence, verb, ...subject) {
   return new Promise((resolve) => {
     const onclose = () => {
       dialog.remove();
@@ -53,6 +53,7 @@ export function confirm(question, consequence, verb) {
         "form",
         { method: "dialog" },
         el("h2", {}, question),
+        subject,
         el("p", {}, consequence),
         el(
           "div.actions",

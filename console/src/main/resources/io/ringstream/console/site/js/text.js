@@ -36,6 +36,11 @@ export function typedPredicate(text) {
   return legible(text.replace(SPELLING, (mark) => escapeInCel(rearm(mark))));
 }
 
+/** Whether a predicate may depend on the present time. */
+export function readsNow(predicate) {
+  return /\bnow\b/.test(predicate);
+}
+
 export function touching(...entities) {
   const names = `[${entities.map(quote).join(", ")}]`;
   return `src in ${names} || dst in ${names}`;

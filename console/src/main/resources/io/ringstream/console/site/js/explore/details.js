@@ -4,14 +4,14 @@ import { ask } from "../api.js";
 import { el, fill } from "../dom.js";
 import { answered } from "../look/answered.js";
 import { NO_FILTER, kindName, toggled, where } from "../look/filter.js";
-import { button, entity, figure, note, panel, stamp } from "../parts.js";
+import { LINKS_READ } from "../look/stored-links.js";
+import { badge, button, entity, figure, note, panel, stamp } from "../parts.js";
 import { explain } from "../refusal.js";
 import { count, number, time } from "../text.js";
 import { histogram } from "./histogram.js";
 import { neighboursTable } from "./neighbours.js";
 import { reachTable } from "./reach.js";
 
-const CHARTED_LINKS = 10_000;
 const MOST_KINDS = 8;
 
 /** `work` is the Investigation. `signal` ends when another entity is chosen. */
@@ -71,7 +71,7 @@ async function charted(work) {
   const read = (parts) =>
     work
       .listing("links", { entity: pick, ...where({ ...NO_FILTER, ...parts }) })
-      .atLeast(CHARTED_LINKS);
+      .atLeast(LINKS_READ);
   const all = await read({ not });
   const links = all.isComplete || (from ?? to) === null ? all : await read({ from, to, not });
   const isInRange = (link) =>
@@ -83,21 +83,23 @@ async function charted(work) {
   );
   const chip = ([kind, its]) =>
     button(
-      [kindName(kind), el("span.hint", {}, ` ${number(its.length)}`)],
+      [kindName(kind), el("span.hint", {}, ` ${number(its.length)}${links.isComplete ? "" : "+"}`)],
       () => work.change({ filter: { ...filter, kinds: toggled(filter.kinds, kind) } }),
       { class: "chip", "aria-pressed": String(filter.kinds.includes(kind)), "data-kind": kind },
     );
   const rare = kinds.slice(MOST_KINDS);
   return [
-    times.length > 0
-      ? histogram(times, filter, (from, to) => work.change({ filter: { ...filter, from, to } }))
-      : note("It has no such links."),
     !links.isComplete &&
       el(
         "p.hint",
         {},
-        `The chart and the kinds cover only ${count(links.rows.length, "link")}. Set a range of time to see others.`,
+        badge("warn", "sample"),
+        ` The chart and the kinds cover only ${count(links.rows.length, "link")}, so a gap may not be real. Set a shorter range of time to see all of its links.`,
       ),
+    links !== all && el("p.hint", {}, "Only links in your range of time are charted."),
+    times.length > 0
+      ? histogram(times, filter, (from, to) => work.change({ filter: { ...filter, from, to } }))
+      : note(links.isComplete ? "It has no such links." : "The sample has no such links."),
     el("div.kinds", { role: "group", "aria-label": "Kinds" }, kinds.slice(0, MOST_KINDS).map(chip)),
     rare.length > 0 &&
       el(

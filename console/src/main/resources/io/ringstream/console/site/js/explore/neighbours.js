@@ -22,7 +22,7 @@ export function neighboursTable(work, list) {
   let most = ROWS_AT_A_TIME;
   const text = el("input", {
     name: "neighbour",
-    placeholder: `Filter ${list.isComplete ? "" : "the first "}${count(list.rows.length, "neighbour")}`,
+    placeholder: `Filter ${list.isComplete ? "" : "a sample of "}${count(list.rows.length, "neighbour")}`,
     "aria-label": "Filter the neighbours",
     autocomplete: "off",
     oninput: () => show(),
@@ -66,6 +66,8 @@ export function neighboursTable(work, list) {
     ];
     fill(
       body,
+      !list.isComplete &&
+        note(`This sorts and filters only a sample of ${count(list.rows.length, "neighbour")}.`),
       rows.length > 0 ? table(columns, rows.slice(0, most)) : note("None."),
       el(
         "div.actions",

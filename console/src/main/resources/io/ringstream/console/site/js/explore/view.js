@@ -5,9 +5,10 @@ import { el, fill } from "../dom.js";
 import { csvButton, exportButton, graphml } from "../exports.js";
 import { answered } from "../look/answered.js";
 import { filterBar, where } from "../look/filter.js";
-import { linksPanel } from "../look/links.js";
 import { matchesPanel } from "../look/matches.js";
 import { membersPanel } from "../look/members.js";
+import { mutedPanels } from "../look/muted.js";
+import { storedLinks } from "../look/stored-links.js";
 import { unknownPanel } from "../look/unknown.js";
 import { onNewGraph } from "../masthead.js";
 import { button, name, panel, stamp } from "../parts.js";
@@ -19,8 +20,6 @@ import { Investigation } from "./investigation.js";
 import { arrange } from "./layout.js";
 import { readState, stateAddress } from "./state.js";
 import { edgeSummary, entityTools, foldTools } from "./toolbar.js";
-
-const LINKS_AT_A_TIME = 200;
 
 /** An investigation keeps its answers, so it starts again from its address if links are dropped. */
 export function explore(terms, freshness, signal) {
@@ -40,9 +39,11 @@ function investigation(terms, freshness, signal) {
   return answered("Group", async () => {
     const found = await ask("group", { entity: terms.a, ...freshness });
     if (found.group !== null) return workspace(readState(here().terms), found, freshness, signal);
+    const muted = await mutedPanels(terms.a, found, freshness, signal);
+    if (muted.length > 0) return muted;
     // It may be a bare address, or the beginning of several names.
     const unknown = () => unknownPanel([terms.a], found, (_, meant) => lookAt(meant));
-    return matchesPanel(terms.a, freshness, (names) => names.length === 0 && unknown());
+    return matchesPanel(terms.a, freshness, unknown);
   });
 }
 
@@ -113,7 +114,7 @@ function workspace(state, group, freshness, signal) {
     choosing.abort();
     choosing = new AbortController();
     fill(side, details(work, choosing.signal));
-    fill(below, storedLinks(work, { entity }, name(entity)));
+    fill(below, storedLinks(linksOf({ entity }), name(entity)));
   }
 
   function pickEdge(edge) {
@@ -122,7 +123,13 @@ function workspace(state, group, freshness, signal) {
     const read = (links) => fill(summary, edgeSummary(edge, links));
     described = null;
     fill(canvas.picked, summary);
-    fill(below, storedLinks(work, { entity, other }, [name(entity), " and ", name(other)], read));
+    const about = [name(entity), " and ", name(other)];
+    fill(below, storedLinks(linksOf({ entity, other }), about, read));
+  }
+
+  function linksOf(ends) {
+    const terms = { ...ends, ...where(work.state.filter) };
+    return () => work.listing("links", terms);
   }
 
   redraw(state.pick);
@@ -177,32 +184,6 @@ function describe(work, drawn, answers) {
       "aria-disabled": String(!work.canUndo),
     }),
   ];
-}
-
-function storedLinks(work, ends, about, read = () => {}) {
-  const terms = { ...ends, ...where(work.state.filter) };
-  const produce = (wanted) => async (show) => {
-    const links = work.listing("links", terms);
-    read(await links.atLeast(wanted));
-    const rows = links.rows
-      .slice(0, wanted)
-      .sort((a, b) => Date.parse(a.time) - Date.parse(b.time));
-    const isAll = links.isComplete && rows.length === links.rows.length;
-    const more = () => show(produce(wanted + 5 * LINKS_AT_A_TIME));
-    return linksPanel(rows, {
-      everyLink: () => links.anew().all("links"),
-      footer: [
-        el(
-          "span",
-          {},
-          `${isAll ? "All" : "The first"} ${count(rows.length, "stored link")} of `,
-          about,
-        ),
-        !isAll && button("More", more, { id: "more-links" }),
-      ],
-    });
-  };
-  return answered("Links", produce(LINKS_AT_A_TIME));
 }
 
 /** The CSV and the GraphML have every neighbour of every expanded entity, folded or not. */

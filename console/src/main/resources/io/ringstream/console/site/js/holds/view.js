@@ -3,6 +3,7 @@ import { call, poll } from "../api.js";
 import { el, fill, patch } from "../dom.js";
 import { bar, button, confirm, idField, note, panel, table } from "../parts.js";
 import { explain } from "../refusal.js";
+import { readAndCorrect, statement } from "../statements.js";
 import { count, disarm, legible, number, percent, time, typedPredicate } from "../text.js";
 
 const PERIOD_MILLIS = 1000;
@@ -22,10 +23,12 @@ export function holdsView(terms, signal) {
     );
     if (agreed) fill(trouble, await call("DELETE", `holds/${id}`).then(() => null, explain));
   };
+  const form = holdForm(terms);
   poll(PERIOD_MILLIS, signal, async () => {
-    patch(list, await call("GET", "holds").then(({ holds }) => holdsTable(holds, lift), explain));
+    const read = readAndCorrect(form, () => call("GET", "holds"));
+    patch(list, await read.then(({ holds }) => holdsTable(holds, lift), explain));
   });
-  return el("div.columns.orders", {}, holdForm(terms), panel("Holds", null, trouble, list));
+  return el("div.columns.orders", {}, form, panel("Holds", null, trouble, list));
 }
 
 function holdsTable(holds, lift) {
@@ -104,9 +107,10 @@ async function preview(hold, result) {
   const share = all && matched / all;
   const replaces = Object.hasOwn(holds, hold.id);
   const set = async () => fill(result, await place(hold).catch((refusal) => explain(refusal, set)));
-  return el(
-    "div.preview",
-    {},
+  return statement(
+    (now) =>
+      now.holds[hold.id]?.keep !== holds[hold.id]?.keep &&
+      `The hold ${hold.id} has been set or lifted since the preview. Preview it again.`,
     el(
       "p",
       {},
@@ -128,9 +132,10 @@ async function preview(hold, result) {
 
 async function place(hold) {
   const { cancelled } = await call("PUT", `holds/${hold.id}`, { keep: hold.keep });
-  return el(
-    "div.preview",
-    {},
+  return statement(
+    ({ holds }) =>
+      holds[hold.id]?.keep !== hold.keep &&
+      `${hold.id} has been ${Object.hasOwn(holds, hold.id) ? "replaced" : "lifted"}.`,
     el("p", {}, el("strong", {}, hold.id), " is in force."),
     cancelled.length > 0 &&
       el(

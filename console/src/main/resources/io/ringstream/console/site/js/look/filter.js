@@ -1,8 +1,9 @@
 // An analyst's own filter: a range of time, kinds, and excluded entities. It lives in the address,
 // becomes the `where` of each question, and changes nothing for anyone else.
-import { el } from "../dom.js";
+import { el, fill } from "../dom.js";
 import { button, name } from "../parts.js";
 import { quote, touching } from "../text.js";
+import { readRange } from "./time-range.js";
 
 export const NO_FILTER = { from: null, to: null, kinds: [], not: [] };
 
@@ -19,12 +20,9 @@ export function listTerm(list) {
   return list.length > 0 && JSON.stringify(list);
 }
 
-/** Times are milliseconds; `from` is included, and `to` is not. */
+/** The caller has made sure that `readRange` finds no problem with the terms. */
 export function readFilter(terms) {
-  const millis = (text) =>
-    /^\d{4}-/.test(text) && Date.parse(text) >= -6e13 ? Date.parse(text) : null;
-  const { from, to, kinds, not } = terms;
-  return { from: millis(from), to: millis(to), kinds: strings(kinds), not: strings(not) };
+  return { ...readRange(terms).range, kinds: strings(terms.kinds), not: strings(terms.not) };
 }
 
 export function filterTerms({ from, to, kinds, not }) {
@@ -52,22 +50,27 @@ export function kindName(kind) {
 
 /** `change` gets the next filter. */
 export function filterBar(filter, change) {
-  const bound = (label, end) => {
-    const input = el("input", {
+  const trouble = el("p.warning", { role: "alert", hidden: true });
+  // Both fields are read, since either may hold a time that was refused because of the other.
+  const onchange = () => {
+    const { range, problem } = readRange({ from: typed(from), to: typed(to) });
+    trouble.hidden = !problem;
+    if (problem) fill(trouble, problem, " The results below still use the previous filter.");
+    else change({ ...filter, ...range });
+  };
+  // A field does not show milliseconds, so one that is untouched keeps its exact time.
+  const typed = (input) =>
+    input.value === input.defaultValue ? iso(filter[input.name]) : input.value.trim();
+  const [from, to] = ["from", "to"].map((end) =>
+    el("input", {
       name: end,
       value: iso(filter[end])?.slice(0, 19).replace("T", " "),
       placeholder: "any time",
-      pattern: String.raw`\d{4}-\d\d-\d\d( \d\d:\d\d(:\d\d)?)?`,
-      title: "In UTC, as 2026-03-01 or 2026-03-01 12:00",
+      title: "In UTC, as 2026-03-01 12:00. A date alone includes that whole day.",
       autocomplete: "off",
-      onchange: () => {
-        if (!input.reportValidity()) return;
-        const [day, clock = "00:00"] = input.value.split(" ");
-        change({ ...filter, [end]: readFilter({ [end]: `${day}T${clock}Z` })[end] });
-      },
-    });
-    return el("label.joined", {}, el("span", {}, label), input);
-  };
+      onchange,
+    }),
+  );
   const chip = (list, item, ...words) =>
     button([words, " ×"], () => change({ ...filter, [list]: toggled(filter[list], item) }), {
       class: "chip",
@@ -76,13 +79,14 @@ export function filterBar(filter, change) {
   return el(
     "div.filter",
     { role: "group", "aria-label": "Your filter" },
-    bound("From", "from"),
-    bound("Until", "to"),
+    el("label.joined", {}, el("span", {}, "From"), from),
+    el("label.joined", {}, el("span", {}, "Until"), to),
     filter.kinds.map((kind) => chip("kinds", kind, "kind ", kindName(kind))),
     filter.not.map((entity) => chip("not", entity, "without ", name(entity))),
     where(filter).where
       ? button("Clear the filter", () => change(NO_FILTER), { class: "quiet", id: "clear-filter" })
       : el("span.hint", {}, "Times are in UTC. A filter changes only what you see."),
+    trouble,
   );
 }
 

@@ -50,20 +50,23 @@ export async function search(q, terms, signal) {
   return found;
 }
 
-/** `instead` may give something else to show, once it has seen the names that were found. */
-export async function matchesPanel(q, freshness, instead = () => null) {
+/** If `q` was asked for as a whole name, `unknown` gives what to show when nothing matches. */
+export async function matchesPanel(q, freshness, unknown = null) {
   const found = await search(q, { limit: MOST_MATCHES, ...freshness });
-  const other = instead(found.entities);
-  if (other) return other;
+  if (unknown && found.entities.length === 0) return unknown();
   const groups = found.entities.length > 0 ? await lookup(found.entities, freshness) : found;
   // A job that took effect between the two answers may have removed some of the names.
   const rows = groups.entities.filter((row) => row.group);
   return panel(
     `${found.complete ? "" : "At least "}${count(rows.length, "matching entity")}`,
     stamp(found),
+    unknown &&
+      el("p.warning", {}, "No entity is named exactly ", name(q), ". These have similar names."),
     rows.length > 0
       ? table([["Entity", (row) => entity(row.entity)], ...groupColumns(rows)], rows)
       : found.complete && note("No entity matches ", name(q), "."),
+    found.mutes.length > 0 &&
+      note(`Entities whose links are all muted by ${found.mutes.join(", ")} are left out.`),
     groups.watermark !== found.watermark &&
       note(
         `The names were found at watermark ${number(found.watermark)}, and their groups are those at ${number(groups.watermark)}.`,

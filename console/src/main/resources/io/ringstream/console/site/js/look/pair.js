@@ -10,6 +10,7 @@ import { drawChain } from "./drawing.js";
 import { filterTerms, where } from "./filter.js";
 import { linksPanel, orderLink } from "./links.js";
 import { investigate } from "./listing.js";
+import { mutedPanels } from "./muted.js";
 import { unknownPanel } from "./unknown.js";
 
 const MOST_LINKS = 200;
@@ -21,7 +22,11 @@ export function pair(a, b, filter, freshness, signal) {
     const chain = await investigate("path", terms, signal);
     if (chain.unknown.length > 0) {
       const instead = (typed, meant) => lookAt(a === typed ? meant : a, b === typed ? meant : b);
-      return unknownPanel(chain.unknown, chain, instead);
+      const muted = await Promise.all(
+        chain.unknown.map((end) => mutedPanels(end, chain, freshness, signal)),
+      );
+      const others = chain.unknown.filter((_, index) => muted[index].length === 0);
+      return [others.length > 0 && (await unknownPanel(others, chain, instead)), muted];
     }
     if (chain.connected === null) {
       const advice = "The search ran out of time. Exclude some hubs, or narrow the range of time.";

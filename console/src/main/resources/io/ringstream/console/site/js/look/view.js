@@ -9,6 +9,7 @@ import { overview } from "./overview.js";
 import { pair } from "./pair.js";
 import { indicatorsIn, isPattern, refang } from "./spellings.js";
 import { suggestions } from "./suggest.js";
+import { readRange } from "./time-range.js";
 import { twinsWarning } from "./unknown.js";
 
 export function lookView(terms, signal) {
@@ -24,10 +25,22 @@ function answer(terms, freshness, signal) {
   if (list) return indicators(list, freshness);
   if (q) return matches(q, freshness);
   if (!a) return overview(freshness);
+  const { problem } = readRange(terms);
+  if (problem) return unusableRange(terms, problem);
   if (!b) return explore(terms, freshness, signal);
   const filter = readFilter(terms);
   const bar = filterBar(filter, (next) => go(lookAt(a, b, filterTerms(next))));
   return [bar, pair(a, b, filter, freshness, signal)];
+}
+
+function unusableRange(terms, problem) {
+  const href = address("look", { ...terms, from: null, to: null });
+  return el(
+    "p.warning",
+    { role: "alert" },
+    `The range of time in this page's address cannot be used. ${problem} `,
+    el("a", { href }, "Ask without it"),
+  );
 }
 
 function question(terms, freshness) {

@@ -17,6 +17,8 @@ const FORMATS = {
   edges: "Pairs of names",
   links: "Links as JSON",
 };
+const TABLES = ["csv", "edges"];
+const SEPARATORS = ["comma", "semicolon", "tab", "pipe", "space"];
 
 export function welcome() {
   const command = (text) => el("pre.command", {}, text);
@@ -61,6 +63,18 @@ function dropPanel() {
     el("option", { value: "" }, "Tell from the file"),
     Object.entries(FORMATS).map(([value, title]) => el("option", { value }, title)),
   );
+  const columns = el("input", {
+    name: "columns",
+    placeholder: "src,dst,-,time  or  src=User,dst=Host,time=When",
+    spellcheck: "false",
+    autocomplete: "off",
+  });
+  const separator = el(
+    "select",
+    { name: "separator" },
+    el("option", { value: "" }, "As in the header, or else commas"),
+    SEPARATORS.map((value) => el("option", { value }, value)),
+  );
   const offerGraph = () =>
     fill(
       next,
@@ -70,7 +84,8 @@ function dropPanel() {
     for (const file of files) {
       const row = el("div", {}, el("p.hint", {}, "Sending ", name(file.name), "…"));
       results.append(row);
-      await send(file, format.value, row, offerGraph);
+      const chosen = { format: format.value, columns: columns.value, separator: separator.value };
+      await send(file, chosen, row, offerGraph);
     }
   };
   const onchange = () => {
@@ -93,7 +108,16 @@ function dropPanel() {
   return panel(
     "This cluster has no links yet",
     null,
-    el("div.order", {}, zone, el("label", {}, "Format", format), results, next),
+    el(
+      "div.order",
+      {},
+      zone,
+      el("label", {}, "Format", format),
+      el("label", {}, "Columns, for CSV without a known header", columns),
+      el("label", {}, "Separator of CSV", separator),
+      results,
+      next,
+    ),
   );
 }
 
@@ -105,13 +129,17 @@ async function send(file, chosen, row, onSaved) {
     say("warning", " is over 16 MiB. ", el("code", {}, "ringstream send"), " takes any size.");
     return;
   }
-  const format = chosen || guessFormat(await headOf(file).catch(() => ""));
+  const layout = ["columns", "separator"]
+    .map((term) => [term, chosen[term].trim()])
+    .filter(([, value]) => value);
+  const format =
+    chosen.format || guessFormat(await headOf(file).catch(() => "")) || (layout.length > 0 && "csv");
   if (!format) {
     say("warning", " does not show its format. Choose one, and drop it again.");
     return;
   }
   try {
-    const receipt = await upload(file, format);
+    const receipt = await upload(file, [["format", format], ...(TABLES.includes(format) ? layout : [])]);
     const skipped = Object.entries(receipt.skipped ?? {})
       .map(([why, records]) => `${number(records)} ${disarm(why).replaceAll("_", " ")}`)
       .join(", ");
@@ -124,7 +152,7 @@ async function send(file, chosen, row, onSaved) {
     row.append(...(receipt.warnings ?? []).map((text) => el("p.warning", {}, disarm(text))));
     if (receipt.links > 0) onSaved();
   } catch (refusal) {
-    const retry = () => send(file, format, row, onSaved);
+    const retry = () => send(file, chosen, row, onSaved);
     fill(row, el("p", {}, name(file.name)), explain(refusal, retry));
   }
 }

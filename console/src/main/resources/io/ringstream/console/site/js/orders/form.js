@@ -5,7 +5,9 @@ import { el, fill } from "../dom.js";
 import { countExactly } from "../dry-run.js";
 import { badge, bar, button, idField, panel } from "../parts.js";
 import { explain } from "../refusal.js";
+import { statement } from "../statements.js";
 import { count, disarm, legible, number, percent, rearm, typedPredicate } from "../text.js";
+import { confirmCut } from "./confirm-cut.js";
 
 export const NAMES_HAVE_PREFIXES = "Names have a prefix, as in host:10.1.2.3.";
 
@@ -14,7 +16,11 @@ const KINDS = {
     title: "Cut",
     meaning:
       "Deletes the matching links saved so far, all at once and for good. Links that arrive later are not touched.",
-    body: ({ where, limit }) => ({ drop: where, max_dropped: limit }),
+    body: ({ where, limit, run }) => ({
+      drop: where,
+      max_dropped: limit,
+      dry_run_cursor: run.cursor,
+    }),
   },
   mute: {
     title: "Mute",
@@ -62,16 +68,19 @@ export function orderForm(terms) {
     arrange();
     history.replaceState(null, "", address("orders", { ...draft(), id: id.value }));
   });
-  form.addEventListener("submit", async (event) => {
-    event.preventDefault();
+  const showPreview = async (warning) => {
     const order = draft();
     fill(result, el("p.hint", {}, "Counting…"));
-    const outcome = await preview(order, result, renewId).catch((refusal) => [
+    const outcome = await preview(order, { result, renewId, showPreview }).catch((refusal) => [
       fault(where, refusal),
       explain(refusal, () => form.requestSubmit()),
     ]);
     // The form may have changed meanwhile, and a preview must never stand for another order.
-    if (JSON.stringify(order) === JSON.stringify(draft())) fill(result, outcome);
+    if (JSON.stringify(order) === JSON.stringify(draft())) fill(result, warning, outcome);
+  };
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    showPreview();
   });
   where.addEventListener("keydown", (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) form.requestSubmit();
@@ -130,18 +139,17 @@ function fields(terms) {
   ];
 }
 
-async function preview(order, result, placed) {
+/** `form` has the element `result`, and the functions `renewId` and `showPreview`. */
+async function preview(order, form) {
   const asked = new Date().toISOString();
-  const run = await countExactly({ drop: order.where }, result.firstChild);
+  const run = await countExactly({ drop: order.where }, form.result.firstChild);
   const all = run.would_drop + run.would_keep;
   const isCut = order.kind === "cut";
   // Holds save links from a cut only. A mute or a tagging reaches them too.
   const reached = run.would_drop + (isCut ? 0 : run.held);
   const share = all && reached / all;
   const links = count(reached, "link");
-  const limit = run.suggested_max_dropped;
-  const counted = { ...order, watermark: run.watermark, cursor: run.cursor };
-  const give = () => (isCut ? placeCut : place)(counted, result, placed);
+  const give = () => (isCut ? placeCut : place)({ ...order, run }, form);
   const hasHeld = isCut && run.held > 0;
   const verb = { cut: "Delete", mute: "Mute", tagging: "Tag" }[order.kind];
   return el(
@@ -165,96 +173,86 @@ async function preview(order, result, placed) {
     el(
       "div.actions",
       {},
-      button(
-        `${verb} ${links}${isCut ? "…" : ""}`,
-        isCut ? () => confirmCut({ ...order, limit }, links, share, give) : give,
-        { id: "give", class: isCut ? "danger" : "primary" },
-      ),
+      button(`${verb} ${links}${isCut ? "…" : ""}`, give, {
+        id: "give",
+        class: isCut ? "danger" : "primary",
+      }),
     ),
   );
 }
 
-function confirmCut(order, links, share, give) {
-  const onclose = () => {
-    dialog.remove();
-    if (dialog.returnValue === "cut") give();
-  };
-  const dialog = el(
-    "dialog",
-    { onclose, "aria-label": "Confirm the cut" },
-    el(
-      "form",
-      { method: "dialog" },
-      el("h2", {}, `Delete ${links} for good?`),
-      el("pre", {}, order.where),
-      el(
-        "p",
-        {},
-        `That is ${percent(share)} of all that is stored. A cut can be cancelled while it runs, but not once it is done.`,
-      ),
-      el("p", {}, `It fails, and drops nothing, if more than ${number(order.limit)} would go.`),
-      el("p", {}, "That limit rises with the matching links that arrive until you order the cut."),
-      el(
-        "div.actions",
-        {},
-        el("button", { autofocus: true }, "Keep them"),
-        el("button.danger", { id: "confirm", value: "cut" }, "Order the cut"),
-      ),
-    ),
-  );
-  document.querySelector("main").append(dialog);
-  dialog.showModal();
-}
-
-/** The limit takes in the matching links that have arrived since the preview. */
-async function placeCut(order, result, onPlaced) {
-  const hint = el("p.hint", {}, "Counting…");
-  fill(result, hint);
+async function placeCut(order, form) {
+  const previewed = form.result.querySelector(".preview");
+  const hint = el("p.hint", {}, "Nothing is ordered yet.");
+  fill(form.result, hint);
   try {
-    const run = await countExactly({ drop: order.where, cursor: order.cursor }, hint);
-    await place({ ...order, limit: run.suggested_max_dropped }, result, onPlaced);
+    const limit = await confirmCut(order.where, order.run, hint);
+    if (limit !== null) {
+      fill(hint, "Ordering…");
+      return await place({ ...order, limit }, form);
+    }
+    if (hint.isConnected) fill(form.result, previewed);
+    form.result.querySelector("#give")?.focus();
   } catch (refusal) {
-    fill(
-      result,
-      explain(refusal, () => placeCut(order, result, onPlaced)),
-    );
+    await showRefusal(refusal, order, form, placeCut);
   }
 }
 
 /** A retry keeps the order's id. Once it is placed, the form's next order needs another. */
-async function place(order, result, onPlaced) {
+async function place(order, form) {
   try {
     const placed = await call("PUT", `${order.kind}s/${order.id}`, KINDS[order.kind].body(order));
-    onPlaced();
-    fill(
-      result,
-      el(
-        "div.preview",
-        {},
-        el(
-          "p",
-          {},
-          el("strong", {}, placed.id),
-          placed.scope > order.watermark
-            ? ` is ordered, with scope ${number(placed.scope)}.`
-            : " was ordered before, so nothing new has been. Choose another id to order it again.",
-        ),
-        el(
-          "p.hint",
-          {},
-          "Follow it in the list, or ",
-          el("a", { href: address("ring") }, "watch the ring"),
-          ".",
-        ),
-      ),
-    );
+    form.renewId();
+    fill(form.result, receipt(placed, placed.scope > order.run.watermark));
   } catch (refusal) {
-    fill(
-      result,
-      explain(refusal, () => place(order, result, onPlaced)),
-    );
+    await showRefusal(refusal, order, form, place);
   }
-  result.querySelector("a, button")?.focus();
+  form.result.querySelector("a, button")?.focus();
+}
+
+/** A taken id is a conflict too, but only a change of the holds also makes the count conflict. */
+async function showRefusal(refusal, order, form, step) {
+  const isConflict = (failure) => failure.problem?.code === "conflict";
+  const recount = { drop: order.where, cursor: order.run.cursor };
+  const haveHoldsChanged =
+    order.kind === "cut" &&
+    isConflict(refusal) &&
+    (await call("POST", "dry-runs", recount).then(() => false, isConflict));
+  if (haveHoldsChanged) {
+    const words = "The holds have changed, so nothing was ordered. This is a new preview.";
+    await form.showPreview(el("p.warning", {}, words));
+  } else {
+    const retry = () => step(order, form);
+    fill(form.result, explain(refusal, retry));
+  }
+}
+
+function receipt(placed, isNew) {
+  const correction = (jobs) => {
+    const newest = jobs.find((job) => job.path === `${placed.kind}s/${placed.id}`);
+    if (!isNew || !newest) return false;
+    if (newest.kind === "unmute") return newest.state === "done" && `${placed.id} has been lifted.`;
+    if (newest.state === "failed") return `${placed.id} has failed. ${disarm(newest.reason ?? "")}`;
+    return newest.state === "cancelled" && `${placed.id} has been cancelled.`;
+  };
+  return statement(
+    correction,
+    el(
+      "p",
+      {},
+      el("strong", {}, placed.id),
+      isNew
+        ? ` is ordered, with scope ${number(placed.scope)}.`
+        : " was ordered before, so nothing new has been. Choose another id to order it again.",
+    ),
+    el(
+      "p.hint",
+      {},
+      "Follow it in the list, or ",
+      el("a", { href: address("ring") }, "watch the ring"),
+      ".",
+    ),
+  );
 }
 
 /** The line that the cluster objects to, with the place marked. */

@@ -3,11 +3,11 @@ import { call, poll } from "../api.js";
 import { el, fill, patch } from "../dom.js";
 import { badge, bar, button, name, note, panel, table } from "../parts.js";
 import { explain } from "../refusal.js";
+import { readAndCorrect } from "../statements.js";
 import { count, disarm, legible, number, percent, time } from "../text.js";
 import { NAMES_HAVE_PREFIXES, orderForm } from "./form.js";
 
 const PERIOD_MILLIS = 700;
-const HOLDS_PERIOD_MILLIS = 5000;
 const MOST_SHOWN = 100;
 const LISTS = ["cuts", "mutes", "taggings"];
 const TONES = { queued: "plain", running: "busy", done: "good", cancelled: "plain", failed: "bad" };
@@ -19,18 +19,20 @@ export function ordersView(terms, signal) {
       () => fill(trouble),
       (refusal) => fill(trouble, explain(refusal)),
     );
+  const form = orderForm(terms);
   poll(PERIOD_MILLIS, signal, async () => {
-    patch(list, await allOrders().then((orders) => ordersTable(orders, withdraw), explain));
+    const read = readAndCorrect(form, allOrders);
+    patch(list, await read.then((orders) => ordersTable(orders, withdraw), explain));
   });
   const holds = el("div");
-  poll(HOLDS_PERIOD_MILLIS, signal, async () => {
+  poll(PERIOD_MILLIS, signal, async () => {
     // The list of orders already explains a refusal.
     patch(holds, await call("GET", "holds").then(holdsTable, () => null));
   });
   return el(
     "div.columns.orders",
     {},
-    orderForm(terms),
+    form,
     panel(
       "Jobs",
       el("span.stamp", {}, "newest first; they take effect in the order of their scopes"),

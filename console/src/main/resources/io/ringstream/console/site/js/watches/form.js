@@ -3,6 +3,7 @@ import { call } from "../api.js";
 import { el, fill } from "../dom.js";
 import { confirm, idField, panel } from "../parts.js";
 import { explain } from "../refusal.js";
+import { statement } from "../statements.js";
 import { count, disarm, rearm } from "../text.js";
 
 /** Neither a URL's scheme nor the beginning of an IPv6 address is a prefix. */
@@ -82,9 +83,12 @@ async function save(form) {
   const { watch, secret } = await call("PUT", `watches/${id}`, body);
   const bare = [...a, ...b].filter((name) => !PREFIX.test(name)).length;
   const odd = [...a, ...b].filter((name) => NOT_AS_LOGGED.test(name));
-  return el(
-    "div.preview",
-    {},
+  const correction = ({ watches }) => {
+    const now = watches.find((it) => it.id === id);
+    return now?.set_at !== watch.set_at && `${id} has been ${now ? "replaced" : "removed"}.`;
+  };
+  return statement(
+    correction,
     el("p", {}, el("strong", {}, watch.id), ` watches ${count(watch.names, "name")}.`),
     bare > 0 &&
       el(

@@ -4,6 +4,7 @@ import { call, poll } from "../api.js";
 import { el, fill, patch } from "../dom.js";
 import { badge, button, confirm, entity, note, panel, table } from "../parts.js";
 import { explain } from "../refusal.js";
+import { readAndCorrect } from "../statements.js";
 import { count, disarm, number, time } from "../text.js";
 import { watchForm } from "./form.js";
 import { markSeen } from "./unseen.js";
@@ -24,8 +25,10 @@ export function watchesView(terms, signal) {
       fill(trouble, await call("DELETE", `watches/${watch.id}`).then(() => null, explain));
   };
   const before = Number(terms.before) >= 1 ? Math.floor(Number(terms.before)) : Infinity;
+  const form = watchForm(terms);
   poll(PERIOD_MILLIS, signal, async () => {
-    const list = call("GET", "watches").then((all) => watchesTable(all.watches, remove), explain);
+    const read = readAndCorrect(form, () => call("GET", "watches"));
+    const list = read.then((all) => watchesTable(all.watches, remove), explain);
     const page = alertsBefore(before).then(alertsPanel, (refusal) =>
       panel("Alerts", null, explain(refusal)),
     );
@@ -35,7 +38,7 @@ export function watchesView(terms, signal) {
   return el(
     "div.columns.orders.watches",
     {},
-    watchForm(terms),
+    form,
     el("div.stack", {}, alerts, panel("Watches", null, trouble, watches)),
   );
 }
