@@ -1,6 +1,7 @@
 # NOT RUN in Kubernetes. It fits the API's schemas, and its command was run in three imitated pods.
 #
 #   ringstream init --dir keys --set data=/var/lib/ringstream/data --set listen=0.0.0.0 \
+#     --balancer ringstream,ringstream.default,ringstream.default.svc,ringstream.default.svc.cluster.local \
 #     ringstream-{0,1,2}.ringstream.default.svc
 #   tar -czf nodes.tar.gz -C keys node-0 node-1 node-2
 #   kubectl create secret generic ringstream-nodes --from-file=nodes.tar.gz

@@ -238,3 +238,37 @@ tests:
         exp_alerts:
           - exp_labels: {job: ringstream, severity: warning}
             exp_annotations: {summary: "A policy deletes nothing, and the status says why. If it waits for the time, run: ringstream clock confirm"}
+  - interval: 1m
+    input_series:
+      - {series: 'ringstream_batches_total{job="ringstream",instance="a",token="changed",outcome="saved"}', values: '1+1x20 21x30'}
+      - {series: 'ringstream_batches_total{job="ringstream",instance="a",token="changed",outcome="invalid_link"}', values: '_x21 1+1x30'}
+      - {series: 'ringstream_batches_total{job="ringstream",instance="a",token="mixed",outcome="invalid_link"}', values: '1+1x50'}
+      - {series: 'ringstream_batches_total{job="ringstream",instance="b",token="mixed",outcome="saved"}', values: '1+1x50'}
+      - {series: 'ringstream_batches_total{job="ringstream",instance="a",token="(unknown)",outcome="unauthenticated"}', values: '1+1x50'}
+    alert_rule_test:
+      - {eval_time: 30m, alertname: RingstreamAllBatchesRefused}
+      - eval_time: 42m
+        alertname: RingstreamAllBatchesRefused
+        exp_alerts:
+          - exp_labels: {job: ringstream, token: changed, outcome: invalid_link, severity: critical}
+            exp_annotations: {summary: "Every batch of the token changed is refused: invalid_link."}
+  - interval: 1m
+    input_series:
+      - {series: 'ringstream_batches_total{job="ringstream",instance="a",token="nightly",outcome="too_large"}', values: '_x20 1x30'}
+    alert_rule_test:
+      - {eval_time: 22m, alertname: RingstreamAllBatchesRefused}
+      - eval_time: 27m
+        alertname: RingstreamAllBatchesRefused
+        exp_alerts:
+          - exp_labels: {job: ringstream, token: nightly, outcome: too_large, severity: critical}
+            exp_annotations: {summary: "Every batch of the token nightly is refused: too_large."}
+  - interval: 1m
+    input_series:
+      - {series: 'ringstream_batches_total{job="ringstream",instance="a",token="(unknown)",outcome="unauthenticated"}', values: '0x5 1x20'}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: RingstreamBatchesWithUnknownToken}
+      - eval_time: 7m
+        alertname: RingstreamBatchesWithUnknownToken
+        exp_alerts:
+          - exp_labels: {job: ringstream, severity: warning}
+            exp_annotations: {summary: "Batches arrive with a missing, wrong or revoked token. A shipper may be dropping them."}

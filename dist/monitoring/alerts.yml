@@ -92,6 +92,22 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "Sensors keep sending records that cannot be read."}
+      # A token's counter begins with its first batch. increase() misses that one, and "unless offset" finds it.
+      - alert: RingstreamAllBatchesRefused
+        expr: |
+          sum by (job, token, outcome) (
+            increase(ringstream_batches_total{outcome!="saved", token!="(unknown)"}[15m]) > 0
+            or (ringstream_batches_total{outcome!="saved", token!="(unknown)"} unless ringstream_batches_total offset 15m))
+          unless on (job, token) (
+            increase(ringstream_batches_total{outcome="saved"}[15m]) > 0
+            or (ringstream_batches_total{outcome="saved"} unless ringstream_batches_total offset 15m))
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "Every batch of the token {{ $labels.token }} is refused: {{ $labels.outcome }}."}
+      - alert: RingstreamBatchesWithUnknownToken
+        expr: sum by (job) (increase(ringstream_batches_total{outcome="unauthenticated"}[15m])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Batches arrive with a missing, wrong or revoked token. A shipper may be dropping them."}
       - alert: RingstreamProducersFilling
         expr: max by (job) (ringstream_producer_fill_ratio) >= 0.5
         for: 10m

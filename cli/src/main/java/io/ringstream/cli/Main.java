@@ -45,6 +45,7 @@ import io.ringstream.cli.terminal.StandardOutput;
 import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.cli.watch.AlertsCommand;
 import io.ringstream.cli.watch.WatchCommand;
+import io.ringstream.platform.config.LocalPath;
 import io.ringstream.platform.config.StartupException;
 import io.ringstream.platform.config.UnitParser;
 import io.ringstream.platform.disk.NewerFormatException;
@@ -53,11 +54,14 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
+import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
@@ -154,17 +158,20 @@ public final class Main {
     return commands
         .setExpandAtFiles(false) // An entity's name may start with @.
         .setCaseInsensitiveEnumValuesAllowed(true)
-        .registerConverter(Duration.class, Main::duration)
+        .registerConverter(Duration.class, converter(UnitParser::duration))
+        .registerConverter(Path.class, converter(LocalPath::parse))
         .setParameterExceptionHandler((misuse, _) -> explain(misuse))
         .setExecutionExceptionHandler((failure, command, _) -> explain(failure, command));
   }
 
-  private static Duration duration(String text) {
-    try {
-      return UnitParser.duration(text);
-    } catch (IllegalArgumentException bad) {
-      throw new TypeConversionException(bad.getMessage());
-    }
+  private static <T> ITypeConverter<T> converter(Function<String, T> parser) {
+    return text -> {
+      try {
+        return parser.apply(text);
+      } catch (IllegalArgumentException bad) {
+        throw new TypeConversionException(bad.getMessage());
+      }
+    };
   }
 
   private static int explain(ParameterException misuse) {

@@ -56,7 +56,7 @@ public final class Gateway implements AutoCloseable {
     this.admission = new AdmissionControl(limits);
     this.ingest = new IngestEndpoint(cluster);
     this.watching = new MonitoringEndpoints(cluster, counters);
-    this.authenticator = new Authenticator(cluster.tokens(), watching::forbidden);
+    this.authenticator = new Authenticator(cluster.tokens(), watching::forbiddenByRole);
     this.changes = new ChangeGate(cluster, System::nanoTime);
     this.routes = new Routes(cluster, ingest, watching);
     this.connections = new ConnectionLimiter(limits.connections(), tls, priorityBoost::crowded);

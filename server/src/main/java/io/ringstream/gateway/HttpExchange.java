@@ -55,6 +55,7 @@ final class HttpExchange {
 
   private final long beganNanos = System.nanoTime();
   private boolean isBatch;
+  private String tokenName = BatchOutcomes.UNKNOWN_TOKEN;
   private long receivedBytes;
 
   /**
@@ -172,6 +173,7 @@ final class HttpExchange {
   private void enter(Route route, CompletableFuture<Caller> token, AdmissionControl admission) {
     try {
       Caller caller = token.join();
+      tokenName = caller.name();
       if (caller.secretSha256() != null) {
         connection.tokenShown(caller.name());
       }
@@ -333,7 +335,8 @@ final class HttpExchange {
               : HttpReply.json(call.route().status(), value, reserve);
       reserve.accept(reply.body().length);
       call.claim().shrinkTo(reply.body().length);
-      watching.served(call.route(), value, Duration.ofNanos(System.nanoTime() - beganNanos));
+      watching.served(
+          tokenName, call.route(), value, Duration.ofNanos(System.nanoTime() - beganNanos));
       return reply;
     } catch (RuntimeException e) {
       return problem(e);
@@ -344,6 +347,9 @@ final class HttpExchange {
     Refusal refusal = HttpReply.refusalFor(failure);
     if (written == null) {
       watching.refused(refusal.code());
+      if (isBatch) {
+        watching.refusedBatch(tokenName, refusal.code());
+      }
     }
     return HttpReply.problem(refusal);
   }

@@ -35,11 +35,13 @@ final class MonitoringEndpoints {
   private final ClusterApi cluster;
   private final Counters counters;
   private final MetricsWriter scrape;
+  private final BatchOutcomes batches;
 
   MonitoringEndpoints(ClusterApi cluster, Counters counters) {
     this.cluster = cluster;
     this.counters = counters;
     this.scrape = new MetricsWriter(counters);
+    this.batches = new BatchOutcomes(counters);
     // Prometheus cannot see the first rise of a counter that it has not seen at zero.
     counters.add(Metric.STALE_ANSWERS_TOTAL, 0);
     counters.add(Metric.LINKS_ACKNOWLEDGED_TOTAL, 0);
@@ -77,10 +79,11 @@ final class MonitoringEndpoints {
     return cluster.status().thenCombineAsync(cuts, this::page);
   }
 
-  void served(Route route, Object value, Duration took) {
+  void served(String token, Route route, Object value, Duration took) {
     String name = route.method() + " " + route.path();
     counters.add(Metric.REQUESTS_TOTAL, 1, name);
     if (route.cost() == AdmissionControl.Cost.BATCH) {
+      batches.saved(token);
       counters.observe(Metric.ACKNOWLEDGEMENT_SECONDS, took);
     } else if (value instanceof Answer) {
       counters.observe(Metric.QUESTION_SECONDS, took, name);
@@ -97,6 +100,21 @@ final class MonitoringEndpoints {
 
   void forbidden(String token, Route route) {
     cluster.auditForbidden(token, route.method() + " " + route.path());
+  }
+
+  /** Only the authenticator learns the name of a token whose role is refused. */
+  void forbiddenByRole(String token, Route route) {
+    forbidden(token, route);
+    if (route.cost() == AdmissionControl.Cost.BATCH) {
+      batches.refused(token, Code.FORBIDDEN);
+    }
+  }
+
+  void refusedBatch(String token, Code code) {
+    boolean wasForItsRole = code == Code.FORBIDDEN && token.equals(BatchOutcomes.UNKNOWN_TOKEN);
+    if (!wasForItsRole) {
+      batches.refused(token, code);
+    }
   }
 
   void refused(Code code) {

@@ -20,7 +20,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Date;
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -55,10 +57,12 @@ public final class Authority {
 
   private final X509CertificateHolder certificate;
   private final PrivateKey key;
+  private final List<String> balancerNames;
 
-  private Authority(X509CertificateHolder certificate, PrivateKey key) {
+  private Authority(X509CertificateHolder certificate, PrivateKey key, List<String> balancerNames) {
     this.certificate = certificate;
     this.key = key;
+    this.balancerNames = balancerNames;
   }
 
   /** What clients must trust. */
@@ -79,7 +83,8 @@ public final class Authority {
       byte[] key = read(dir.resolve(KEY), PrivateKeyInfo.class).getEncoded();
       return new Authority(
           read(certificateIn(dir), X509CertificateHolder.class),
-          KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(key)));
+          KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(key)),
+          BalancerNames.read(dir));
     } catch (GeneralSecurityException | OperatorCreationException unusable) {
       throw new IOException("Cannot use the authority in " + dir, unusable);
     }
@@ -108,10 +113,11 @@ public final class Authority {
 
   private X509v3CertificateBuilder forNode(NodeAddress node, PublicKey nodeKey)
       throws IOException, GeneralSecurityException {
-    String host = node.host().replaceAll("[\\[\\]]", "");
-    var name =
-        new GeneralName(
-            IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
+    GeneralName[] names =
+        Stream.concat(Stream.of(node.host()), balancerNames.stream())
+            .distinct()
+            .map(Authority::nameOf)
+            .toArray(GeneralName[]::new);
     var purposes =
         new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     return draft(
@@ -122,12 +128,18 @@ public final class Authority {
         .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
         .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
         .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
-        .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(name))
+        .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
         .addExtension(
             Extension.authorityKeyIdentifier,
             false,
             new JcaX509ExtensionUtils()
                 .createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo()));
+  }
+
+  private static GeneralName nameOf(String host) {
+    String bare = host.replaceAll("[\\[\\]]", "");
+    return new GeneralName(
+        IPAddress.isValid(bare) ? GeneralName.iPAddress : GeneralName.dNSName, bare);
   }
 
   private static void create(Path dir)

@@ -22,6 +22,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -59,6 +60,15 @@ public final class InitCommand implements Callable<Integer> {
   private boolean renew;
 
   @Option(
+      names = "--balancer",
+      split = ",",
+      paramLabel = "NAME",
+      description =
+          "A load balancer's name or address, to put in every node's certificate. May be repeated."
+              + " Later runs keep these names, unless --renew is given others.")
+  private @Nullable List<String> balancers;
+
+  @Option(
       names = "--set",
       paramLabel = "KEY=VALUE",
       description = "Any setting of node.conf, such as memory=4g or data=/var/lib/ringstream.")
@@ -89,6 +99,10 @@ public final class InitCommand implements Callable<Integer> {
   private void requireSense(boolean used) {
     if (hosts.isEmpty() != renew || (renew && add)) {
       throw new Failure("Name the hosts, or give --renew alone.");
+    }
+    if (add && balancers != null) {
+      throw new Failure(
+          "Every node needs the balancer's name, so give --balancer with --renew. Nodes that you add then get it too.");
     }
     if (used != (add || renew)) {
       throw new Failure(
@@ -167,7 +181,11 @@ public final class InitCommand implements Callable<Integer> {
   /** Nothing is written until all the settings have been found sound. */
   private void issue(List<ConfigFile> files, Terminal terminal) throws IOException {
     List<NodeAddress> nodes = files.stream().map(file -> file.config().self()).toList();
-    Authority authority = Authority.in(OwnerOnly.folder(dir));
+    OwnerOnly.folder(dir);
+    if (balancers != null) {
+      BalancerNames.write(dir, balancers);
+    }
+    Authority authority = Authority.in(dir);
     for (int index = 0; index < files.size(); index++) {
       Path folder = OwnerOnly.folder(folder(nodes.get(index).id()));
       authority.certify(files.get(index), folder).write();

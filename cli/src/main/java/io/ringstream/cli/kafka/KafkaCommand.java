@@ -152,6 +152,7 @@ public final class KafkaCommand implements Callable<Integer> {
         member.consume(topics).forEach(this::warnOfOpenBatch);
         consumer.unsubscribe(); // Before the JVM may end, or the group would wait for this member.
         remote.show(totals.report(), terminal -> terminal.print(totals.report().sentence()));
+        totals.lackOfLinks().ifPresent(remote.terminal()::note);
       }
     } finally {
       admin.close(Duration.ZERO);

@@ -2,11 +2,13 @@ package io.ringstream.cli.kafka;
 
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
+import io.ringstream.cli.send.NoLinks;
 import io.ringstream.cli.terminal.Formatting;
 import io.ringstream.cli.terminal.Terminal;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -21,6 +23,7 @@ final class Totals {
   private long deadLetters;
   private long links;
   private long gaps;
+  private boolean hasWarnedOfNoLinks;
   private long nextComplaintNanos = System.nanoTime();
 
   /** A batch that was under way when its partition moved may be in the reports of both owners. */
@@ -53,7 +56,23 @@ final class Totals {
   synchronized void delivered(int messageCount, int deadLetterCount) {
     messages += messageCount;
     deadLetters += deadLetterCount;
+    if (!hasWarnedOfNoLinks && lackOfLinks().isPresent()) {
+      hasWarnedOfNoLinks = true;
+      terminal.note("WARNING: " + lackOfLinks().get());
+    }
     terminal.progress(report().sentence());
+  }
+
+  /** What to tell the user, if every message was skipped or became a dead letter. */
+  synchronized Optional<String> lackOfLinks() {
+    if (links > 0) {
+      return Optional.empty();
+    }
+    var reasons = new TreeMap<>(skipped);
+    if (deadLetters > 0) {
+      reasons.merge(NoLinks.UNREADABLE, deadLetters, Long::sum);
+    }
+    return reasons.isEmpty() ? Optional.empty() : Optional.of(NoLinks.explain("Kafka", reasons));
   }
 
   /** Messages may be lost, through no fault of this process. */

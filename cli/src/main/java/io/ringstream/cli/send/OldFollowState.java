@@ -2,6 +2,7 @@ package io.ringstream.cli.send;
 
 import io.ringstream.cli.send.Fingerprint.Sample;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +57,19 @@ record OldFollowState(
     while (places.size() > 1 && !places.getLast().hasSentAny()) {
       places.removeLast();
     }
-    return FollowState.at(places, "").with(open);
+    return FollowState.at(places, "").with(open == null ? null : withoutMarker(open));
+  }
+
+  /** 0.2.1 put a line before CSV that had no header. A node would now take it for a bad row. */
+  private static FollowState.OpenBatch withoutMarker(FollowState.OpenBatch batch) {
+    Excerpt old = batch.excerpt();
+    if (!old.header().matches("#(no|unknown)-header[a-z-]*\n")) {
+      return batch;
+    }
+    byte[] rows = Arrays.copyOfRange(old.body(), old.header().length(), old.body().length);
+    var excerpt = new Excerpt(rows, "", old.firstLine(), old.lastLine(), old.records(), old.end());
+    return new FollowState.OpenBatch(
+        batch.producer(), batch.sequence(), batch.token(), batch.madeMillis(), excerpt);
   }
 
   private Place placeAt(Samples sent, long sinceMillis) {

@@ -11,6 +11,7 @@ import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.client.BodyOptions;
 import io.ringstream.client.Ringstream;
 import io.ringstream.ingest.format.BodyFormat;
+import io.ringstream.platform.config.LocalPath;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,7 +45,7 @@ public final class SendCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "FILE",
       description = "Plain, gzip or zstd. With none, or with -, standard input.")
-  private List<Path> paths = new ArrayList<>();
+  private List<String> files = new ArrayList<>();
 
   @Option(
       names = "--format",
@@ -90,12 +91,19 @@ public final class SendCommand implements Callable<Integer> {
   @Option(names = Retries.OPTION, description = Retries.DESCRIPTION)
   private boolean resendOpenBatches;
 
+  @Option(
+      names = InputResults.OPTION,
+      description =
+          "Succeed even if an input's records are readable but none of them gives a link.")
+  private boolean allowNoLinks;
+
   private @Nullable Integer exitCode;
 
   @Mixin private Remote remote;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    List<Path> paths = paths();
     if (follow && paths.size() != 1) {
       throw new Failure("--follow takes one file: name exactly one.");
     }
@@ -110,12 +118,21 @@ public final class SendCommand implements Callable<Integer> {
       throw new Failure("Only --follow reads rotated files: add that, or leave --rotated out.");
     }
     Terminal terminal = remote.terminal();
-    var totals = new SendTotals(terminal::note, follow);
+    var totals = new SendTotals(terminal::note, follow, allowNoLinks);
     try (Ringstream cluster = remote.locate(TIMEOUT).onRetry(totals::retrying).connect()) {
       requireReachable();
       return follow
           ? follow(inputs.getFirst(), cluster, totals, terminal)
           : sendAll(inputs, cluster, totals, terminal);
+    }
+  }
+
+  /** Picocli would hide the reason why it cannot convert one of several arguments. */
+  private List<Path> paths() {
+    try {
+      return files.stream().map(LocalPath::parse).toList();
+    } catch (IllegalArgumentException bad) {
+      throw new Failure("Cannot read an input: " + bad.getMessage() + ".");
     }
   }
 

@@ -7,6 +7,7 @@ import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Formatting;
+import io.ringstream.ingest.format.BodyFormat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,11 +24,11 @@ import org.jspecify.annotations.Nullable;
 /** What became of all that was sent. Any thread may call it. */
 final class SendTotals {
   private static final int PROBLEMS_SHOWN = 10;
-  private static final String UNREADABLE = "unreadable";
   private static final Duration COMPLAIN_EVERY = Duration.ofSeconds(30);
 
   private final Consumer<String> notes;
   private final boolean endless;
+  private final InputResults inputs;
   private final long startNanos = System.nanoTime();
   private final Map<String, Long> skipped = new TreeMap<>();
   private final List<String> problems = new ArrayList<>();
@@ -38,6 +39,7 @@ final class SendTotals {
   private final Set<Input> withSharedLines = new HashSet<>();
   private @Nullable Sent lastSent;
   private long complainedNanos = startNanos;
+  private boolean hasWarnedOfNoLinks;
   private long links;
   private long watermark;
   private int exitCode = Exit.OK;
@@ -46,7 +48,7 @@ final class SendTotals {
   /**
    * @param problems the first few records that were skipped as unreadable
    * @param warnings what looks like a mistake in links that were saved
-   * @param errors why sending stopped, and which lines are not saved; it is empty if all are
+   * @param errors which inputs gave no link, why sending stopped, and which lines are not saved
    */
   record Report(
       long links,
@@ -72,16 +74,31 @@ final class SendTotals {
   /**
    * @param notes takes what cannot wait for the report
    * @param endless whether the report may never come, so that problems cannot wait either
+   * @param allowsNoLinks whether an input may have readable records and give no link
    */
-  SendTotals(Consumer<String> notes, boolean endless) {
+  SendTotals(Consumer<String> notes, boolean endless, boolean allowsNoLinks) {
     this.notes = notes;
     this.endless = endless;
+    this.inputs = new InputResults(allowsNoLinks);
+  }
+
+  SendTotals(Consumer<String> notes, boolean endless) {
+    this(notes, endless, false);
   }
 
   /** Other refusals with this code may be of batches that have readable records too. */
   static boolean isAllUnreadable(Refusal refusal) {
     return refusal.code() == Code.INVALID_LINK
         && refusal.detail().startsWith("No record is readable.");
+  }
+
+  synchronized void recognised(Input input, BodyFormat format) {
+    inputs.recognised(input, format);
+  }
+
+  synchronized void leftOut(Input input) {
+    inputs.leftOutAFile();
+    notes.accept("Left out " + input.name() + ": to send it, name it or its --format.");
   }
 
   /** Notes that the excerpt is about to be sent, unless sending has stopped. */
@@ -127,7 +144,6 @@ final class SendTotals {
 
   synchronized void saved(Input input, Excerpt excerpt, Receipt receipt) {
     end(input, excerpt);
-    links += receipt.links();
     watermark = Math.max(watermark, receipt.watermark());
     holdUp = null;
     complainedNanos = System.nanoTime();
@@ -136,7 +152,7 @@ final class SendTotals {
         notes.accept(warning);
       }
     }
-    receipt.skipped().forEach((reason, count) -> skipped.merge(reason, count, Long::sum));
+    count(input, receipt.links(), receipt.skipped());
     for (Receipt.Problem problem : receipt.problems()) {
       addProblem(at(input, excerpt.lineInInput(problem.line())) + problem.detail());
     }
@@ -145,7 +161,7 @@ final class SendTotals {
   /** A node refuses a batch with nothing readable, but in a log that is only a bad stretch. */
   synchronized void unreadable(Input input, Excerpt excerpt, Refusal refusal) {
     end(input, excerpt);
-    skipped.merge(UNREADABLE, (long) excerpt.records(), Long::sum);
+    count(input, 0, Map.of(NoLinks.UNREADABLE, (long) excerpt.records()));
     addProblem(explain(input, excerpt, refusal));
   }
 
@@ -176,8 +192,7 @@ final class SendTotals {
   }
 
   synchronized int exitCode() {
-    boolean nothingReadable = links == 0 && skipped.keySet().equals(Set.of(UNREADABLE));
-    return Math.max(exitCode, nothingReadable ? Exit.INVALID : Exit.OK);
+    return inputsWithoutLinks().isEmpty() ? exitCode : Exit.INVALID;
   }
 
   synchronized String progress() {
@@ -199,8 +214,27 @@ final class SendTotals {
         errorsAndUnsavedLines());
   }
 
+  private void count(Input input, long newLinks, Map<String, Long> newlySkipped) {
+    links += newLinks;
+    newlySkipped.forEach((reason, count) -> skipped.merge(reason, count, Long::sum));
+    inputs.add(input, newLinks, newlySkipped);
+    if (endless && links == 0 && !skipped.isEmpty() && !hasWarnedOfNoLinks) {
+      hasWarnedOfNoLinks = true;
+      inputs.failures().forEach(sentence -> notes.accept("WARNING: " + sentence));
+    }
+  }
+
+  /** An input cannot be judged if sending stopped before its end. */
+  private List<String> inputsWithoutLinks() {
+    return hasFailed() ? List.of() : inputs.failures();
+  }
+
   private List<String> errorsAndUnsavedLines() {
-    var all = new ArrayList<>(errors);
+    var all = new ArrayList<>(inputsWithoutLinks());
+    if (!all.isEmpty() && links > 0) {
+      all.add("The links of the other inputs are saved, so do not send those again.");
+    }
+    all.addAll(errors);
     Stream.concat(unsaved.stream(), underWay.stream().map(sent -> new Unsaved(sent, true)))
         .sorted(
             Comparator.comparing((Unsaved it) -> it.sent().input().path())

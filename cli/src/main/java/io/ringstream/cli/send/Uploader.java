@@ -67,6 +67,7 @@ final class Uploader implements AutoCloseable {
       byte[] head = readHead(in);
       Optional<BodyFormat> format = formatOf(input, head);
       if (format.isPresent()) {
+        totals.recognised(input, format.get());
         split(input, in, head, format.get());
       }
     } catch (IOException | Failure broken) {
@@ -185,7 +186,7 @@ final class Uploader implements AutoCloseable {
     // Prose can pass for these two, and a README must not end up in the graph.
     boolean isGuess = givenFormat == null && format.filter(PLAIN_TEXT::contains).isPresent();
     if (!input.named() && (format.isEmpty() || isGuess)) {
-      terminal.note("Left out " + input.name() + ": to send it, name it or its --format.");
+      totals.leftOut(input);
       return Optional.empty();
     }
     requireNoUtf16(head);

@@ -59,6 +59,12 @@ final class WatchOptions {
   private @Nullable Path targetFile;
 
   @Option(
+      names = "--verbatim",
+      description =
+          "Take each line of the files for a name, even if it looks like JSON, XML or CSV.")
+  private boolean verbatim;
+
+  @Option(
       names = "--webhook",
       paramLabel = "URL",
       description =
@@ -109,10 +115,10 @@ final class WatchOptions {
         null);
   }
 
-  private static List<String> joined(List<String> given, @Nullable Path more) throws IOException {
+  private List<String> joined(List<String> given, @Nullable Path more) throws IOException {
     var all = new ArrayList<>(given);
     if (more != null) {
-      all.addAll(NameFiles.read(more));
+      all.addAll(NameFiles.read(more, verbatim));
     }
     return all.stream().flatMap(WatchOptions::readings).toList();
   }

@@ -10,6 +10,10 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -46,6 +50,42 @@ class InitCommandTest {
     assertThat(refusal("--add", "b.example")).contains("ca.pem is missing");
   }
 
+  @Test
+  void aBalancersNamesAreKeptUntilARenewalGivesOthers() throws IOException, CertificateException {
+    init("--balancer", "ringstream,192.0.2.7", "a.example");
+    assertThat(namesOf(0)).containsExactly("a.example", "ringstream", "192.0.2.7");
+
+    init("--add", "b.example");
+    assertThat(namesOf(1)).containsExactly("b.example", "ringstream", "192.0.2.7");
+
+    init("--renew");
+    assertThat(namesOf(0)).containsExactly("a.example", "ringstream", "192.0.2.7");
+
+    init("--renew", "--balancer", "front.example");
+    assertThat(namesOf(1)).containsExactly("b.example", "front.example");
+
+    init("--renew", "--balancer", "");
+    assertThat(namesOf(1)).containsExactly("b.example");
+  }
+
+  @Test
+  void aBalancerIsRefusedIfItIsNoNameOrWouldReachOnlySomeNodes() {
+    init("a.example");
+
+    for (String name : List.of("https://front.example", "front.example:7400")) {
+      assertThat(refusal("--renew", "--balancer", name)).contains("without a scheme or a port");
+    }
+    assertThat(refusal("--add", "--balancer", "front", "b.example")).contains("with --renew");
+  }
+
+  private List<String> namesOf(int node) throws IOException, CertificateException {
+    try (var pem = Files.newInputStream(dir.resolve("node-" + node + "/node.pem"))) {
+      var parsed =
+          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
+      return parsed.getSubjectAlternativeNames().stream().map(it -> "" + it.get(1)).toList();
+    }
+  }
+
   private String refusal(String... arguments) {
     var errors = new StringWriter();
     String[] all =
@@ -55,10 +95,10 @@ class InitCommandTest {
     return errors.toString();
   }
 
-  private String init(String argument) {
+  private String init(String... arguments) {
     var output = new StringWriter();
     var command = new CommandLine(new InitCommand()).setOut(new PrintWriter(output));
-    assertThat(command.execute("--dir", dir.toString(), argument)).isZero();
+    assertThat(command.execute(ObjectArrays.concat("--dir=" + dir, arguments))).isZero();
     return output.toString();
   }
 }

@@ -1,11 +1,13 @@
 package io.ringstream.cli.send;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +52,18 @@ class FollowUpgradeTest extends FollowedLogFixture {
     upgrade("follow-0.2.1-empty.json");
 
     assertThat(read()).containsExactly("dst,src", "missed,file");
+  }
+
+  @Test
+  void anOpenBatchOfCsvWithoutAHeaderKeepsOnlyItsRows() throws IOException {
+    String rows =
+        IntStream.range(0, 5).mapToObj("fu,fua%d,1767225600000\n"::formatted).collect(joining());
+    write(rows);
+
+    FollowState.OpenBatch open = upgrade("follow-0.2.1-no-header.json").open();
+
+    assertThat(open.excerpt().body()).asString(UTF_8).isEqualTo(rows);
+    assertThat(open.sequence()).isZero();
   }
 
   private FollowState upgrade(String resource) throws IOException {

@@ -87,7 +87,7 @@ public final class ConfigFile {
         self.id(),
         members,
         optional(ConfigKey.LISTEN, address -> address, self.host()),
-        required(ConfigKey.DATA, file::resolveSibling),
+        required(ConfigKey.DATA, this::localPath),
         MemoryBudget.of(
             required(ConfigKey.MEMORY, UnitParser::bytes),
             optional(ConfigKey.FOREST_MEMORY, UnitParser::bytes, Long.MAX_VALUE)),
@@ -118,11 +118,15 @@ public final class ConfigFile {
         Stream.of(ConfigKey.TLS_CERTIFICATE, ConfigKey.TLS_KEY, ConfigKey.TLS_CA)
                 .anyMatch(this::isSet)
             ? new SecurityConfig.Pem(
-                required(ConfigKey.TLS_CERTIFICATE, file::resolveSibling),
-                required(ConfigKey.TLS_KEY, file::resolveSibling),
-                required(ConfigKey.TLS_CA, file::resolveSibling))
+                required(ConfigKey.TLS_CERTIFICATE, this::localPath),
+                required(ConfigKey.TLS_KEY, this::localPath),
+                required(ConfigKey.TLS_CA, this::localPath))
             : null,
         required(ConfigKey.PLAINTEXT_BEYOND_LOOPBACK, ConfigFile::flag));
+  }
+
+  private Path localPath(String text) {
+    return file.resolveSibling(LocalPath.parse(text));
   }
 
   private boolean isSet(ConfigKey setting) {

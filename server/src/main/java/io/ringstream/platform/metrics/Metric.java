@@ -8,6 +8,10 @@ import java.util.Locale;
 public enum Metric {
   REQUESTS_TOTAL("Requests that this node has served.", "route"),
   REFUSALS_TOTAL("Requests that this node has refused.", "code"),
+  BATCHES_TOTAL(
+      "Batches that this node has answered. The outcome is saved, or the code of the refusal.",
+      "token",
+      "outcome"),
   ACKNOWLEDGEMENT_SECONDS("The time from a batch's first byte to its acknowledgement."),
   QUESTION_SECONDS("The time from a question's first byte to its answer.", "route"),
   STALE_ANSWERS_TOTAL("Answers that this node has marked stale."),
