@@ -89,6 +89,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [A followed file is known by the hash of all that was sent](following.md) | Yes | Tests |
 | [A Kafka group begins only with `--init`](kafka-init.md) | Yes | Tests |
 | [A table's layout is stated, and never guessed](tables.md) | Yes | Measured |
+| [A command that did nothing useful does not succeed](false-successes.md) | Yes | Tests |
 | [The Kafka consumer commits a batch before it sends it](shippers.md) | Yes | Tests |
 | [Our own code evaluates CEL predicates](predicates.md) | Yes | Rivals |
 | [Each cut carries the holds in force](holds.md) | Yes | Reasoned |
