@@ -12,6 +12,8 @@ public final class LocalPath {
   private LocalPath() {}
 
   /**
+   * Converts the text to a path, which need not exist.
+   *
    * @throws IllegalArgumentException if the text names a place on another machine
    */
   public static Path parse(String text) {
