@@ -2426,6 +2426,12 @@ components:
           type: integer
           minimum: 0
           description: If the cut would drop more links than this, it fails and drops nothing.
+        dry_run_cursor:
+          type: string
+          maxLength: 65536
+          description: >-
+            The `cursor` of a dry run of the same `drop`. If the holds have changed since that count, a new cut
+            gets 409 and is not ordered. This field needs `max_dropped`.
     NewDryRun:
       type: object
       required: [drop]

@@ -98,6 +98,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [A dry run can be continued until it is exact](exact-counts.md) | Yes | Before and after |
 | [The controller polls the forest for watched names](watches.md) | Yes | Before and after |
 | [A watch without targets sees muted links](watches-see-muted-links.md) | Yes | Tests |
+| [A confirmed cut is bound to its number and to its holds](confirmed-cuts.md) | Yes | Tests |
 | [The console's canvas grows as a tree](console.md) | Yes | Before and after |
 | [Every node has the tokens' hashes, under a lease](tokens.md) | Yes | Reasoned |
 | [BoringSSL handles TLS](tls.md) | Yes | Rivals |
