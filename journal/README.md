@@ -49,6 +49,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [Every link records its sender and its time of arrival](link-provenance.md) | Yes | Before and after |
 | [Finished jobs move to disk](order-history.md) | Yes | Before and after |
 | [Idle producers move to disk, and only the leader reads them](producers-on-disk.md) | Yes | Before and after |
+| [Each node has one ledger of disk room, and a ballast](disk-ledger.md) | Yes | Tests |
 | [The scrubber asks the log what it is writing](scrub.md) | Yes | Tests |
 | [A snapshot trims the entries that it has overtaken](overtaken-log.md) | Yes | Tests |
 | [Old jobs are migrated once, and the replicas are compared](migration.md) | Yes | Tests |
