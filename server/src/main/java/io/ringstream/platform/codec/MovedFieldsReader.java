@@ -44,7 +44,11 @@ final class MovedFieldsReader extends DelegatingDeserializer {
     ObjectNode fields = context.readValue(in, ObjectNode.class);
     for (String name : moved.names()) {
       if (fields.has(name)) {
-        fields.withObject(moved.into()).set(name, fields.remove(name));
+        try {
+          fields.withObject(moved.into()).set(name, fields.remove(name));
+        } catch (UnsupportedOperationException _) {
+          context.reportInputMismatch(this, "%s is no object", moved.into());
+        }
       }
     }
     try (JsonParser rearranged = fields.traverse(in.getCodec())) {
