@@ -16,8 +16,11 @@ import io.ringstream.harness.http.Reply;
 import io.ringstream.harness.http.Request;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -125,6 +128,37 @@ class PoliciesIT {
 
     assertThat(client.group("office").size()).isEqualTo(5_001);
     assertThat(client.summary().links()).isBetween(52_000L, 53_000L);
+  }
+
+  @Test
+  void agingMakesRoomBelowItsThresholdForALargeBatchThatIsRefused() {
+    Client client = clusters.start(ClusterSpec.ofNodes(1).withSetting("disk-limit=200m")).client();
+    var random = new Random(1);
+    for (int links = 0; diskFill(client.status()) < 0.6; links += BATCH_LINKS) {
+      Instant first = day(1).plusSeconds(links);
+      client.save(
+          Handmade.lines(
+              BATCH_LINKS, i -> line("x", "y", first.plusSeconds(i), "tap", bulkyTags(random))));
+    }
+    Request large = Request.links(Handmade.lines(170_000, i -> line("large", "batch")));
+    assertThat(client.sendOnce(large).json().get("code").asText()).isEqualTo("disk_full");
+    assertThat(diskFill(client.status())).isLessThan(0.85);
+
+    set(client, "aging", new Policy.Aging(0.85, 0.3, List.of(), 0L));
+
+    Await.until("room for the batch", () -> client.sendOnce(large), Reply::isSuccess);
+    assertThat(client.cuts()).singleElement().matches(cut -> cut.id().startsWith("aging~"));
+  }
+
+  private static String[] bulkyTags(Random random) {
+    byte[] bytes = new byte[64];
+    return Stream.generate(
+            () -> {
+              random.nextBytes(bytes);
+              return HexFormat.of().formatHex(bytes);
+            })
+        .limit(16)
+        .toArray(String[]::new);
   }
 
   private static double diskFill(Status status) {
