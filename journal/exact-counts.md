@@ -22,7 +22,13 @@ The command said that 0 links would go and set a limit of 100, and the cut faile
 The price is time. At 6% in two seconds, the exact count of that store would take about 35 s, before a cut of 80 s. That figure is calculated, and was not measured.
 `--max-dropped` skips the wait. The reply to a single request has bounds that are certain, and therefore wide. The preview of a hold shows the lower bound, because a hold may be urgent.
 
+On one busy node with 300,000 links and a slow pattern, a single request read 2% and saw none of a sensor's 10,000 links. Version 0.2.1 then failed the cut on its limit of 100.
+This version counted 10,000, set a limit of 12,600, and dropped them.
+
 ## Wrong guesses
+
+Asking the replicas in a fixed order seemed enough. But with one node of three dead, each request waited three seconds for it and then counted for two, which outlasted the request.
+The count got 503 for 90 s, until the test gave up. A node that has failed is now asked last.
 
 An exact count is not enough. A narrow cut is often aimed at a sensor that is still sending, and the count and the user's answer can take minutes. So the cursor of an exact count
 adds the links that were saved since, and the clients use that just before they order the cut. That step must not hide a lifted hold, so a cursor is refused once the holds have changed.

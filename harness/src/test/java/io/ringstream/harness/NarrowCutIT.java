@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Job;
+import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
 import io.ringstream.harness.http.Reply;
 import io.ringstream.harness.http.Request;
@@ -23,6 +24,11 @@ import org.junit.jupiter.api.Test;
 class NarrowCutIT extends ConsoleFixture {
   private static final String SLOW = "src.matches(r'(?i)(\\w{1,60}x|\\w{1,60}y)$')";
   private static final int CLUMP = 10_000;
+
+  @Override
+  ClusterSpec spec() {
+    return ClusterSpec.ofNodes(3);
+  }
 
   @BeforeAll
   void fillUntilOneRequestReadsUnderHalf() {
@@ -77,6 +83,23 @@ class NarrowCutIT extends ConsoleFixture {
     assertThat(dryRun(Map.of("drop", drop, "cursor", "nonsense")).status()).isEqualTo(422);
     client.send(Request.put("/v1/holds/case", Map.of("keep", "'case' in tags")));
     assertThat(dryRun(Map.of("drop", drop, "cursor", estimate.cursor())).status()).isEqualTo(409);
+  }
+
+  @Test
+  void aCountGoesOnThroughOtherNodesWhenOneDies() {
+    save("plant", CLUMP);
+    String drop = ofSensor("plant");
+    DryRun run = dryRun(Map.of("drop", drop)).as(DryRun.class);
+
+    cluster.kill(2);
+    do {
+      run = dryRun(Map.of("drop", drop, "cursor", run.cursor())).as(DryRun.class);
+    } while (!run.exact());
+
+    cluster.restart(2);
+    client.awaitHealthy();
+    assertThat(run.wouldDrop()).isEqualTo(CLUMP);
+    assertThat(run.wouldKeep()).isEqualTo(client.summary().links() - CLUMP);
   }
 
   private void save(String sensor, int links) {

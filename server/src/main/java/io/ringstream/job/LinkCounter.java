@@ -22,11 +22,13 @@ import io.ringstream.shard.protocol.MatchTally;
 import io.ringstream.shard.protocol.SenderLinks;
 import io.ringstream.shard.protocol.ShardMessages.CountMatches;
 import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,9 @@ final class LinkCounter {
   private final MetadataCache metadataCache;
   private final ControllerClient controller;
   private final JobPredicates predicates;
+
+  /** When each node last failed to count. */
+  private final Map<Integer, Long> failedAtMillis = new ConcurrentHashMap<>();
 
   /** What the shards are to count. See {@link CountMatches}. */
   private record Question(Formula formula, Optional<Formula> held, long sampleEvery) {}
@@ -205,9 +210,28 @@ final class LinkCounter {
             .toList());
   }
 
+  /**
+   * A node that has failed is asked last. Waiting for a dead node and then taking a whole turn
+   * would outlast the client's request, every time.
+   */
   private CompletableFuture<CountedMatches> askReplicas(CountMatches request) {
-    List<Integer> replicas = metadataCache.metadata().placement(request.shard()).holders();
-    return endpoint.callAny(replicas, request, TURN_MILLIS + 1_000);
+    return askInOrder(
+        metadataCache.metadata().placement(request.shard()).holders().stream()
+            .sorted(Comparator.comparing(node -> failedAtMillis.getOrDefault(node, Long.MIN_VALUE)))
+            .toList(),
+        request);
+  }
+
+  private CompletableFuture<CountedMatches> askInOrder(List<Integer> nodes, CountMatches request) {
+    return endpoint
+        .call(nodes.getFirst(), request, TURN_MILLIS + 1_000)
+        .exceptionallyCompose(
+            failure -> {
+              failedAtMillis.put(nodes.getFirst(), endpoint.loop().nowMillis());
+              return nodes.size() == 1
+                  ? CompletableFuture.failedFuture(failure)
+                  : askInOrder(nodes.subList(1, nodes.size()), request);
+            });
   }
 
   /** A replica may be slightly behind the controller, so the request is retried once. */
