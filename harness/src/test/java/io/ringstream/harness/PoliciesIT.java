@@ -111,7 +111,7 @@ class PoliciesIT {
   void aFloodThatIsBackdatedOverAnotherTokensHistoryDisplacesOnlyItsOwnLinks() {
     LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(3));
     Client client = cluster.client();
-    String secret = "the-secret-of-a-stolen-sensor-token";
+    String secret = Secrets.generate();
     client.send(
         Request.put(
             "/v1/tokens/stolen", Map.of("role", "sensor", "sha256", Secrets.sha256(secret))));
