@@ -29,6 +29,7 @@ This version counted 10,000, set a limit of 12,600, and dropped them.
 
 Asking the replicas in a fixed order seemed enough. But with one node of three dead, each request waited three seconds for it and then counted for two, which outlasted the request.
 The count got 503 for 90 s, until the test gave up. A node that has failed is now asked last.
+That was not enough. A survivor then counts two shards, and with a slow pattern one slice held its loop for the whole two seconds, so the second shard timed out. A count now gives way every 50 ms.
 
 An exact count is not enough. A narrow cut is often aimed at a sensor that is still sending, and the count and the user's answer can take minutes. So the cursor of an exact count
 adds the links that were saved since, and the clients use that just before they order the cut. That step must not hide a lifted hold, so a cursor is refused once the holds have changed.

@@ -15,6 +15,9 @@ import java.util.concurrent.CompletableFuture;
 final class LinkSampler {
   private static final long SLICE_POSITIONS = 16_384;
 
+  /** It gives way this often, or another shard's count would begin too late to answer in time. */
+  private static final long STEP_MILLIS = 50;
+
   private final CompletableFuture<Long> result = new CompletableFuture<>();
   private final EventLoop loop;
   private final LinkStore store;
@@ -56,10 +59,11 @@ final class LinkSampler {
     long offset = padding + positionsRead - earlier.from();
     long first = earlier.from() - padding + order.at(offset / SLICE_POSITIONS) * SLICE_POSITIONS;
     var span = new PositionRange(first + offset % SLICE_POSITIONS, first + SLICE_POSITIONS);
+    long untilMillis = Math.min(deadlineMillis, loop.nowMillis() + STEP_MILLIS);
     try {
       long reached =
           rules.applyFilterUntil(
-              this::isOutOfTime,
+              () -> loop.nowMillis() >= untilMillis,
               ShardReadService.read(store, span, Integer.MAX_VALUE),
               span,
               counter.predicates(),
@@ -72,10 +76,6 @@ final class LinkSampler {
   }
 
   private boolean hasSeenEnough() {
-    return positionsRead > earlier.positionsRead() && isOutOfTime();
-  }
-
-  private boolean isOutOfTime() {
-    return loop.nowMillis() >= deadlineMillis;
+    return positionsRead > earlier.positionsRead() && loop.nowMillis() >= deadlineMillis;
   }
 }
