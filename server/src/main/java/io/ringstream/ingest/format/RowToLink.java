@@ -17,6 +17,9 @@ final class RowToLink {
   private static final String EARLY_WARNING =
       "Some times are numbers too small for seconds since 1970: those links were saved with dates before 1974, so a cut by age will drop them.";
 
+  private static final String EARLY_DATE_WARNING =
+      "Some dates lie before 1974, as those of an unset clock do. Their links were saved with those dates, so a cut by age will drop them.";
+
   /** The first title in Wireshark's exports, whose times count from the start of the capture. */
   private static final String PACKET_NUMBER = "No.";
 
@@ -130,6 +133,8 @@ final class RowToLink {
         kind.set(kindIn(layout, row)));
     if (isEarly) {
       packer.warn(EARLY_WARNING);
+    } else if (timeMillis < MIN_LIKELY_MILLIS && layout.origin() != TableLayout.Origin.EXPORT) {
+      packer.warn(EARLY_DATE_WARNING);
     }
   }
 

@@ -42,9 +42,15 @@ class LogVariantsTest {
             logons("WELLKNOWN/ANONYMOUS", ""),
             logons("anonymous@corp.example", ""),
             logons("N/A", ""),
+            logons("None", ""),
+            logons("undefined", "CORP"),
             logons("SYSTEM", "NT AUTHORITY"),
             List.of(
                 ecsLogon("'user':{'name':'WELLKNOWN','domain':'ANONYMOUS/CORP.EXAMPLE'}"),
+                ecsLogon("'user':{'name':'SYSTEM','id':'S-1-5-18'}"),
+                ecsLogon("'user.id':'Not Available'"),
+                ocsfLogon("'user.uid':'S-1-5-20'"),
+                ocsfLogon("'user.uid':'00000000-0000-0000-0000-000000000000'"),
                 ecsLogon("'user':{'name':'ANONYM INLOGGNING','id':'S-1-5-7'}"),
                 ocsfLogon("'user':{'uid':'S-1-5-7'},'actor.user.name':'dc$'")))
         .flatMap(List::stream);
@@ -66,6 +72,9 @@ class LogVariantsTest {
                 ecs("'event':{'type':['protocol','authentication'],'outcome':'success'}," + ann),
                 ecs("'network.protocol':'ntlm','event.outcome':'Success'," + ann),
                 ecsLogon("'user.email':'ann@corp.example'"),
+                ecsLogon("'user':{'name':'ann','domain':'AzureAD','email':'ann@corp.example'}"),
+                ocsfLogon("'user':{'name':'Ann','email_addr':'ann@corp.example'}"),
+                ecsLogon("'user':{'name':'ann','domain':'CORP','email':'ann@mail.example'}"),
                 ecsLogon("'user.id':'1000','source.user':{'name':'ann','domain':'corp'}"),
                 ecsLogon("'client.user.email':'ann@corp.example'"),
                 ecsLogon("'user':{'name':'Ann Berg','email':'ann@corp.example'}"),
@@ -92,6 +101,29 @@ class LogVariantsTest {
             pairs(ecsLogon("'user':{'name':'Ann Berg','id':'S-1-5-21-7','domain':'CORP'}").read()))
         .containsExactly("account:ann berg@corp host:10.0.0.1");
     assertThat(ecsLogon("'user.id':'1000'").read().skipped()).containsOnlyKeys("no_account");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"N/A", "Unknown", "null", "(empty)"})
+  void aWordForNoValueIsNeitherADomainNorARealm(String word) {
+    assertThat(pairs(ecs("'dns.question.name':'%s'".formatted(word)).read())).isEmpty();
+    assertThat(pairs(ecs("'url.domain':'%s'".formatted(word)).read()))
+        .containsExactly("host:10.0.0.1 host:10.0.0.2");
+    String url = "'url':{'hostname':'%s','url_string':'https://a.example/'}".formatted(word);
+    assertThat(pairs(ocsf(4002, url).read())).containsExactly("host:10.0.0.1 domain:a.example");
+    assertThat(pairs(ecsLogon("'user':{'name':'ann','domain':'%s'}".formatted(word)).read()))
+        .containsExactly("account:ann host:10.0.0.1");
+  }
+
+  @Test
+  void aMachineKeepsItsAccountUnderTheIdOfSystem() {
+    assertThat(pairs(ecsLogon("'user':{'name':'DC1$','id':'S-1-5-18'}").read()))
+        .containsExactly("account:dc1$ host:10.0.0.1");
+  }
+
+  @Test
+  void redHatsNamesOfLoopbackJoinNobody() {
+    assertThat(pairs(ecs("'dns.question.name':'localhost6.localdomain6'").read())).isEmpty();
   }
 
   static Stream<Sample> failedLogons() {

@@ -26,14 +26,7 @@ public final class AccountNames {
           "s-1-5-7",
           "s-1-0-0",
           "null sid",
-          "null",
-          "(null)",
-          "(empty)",
-          "<empty>",
-          "n/a",
-          "unknown",
-          "(unknown)",
-          "<unknown>");
+          "00000000-0000-0000-0000-000000000000");
 
   /** Every Windows machine has accounts of its own in these domains, under the same names. */
   private static final Set<String> OF_EVERY_MACHINE =
@@ -89,7 +82,7 @@ public final class AccountNames {
 
   /** Whether a name or an id, without a realm, stands for any client that gave none. */
   public static boolean isNobody(String name) {
-    return NOBODY.contains(lowerCase(name));
+    return NOBODY.contains(lowerCase(name)) || MissingValues.contains(name);
   }
 
   /** Whether what follows a slash belongs to a Kerberos principal, as in {@code ann/admin}. */
@@ -109,10 +102,12 @@ public final class AccountNames {
     String ownRealm = at < 0 ? "" : before('@', user.substring(at + 1));
     String name = lowerCase(before('@', user));
     String realm = lowerCase(DOTS.trimTrailingFrom(isBlank(ownRealm) ? outerRealm : ownRealm));
-    if (isBlank(name) || NOBODY.contains(name) || OF_EVERY_MACHINE.contains(realm)) {
+    if (isBlank(name) || isNobody(name) || OF_EVERY_MACHINE.contains(realm)) {
       return null;
     }
-    return "account:" + name + (isBlank(realm) ? "" : "@" + realm);
+    return "account:"
+        + name
+        + (realm.isEmpty() || MissingValues.contains(realm) ? "" : "@" + realm);
   }
 
   /**

@@ -24,6 +24,10 @@ public final class EntityNameNormalizer {
           "host:::1",
           "domain:localhost",
           "domain:localhost.localdomain",
+          "domain:localhost4",
+          "domain:localhost4.localdomain4",
+          "domain:localhost6",
+          "domain:localhost6.localdomain6",
           "domain:ip6-localhost",
           "domain:ip6-loopback",
           "domain:1" + ".0".repeat(31) + ".ip6.arpa");
@@ -76,7 +80,9 @@ public final class EntityNameNormalizer {
   /** Only ASCII is folded, as in DNS itself: a look-alike must not become the name it imitates. */
   public static @Nullable String domain(String name) {
     String bare = name.endsWith(".") ? name.substring(0, name.length() - 1) : name;
-    return isBlank(bare) || (bare.startsWith("*") && WILDCARD.matcher(bare).matches())
+    return bare.isEmpty()
+            || MissingValues.contains(bare)
+            || (bare.startsWith("*") && WILDCARD.matcher(bare).matches())
         ? null
         : "domain:" + Ascii.toLowerCase(bare);
   }

@@ -142,15 +142,15 @@ public final class EcsFormat implements LogFormat {
     if (record.has(OF_DNS)) {
       return new LogEvent.Question(
           ends.towardResolver(clientPort, serverPort), record.all(QUERY), record.all(ANSWERS));
-    } else if (record.has(TLS_NAME)) {
-      return new LogEvent.Visit(ends, LinkKinds.TLS, record.one(TLS_NAME));
-    } else if (record.has(HTTP_HOST)) {
-      return new LogEvent.Visit(ends, LinkKinds.HTTP, record.one(HTTP_HOST));
+    } else if (record.hasName(TLS_NAME)) {
+      return new LogEvent.Visit(ends, LinkKinds.TLS, record.name(TLS_NAME));
+    } else if (record.hasName(HTTP_HOST)) {
+      return new LogEvent.Visit(ends, LinkKinds.HTTP, record.name(HTTP_HOST));
     }
-    Optional<String> webKind = record.has(SERVER_DOMAIN) ? webKind(record) : Optional.empty();
+    Optional<String> webKind = record.hasName(SERVER_DOMAIN) ? webKind(record) : Optional.empty();
     // Sysmon gets the protocol from the port, and the domain from a reverse lookup of the address.
     if (webKind.isPresent() && !record.has(PROVIDER, "Microsoft-Windows-Sysmon")) {
-      return new LogEvent.Visit(ends, webKind.get(), record.one(SERVER_DOMAIN));
+      return new LogEvent.Visit(ends, webKind.get(), record.name(SERVER_DOMAIN));
     }
     String requested = WebRequests.serverIn(record.one(URL));
     if (!requested.isEmpty()) {

@@ -3,6 +3,7 @@ package io.ringstream.ingest.format.logs;
 import com.google.common.base.Ascii;
 import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.field.EntityNameNormalizer;
+import io.ringstream.ingest.format.field.MissingValues;
 import io.ringstream.ingest.format.logs.LogSchema.Field;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,6 +76,21 @@ public final class LogFieldValues {
       }
     }
     return firsts;
+  }
+
+  /** Like {@link #one}, but passes over a path that has a word such as N/A. */
+  String name(Field field) {
+    for (int slot : field.slots()) {
+      List<String> values = slots.get(slot);
+      if (!values.isEmpty() && !MissingValues.contains(values.getFirst())) {
+        return values.getFirst();
+      }
+    }
+    return "";
+  }
+
+  boolean hasName(Field field) {
+    return !name(field).isEmpty();
   }
 
   boolean has(Field field) {

@@ -82,7 +82,7 @@ public final class OcsfFormat implements LogFormat {
       case HTTP_ACTIVITY -> {
         String requested = requestedServer(record);
         yield new LogEvent.Visit(
-            ends, LinkKinds.HTTP, requested.isEmpty() ? record.one(SERVER_NAME) : requested);
+            ends, LinkKinds.HTTP, requested.isEmpty() ? record.name(SERVER_NAME) : requested);
       }
       case DNS_ACTIVITY ->
           new LogEvent.Question(
@@ -96,23 +96,23 @@ public final class OcsfFormat implements LogFormat {
   }
 
   private static LogEvent traffic(LogFieldValues record, Ends ends) {
-    if (record.has(TLS_NAME)) {
-      return new LogEvent.Visit(ends, LinkKinds.TLS, record.one(TLS_NAME));
+    if (record.hasName(TLS_NAME)) {
+      return new LogEvent.Visit(ends, LinkKinds.TLS, record.name(TLS_NAME));
     }
     String requested = requestedServer(record);
     if (!requested.isEmpty()) {
       return new LogEvent.Visit(ends, LinkKinds.HTTP, requested);
     }
     Optional<String> webKind = WebRequests.kindOf(record.oneOfEach(APPLICATION));
-    return webKind.isPresent() && record.has(SERVER_NAME)
-        ? new LogEvent.Visit(ends, webKind.get(), record.one(SERVER_NAME))
+    return webKind.isPresent() && record.hasName(SERVER_NAME)
+        ? new LogEvent.Visit(ends, webKind.get(), record.name(SERVER_NAME))
         : new LogEvent.Connection(ends, record.one(PROTOCOL), record.one(DESTINATION_PORT));
   }
 
   /** The server that the client named in its request, or the empty string. */
   private static String requestedServer(LogFieldValues record) {
-    if (record.has(URL_HOST)) {
-      return record.one(URL_HOST);
+    if (record.hasName(URL_HOST)) {
+      return record.name(URL_HOST);
     }
     return record.has(HOST_HEADER)
         ? record.one(HOST_HEADER)

@@ -1,9 +1,9 @@
 package io.ringstream.ingest.format.table;
 
-import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Longs;
 import io.ringstream.ingest.format.field.BadRecordException;
+import io.ringstream.ingest.format.field.MissingValues;
 import io.ringstream.ingest.format.field.TimestampParser;
 import java.math.BigDecimal;
 import java.util.Set;
@@ -16,45 +16,12 @@ public final class CellText {
   private static final int SHOWN_CHARACTERS = 60;
   private static final int DIGITS_OF_SECONDS = 10;
 
-  private static final Set<String> NO_VALUE_IN_ANY_CASE =
-      Set.of(
-          "-",
-          "--",
-          "?",
-          "null",
-          "(null)",
-          "<null>",
-          "[null]",
-          "\\n",
-          "none",
-          "(none)",
-          "n/a",
-          "<na>",
-          "<nil>",
-          "undefined",
-          "unknown",
-          "(empty)",
-          "(blank)",
-          "#n/a",
-          "#nv",
-          "#null!",
-          "#ref!",
-          "#value!",
-          "#name?",
-          "#num!",
-          "#div/0!",
-          "#error!",
-          "#spill!",
-          "#calc!");
-
   /** In another case, these are people's names. */
   private static final Set<String> NO_VALUE = Set.of("NA", "NaN", "nan", "NaT");
 
-  private static final int LONGEST_NO_VALUE =
-      NO_VALUE_IN_ANY_CASE.stream().mapToInt(String::length).max().orElseThrow();
-
   private static final Pattern TOTAL =
-      Pattern.compile("(?i)((grand |sub)?totals?( \\w+)?|sum|summe|gesamt|count|rows):?");
+      Pattern.compile(
+          "(?i)((grand |sub)?totals?( \\w+)?|sum|summe|gesamt|((row|record) ?)?count|rows):?");
   private static final CharMatcher OF_A_NUMBER = CharMatcher.anyOf("0123456789.,+-").precomputed();
 
   /** A date in any order, a time of day, or seconds or a finer unit from 2001 to 2033. */
@@ -73,14 +40,15 @@ public final class CellText {
 
   /** Whether this is what some program writes in place of a value that it does not have. */
   public static boolean meansNoValue(String text) {
-    return text.length() <= LONGEST_NO_VALUE
-        && !beginsWithDigit(text)
-        && (NO_VALUE.contains(text) || NO_VALUE_IN_ANY_CASE.contains(Ascii.toLowerCase(text)));
+    return !beginsWithDigit(text) && (NO_VALUE.contains(text) || MissingValues.contains(text));
   }
 
-  /** Whether these two cells are a word such as "Total" and its number. */
+  /** Whether these two cells are a word such as "Total" and its number, perhaps with a unit. */
   public static boolean isTotal(String label, String number) {
-    return !beginsWithDigit(label) && isNumber(number) && TOTAL.matcher(label).matches();
+    int space = number.indexOf(' ');
+    return !beginsWithDigit(label)
+        && isNumber(space < 0 ? number : number.substring(0, space))
+        && TOTAL.matcher(label).matches();
   }
 
   public static boolean isNumber(String text) {

@@ -1,0 +1,58 @@
+package io.ringstream.ingest.format.field;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import java.util.Set;
+
+/** What logs and tables have in place of a missing value. As a name, it would join strangers. */
+public final class MissingValues {
+  private static final Set<String> WORDS =
+      Set.of(
+          "?",
+          "null",
+          "(null)",
+          "<null>",
+          "[null]",
+          "\\n",
+          "none",
+          "(none)",
+          "n/a",
+          "<na>",
+          "<nil>",
+          "undefined",
+          "unknown",
+          "(empty)",
+          "(blank)",
+          "#n/a",
+          "#nv",
+          "#null!",
+          "#ref!",
+          "#value!",
+          "#name?",
+          "#num!",
+          "#div/0!",
+          "#error!",
+          "#spill!",
+          "#calc!",
+          "<none>",
+          "<empty>",
+          "(unknown)",
+          "<unknown>",
+          "(not set)",
+          "not available");
+
+  private static final int LONGEST_WORD =
+      WORDS.stream().mapToInt(String::length).max().orElseThrow();
+  private static final CharMatcher FILLER = CharMatcher.anyOf("- ");
+
+  private MissingValues() {}
+
+  /** Whether the text is such a word in any letter case, or a run of dashes or spaces. */
+  public static boolean contains(String text) {
+    return !text.isEmpty()
+        && (FILLER.matchesAllOf(text)
+            || (text.length() <= LONGEST_WORD
+                && text.indexOf('.') < 0
+                && WORDS.contains(Ascii.toLowerCase(text))));
+  }
+}
