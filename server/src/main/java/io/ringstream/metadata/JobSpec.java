@@ -30,6 +30,8 @@ public record JobSpec(
     @Nullable Long maxDropped,
     @Nullable Integer firstTry,
     Map<String, ZoneOffsets> heldZones) {
+  /** The author of the cut that drops nothing, and only builds the groups anew after an upgrade. */
+  public static final String UPGRADE_AUTHOR = "the upgrade";
 
   public JobSpec(
       Job.Kind kind,

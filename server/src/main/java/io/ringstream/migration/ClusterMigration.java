@@ -170,7 +170,7 @@ public final class ClusterMigration {
             "false",
             new Formula.Constant(false),
             null,
-            "the upgrade",
+            JobSpec.UPGRADE_AUTHOR,
             calendar.millis());
     pendingState.revise(
         metadata.with(

@@ -7,8 +7,8 @@ import io.ringstream.controller.protocol.ControllerMessages.SetHold;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.StoredHold;
-import io.ringstream.predicate.Formula;
 import java.util.List;
 import java.util.TreeMap;
 
@@ -22,7 +22,7 @@ public final class HoldUpdater {
 
   /**
    * A cut that is under way was submitted without this hold, so the same round cancels it, unless
-   * it selects no link at all. A hold that is set again as it stands changes nothing.
+   * it is the upgrade's rebuild. A hold that is set again as it stands changes nothing.
    */
   public static void set(NextControllerState pendingState, SetHold request) {
     ClusterMetadata metadata = pendingState.metadata();
@@ -33,7 +33,7 @@ public final class HoldUpdater {
     List<JobRecord> cuts =
         metadata.jobs().stream()
             .filter(job -> job.kind() == Job.Kind.CUT && !job.hasEnded())
-            .filter(cut -> !cut.spec().formula().equals(new Formula.Constant(false)))
+            .filter(cut -> !cut.spec().by().equals(JobSpec.UPGRADE_AUTHOR))
             .toList();
     List<String> ids = cuts.stream().map(cut -> cut.spec().id()).toList();
     var holds = new TreeMap<>(metadata.holds());
