@@ -9,10 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 
 /** What a failing disk does to a file. */
 enum Damage {
@@ -39,7 +39,18 @@ enum Damage {
     List<Path> files =
         drill.await("a " + kind, () -> kind.in(drill.nodes.data(node)), found -> !found.isEmpty());
     drill.nodes.note(this + " in " + files);
-    return new Wounds(drill, files.stream().collect(Collectors.toMap(file -> file, this::strike)));
+    var isMended = new HashMap<Path, BooleanSupplier>();
+    for (Path file : files) {
+      try {
+        isMended.put(file, strike(file));
+      } catch (UncheckedIOException failure) {
+        // A running node may trim its log after the files were listed.
+        if (!(failure.getCause() instanceof NoSuchFileException)) {
+          throw failure;
+        }
+      }
+    }
+    return isMended.isEmpty() ? strike(drill, node, kind) : new Wounds(drill, isMended);
   }
 
   /** Returns a test of whether the file has since been repaired or thrown away. */
