@@ -56,6 +56,15 @@ class LogVariantsTest {
         .flatMap(List::stream);
   }
 
+  @Test
+  void theRootUsersOfTwoCloudAccountsAreTwo() {
+    Sample one = ocsfLogon("'user':{'name':'root','uid':'arn:aws:iam::111:root'}");
+
+    assertThat(pairs(one.read()))
+        .isNotEmpty()
+        .doesNotContainAnyElementsOf(pairs(one.replacing("111", "222").read()));
+  }
+
   @ParameterizedTest
   @MethodSource("logonsOfNobody")
   void anAnonymousOrBuiltInNameIsNoAccount(Sample sample) {
@@ -200,6 +209,8 @@ class LogVariantsTest {
         suricata("alert", "'proto':'TCP'"),
         ocsf(4001, "'start_time':'" + UPTIME + "','dst_endpoint.hostname':'pc7'"),
         ecs("'event.start':'" + UPTIME + "'"),
+        ocsf(4001, "'start_time':259200000"),
+        ecs("'event.start':1500000000"),
         ecs("'event.kind':'alert'"),
         ecs(
             "'event.provider':'Microsoft-Windows-Sysmon','network.protocol':'https',"

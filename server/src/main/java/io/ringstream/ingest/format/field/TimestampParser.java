@@ -35,6 +35,13 @@ public final class TimestampParser {
     return ofSeconds(isMillis ? number.movePointLeft(MILLIS_DIGITS) : number);
   }
 
+  /** Whether {@link #ofLog} reads that as seconds, though it could be an uptime in milliseconds. */
+  public static boolean isSmallNumber(String text) {
+    int digits = endOfDigits(text, 0);
+    return digits < FIRST_MILLIS.precision()
+        && (digits == text.length() || text.charAt(digits) == '.');
+  }
+
   public static long ofSeconds(String text) throws BadRecordException {
     return ofSeconds(decimal(text, "time is not a number of seconds"));
   }

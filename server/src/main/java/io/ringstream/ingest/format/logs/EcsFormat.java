@@ -16,8 +16,7 @@ public final class EcsFormat implements LogFormat {
   private static final LogSchema SCHEMA = new LogSchema();
   private static final Field TIME = SCHEMA.field("@timestamp");
   private static final Field TIMES = SCHEMA.field("@timestamp", "event.created", "event.ingested");
-  private static final Field TRAFFIC_TIMES =
-      SCHEMA.field("event.start", "@timestamp", "event.created", "event.ingested");
+  private static final Field START = SCHEMA.field("event.start");
   private static final Field SENSOR =
       SCHEMA.field("observer.name", "observer.hostname", "host.name", "agent.name");
   private static final Field TRANSPORT = SCHEMA.field("network.transport", "network.iana_number");
@@ -113,7 +112,10 @@ public final class EcsFormat implements LogFormat {
       return record.has(TYPE, "end") ? new LogEvent.Other() : logon(record, ends);
     }
     return traffic(
-        record, ends.withTimes(record.oneOfEach(TRAFFIC_TIMES)), client.port(), server.port());
+        record,
+        ends.withTimes(Ends.timesOfFlow(record.oneOfEach(START), ends.times())),
+        client.port(),
+        server.port());
   }
 
   /** Whether the record's source is its server, or its destination is its client. */

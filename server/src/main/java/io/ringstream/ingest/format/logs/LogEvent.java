@@ -1,5 +1,8 @@
 package io.ringstream.ingest.format.logs;
 
+import static io.ringstream.ingest.format.field.TimestampParser.isSmallNumber;
+
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -14,6 +17,22 @@ public sealed interface LogEvent {
    *     at which it was logged, which can be a day later.
    */
   record Ends(List<String> times, List<String> clients, List<String> servers, String sensor) {
+    /**
+     * For formats whose numbers are milliseconds. A start that is too small for that is a device's
+     * uptime and is left out, unless the next time shows that the sensor writes seconds.
+     */
+    static List<String> timesOfFlow(List<String> starts, List<String> others) {
+      if (starts.isEmpty()
+          || (!others.isEmpty()
+              && isSmallNumber(starts.getFirst())
+              && !isSmallNumber(others.getFirst()))) {
+        return others;
+      }
+      var all = new ArrayList<>(starts);
+      all.addAll(others);
+      return all;
+    }
+
     Ends withTimes(List<String> others) {
       return new Ends(others, clients, servers, sensor);
     }

@@ -29,9 +29,9 @@ public final class OcsfFormat implements LogFormat {
   private static final Field ACTIVITY_NAME = SCHEMA.field("activity_name");
   private static final Field STATUS = SCHEMA.field("status_id");
   private static final Field STATUS_NAME = SCHEMA.field("status");
+  private static final Field START = SCHEMA.field("start_time", "start_time_dt");
   private static final Field TIMES =
-      SCHEMA.field(
-          "start_time", "start_time_dt", "time", "time_dt", "end_time", "metadata.logged_time");
+      SCHEMA.field("time", "time_dt", "end_time", "metadata.logged_time");
   private static final Field SENSOR =
       SCHEMA.field("device.hostname", "device.name", "metadata.product.name");
   private static final Field PROTOCOL =
@@ -73,7 +73,7 @@ public final class OcsfFormat implements LogFormat {
   public LogEvent event(LogFieldValues record) throws BadRecordException {
     var ends =
         new Ends(
-            record.oneOfEach(TIMES),
+            Ends.timesOfFlow(record.oneOfEach(START), record.oneOfEach(TIMES)),
             record.all(SOURCE),
             record.all(DESTINATION),
             record.one(SENSOR));

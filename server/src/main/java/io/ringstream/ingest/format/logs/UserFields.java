@@ -42,6 +42,9 @@ record UserFields(Field name, Field realm, Field email, Field id, Field fullName
     String given = record.one(name);
     if (AccountNames.isNobody(given) || isMailboxAlone(record, given)) {
       return record.one(email);
+    } else if (Ascii.equalsIgnoreCase(given, "root") && record.one(id).startsWith("arn:")) {
+      // Every AWS account has a user of this name.
+      return record.one(id);
     } else if (!given.isEmpty() && !isDisplayName(record, given)) {
       return given;
     } else if (record.hasName(email)) {
