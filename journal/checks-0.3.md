@@ -1,0 +1,74 @@
+# How the promises of version 0.3 were checked
+
+- **Decision:** Someone who wrote none of the code lists the promises, records what clients send and get back while nodes fail under load, and checks the record.
+- **Stands:** Yes, for the commits below. The check must be repeated after later changes.
+- **Evidence:** Tests, in the recorded runs below.
+- **Repeat:** `python3 checker local --dir /tmp/check` covers the older promises and muted alerts. The five scripts that made these runs are not in the repository.
+
+## The problem
+
+The tests of a feature share its author's reading of the promise, and most of them apply one fault to a quiet cluster.
+Version 0.3 changes how alerts, retries, late changes and older disks are handled, so those needed a check from outside.
+
+## The promises, and how each was judged
+
+| Script | Promise | Check |
+|---|---|---|
+| General | Everything under [What always holds](../docs/promises.md#what-always-holds), and the promises about webhooks, tokens and the audit log. | A model gives the graph at each watermark. Fourteen kinds of question, all jobs' counts and the final links are compared with it, while machine and network faults overlap. |
+| Watches | A watch without targets sees muted links. No alert is false, lost or repeated, and alerts keep their numbers, without gaps. | The model gives the spans of watermarks in which a stored link has each name. Each span must have exactly one alert, while cuts, taggings, mutes and unmutes follow each other. |
+| Watches | Changing a watch loses no alert. | A second watch swaps 150 of its 600 names every few seconds. A span needs an alert if the name was certainly watched during it. |
+| Watches | The folders of 0.2.1 open whole, with their jobs, holds, watches and producers. | The same load begins on 0.2.1, and its clients keep sending through the upgrade. A cut is ordered just before the stop, and the controller's leader is killed just after the start. Every link, tag and job count must match the model. |
+| Producers | A retry counts once and gets its first watermark. Another body gets 409. No new name is refused. | Names are added until every node has producers on disk. During the faults, 250 clients add names, send further batches and retry old ones. Every summary must count exactly the batches up to its watermark. |
+| Revisions | A change with `If-Match` never undoes a newer one. A 412 changes nothing, and a retry with its `Idempotency-Key` succeeds. | Three writers race on each of a hold, a policy, a watch, a realm and the webhook prefixes. They abandon requests and replay old ones. Only one change may win each revision, and the lone writer of another hold may never get 412. |
+| Revisions | No two realms have one name. A site scopes private addresses, and a token's site cannot be overridden. | Every 2.5 s, eight senders at three sites race with four realms that share a new first label. Each stored logon must have its own realm's name and its own site. |
+| Witnesses | The cluster refuses after a rollback that a reachable node can see, and says why. | Of seven nodes, first two and then all five of the controller's members return on snapshots that keep their inodes. For 35 s no node may answer or save. |
+| All | Witnesses never stop a cluster after ordinary faults. | The cluster must become whole after each fault, with no operator. |
+
+## The runs
+
+Two clusters shared four cores, so the nodes were saturated and the times say little about speed. Most faults in the watch and revision runs struck the controller's leader.
+A seed fixes the order of the faults, but not their timing. Two more runs were started by mistake and stopped within seconds, before any fault.
+
+| Run | Commit | Script, seed and nodes | Size and faults | Result |
+|--:|---|---|---|---|
+| 1 | `b05c126b` | General, 1, five | 114,716 links, 4,430 answers, 19 jobs; 18 machine and network faults | **Failed** on eight checks of alerts, because the model was out of date. The same record passes with the corrected model. |
+| 2 | `b05c126b` | Watches, 1, three | 3,000 names, 45 jobs, 6,361 alerts, of which 3,914 were about muted links alone; three kills, two pauses, a snapshot | Held. |
+| 3 | `b05c126b` | Upgrade, 1, three | About 130,000 links; all nodes killed for the upgrade, then a kill and a wipe | **No verdict.** The script's last request had an unknown parameter. |
+| 4 | `b05c126b` | Producers, 1, three | 293,413 producers, 62,681 retries, 8,000 other bodies; two wipes, a copied folder, a kill, a pause, and two kills of all, one with a snapshot | Held. |
+| 5 | `b05c126b` | Revisions, 1, three | 1,222 changes, 396 logons; two kills, three pauses, a snapshot, a wipe, a kill of all | **Failed** on a check that was too strict. The writers of the watch also misread a reply and stopped. |
+| 6 | `b05c126b` | Upgrade, 1, three | 136,926 links, 34 jobs, 6,227 alerts; the faults of run 3 | **Failed** on alerts that 0.2.1 lost or repeated before the upgrade. The same record passes once that release's known behaviour is allowed for. |
+| 7 | `b05c126b` | Watches, 2, three | 250,000 names, 1.5 million links, five jobs, 6,013 alerts; four kills, two pauses | Held. The longest job took 84 s. |
+| 8 | `b05c126b` | Witnesses, 1, seven | Two snapshots, with links sent after they were taken | **Failed,** and was stopped by hand. The controller refused and then recovered, but a shard had lost links. |
+| 9 | `b05c126b` | Revisions, 1, three | 1,351 changes, 466 late replays, 434 logons of 230 realms; two kills, three pauses, a snapshot | Held. |
+| 10 | `4dcb4a34` | Witnesses, 1, seven | Two snapshots, and later five; between them all nodes were killed twice, with the leader lost once and on a snapshot once, and there were pauses and a snapshot | Held. No request of 14,266 was answered during a rollback. After kills of all nodes, links were saved again within 34 s of the restart. |
+| 11 | `4dcb4a34` | Watches, 3, three | 250,000 names, 20 jobs, 2,752 alerts; two kills, two pauses, a snapshot, a kill of all | Held. |
+| 12 | `4dcb4a34` | Upgrade, 2, five | 115,843 links, 12 jobs, 2,817 alerts; an orderly stop for the upgrade, then a kill | Held. |
+| 13 | `4dcb4a34` | General, 2, five | 51,422 links, 1,389 answers, 11 jobs; 11 machine and network faults | Held. |
+| 14 | `4dcb4a34` | [The checker](../checker/README.md), 1, five | `--seconds 60 --rate 4000 --copies 1 --faults kill,wipe,old_disk`; 443,097 links, 2,085 alerts | Held. Two replies took up to 5.5 s, which is a known issue on saturated nodes. |
+
+## What was found
+
+No run showed a wrong answer, or a loss within the stated limits.
+
+**The documents said too much about two snapshots (run 8).** They said that nothing is lost if the member with the latest disk returns before an election.
+That is true of the controller. But one shard had acknowledged links on the two rolled-back nodes alone, so it elected no leader, the status said so, and the forest could not be rebuilt.
+This is the limit [One loss at a time](../docs/promises.md#where-a-promise-stops). Run 10 sends no links between those two snapshots and the rollback, so that it stays within that limit.
+
+**Three checks were wrong, and were replaced.** Nobody else has reviewed these replacements.
+
+- The general model still hid muted links from a watch without targets (run 1). It now matches such a watch against all stored links.
+- I assumed that an `ETag` always comes with the same content (run 5). A node reads the revision first, so a read that overlaps a change can show the new content with the old `ETag`.
+  That is safe, because a change from such a read gets 412. The check now allows it only for changes that were not yet acknowledged, and also demands that only one change wins each `ETag`.
+- The upgrade's check held 0.2.1 to the new promise (run 6), and found 481 lost alerts and 726 spans with repeated ones. That shows that the check can detect both.
+  It now demands an alert for each span that lasts beyond the upgrade, and allows a repeat only if a mute had hidden the name under 0.2.1.
+
+## What was not checked
+
+- Views, zones, growth of shards, `dry_run` and patterns in watches were not built yet.
+- A kill leaves unsynced writes in the page cache, so no run had a real loss of power. None had damaged files, full disks or TLS.
+- The load was some hundreds of links a second, or up to 2,000 batches a second for producers. The largest history had 1.5 million links, so no search for muted names took minutes.
+- No run lasted long enough for producers to expire, and none reached the limits on producers, realms or the age of an `ETag`.
+- Revisions of jobs, tokens and nodes, moving a realm's name, and confirming the time were not tried.
+- Upgrades from 0.1 and 0.2.0, replicas that differ at the upgrade, rolling upgrades and backups were not tried.
+- A witness that returns late, `trust-disk`, and the growth of a cluster of one were not tried.
+- All clients spoke HTTP directly. The command, the libraries, the console, `send --follow`, Kafka, tables, aging, and logs other than Zeek's logons were not used.
