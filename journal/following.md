@@ -42,6 +42,15 @@ The model found five faults in the first version. The rarest showed in 2 of 10,0
 4. In that same case, the copy was read both as a file of its own and as the rest of the log.
 5. The fix for the third compared the log with its copy only when the log's size changed, so a refill of the same size lost an unread copy.
 
+An independent check then found cases that 0.2.1 had handled, and whose tests the rewrite had dropped or changed. They are restored.
+
+| Case | What happens now | Rejected |
+|---|---|---|
+| An old rotation changed among numbers that count up, and was sent again. | The command stops, and `--resume-at` with the last file skips the changed ones. | Skipping them unasked would lose a new file under a reused number, as `rotatelogs -n` makes. |
+| A missed file went to a folder below, or to `app.1.log` after an empty start. | The command stops and asks for `--rotated`. | Sending it might send another log. Stopping at every new neighbour would stop ordinary use in `/var/log`. |
+| A copy of a log that was never emptied was sent at the next rename. | It is skipped, since the log begins with all of it. | |
+| Lines that were added to a copy were sent as late lines. | A known copy is not read once a later file is being sent. | Ending it at once would lose lines that a script had moved there before they were seen. |
+
 ## What it costs
 
 Other names and folders need `--rotated`. A restart hashes the open files again, and a rotation hashes the current one; neither
@@ -53,7 +62,7 @@ of late lines in a closed file, and of the gap that a writer's hole showed after
 | Issue | Test |
 |---|---|
 | A missed file with another name was not sent | `LostPlaceTest.rotationsWithOtherNamesAreSentOnceTheyAreNamed` |
-| Rotations after an empty start went unnoticed | `RotatedFilesTest.rotationWithAnExtensionAfterAnEmptyStartIsReported` and `firstFileThatAgedOutBeforeItsFirstRecordWasSeenIsReported`. Without a hash, only a warning is possible. |
+| Rotations after an empty start went unnoticed | `RotatedFilesTest.rotationWithAnExtensionAfterAnEmptyStartIsReported` and `firstFileThatAgedOutBeforeItsFirstRecordWasSeenIsReported`. The first case stops the command. The second leaves no file, so it gets a warning. |
 | Files that began and ended alike were skipped | `AlikeFilesTest.missedDumpIsSentThoughOnlyItsMiddleDiffers` and `dumpThatComesAndGoesIsSentThoughNoOtherIsKept` |
 | A later file was opened under a listed name and inode | `MissedFilesTest.missedFileIsSentThoughAnotherTakesItsNameAndInodeAsItIsOpened` |
 | An edited log or a touched rotation was sent again | `LostPlaceTest.logThatIsEditedIsNotSentAgain`, `MissedFilesTest.theOldestOfThousandsOfRotationsIsNotSentWhenItGetsANewTime` |

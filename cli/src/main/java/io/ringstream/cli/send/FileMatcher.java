@@ -27,9 +27,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class FileMatcher {
   private static final int MAX_MISSED_FILES = 1000;
+  private static final Comparator<Listed> BY_TIME =
+      Comparator.comparingLong(Listed::modifiedMillis);
 
   private final Rotations rotations;
   private final Listing listing;
+  private final List<Listed> lastMatched;
   private final List<LogFile> opened;
   private final BiMap<Listed, LogFile> matched = HashBiMap.create();
   private final List<LogFile> files = new ArrayList<>();
@@ -40,9 +43,11 @@ final class FileMatcher {
   }
 
   /** {@code opened} gets each file that this leaves open, whether the match succeeds or not. */
-  FileMatcher(Rotations rotations, Listing listing, List<LogFile> opened) {
+  FileMatcher(
+      Rotations rotations, Listing listing, List<Listed> lastMatched, List<LogFile> opened) {
     this.rotations = rotations;
     this.listing = listing;
+    this.lastMatched = lastMatched;
     this.opened = opened;
   }
 
@@ -55,6 +60,10 @@ final class FileMatcher {
   @Nullable LogFile unreadFileOf(Listed name) {
     LogFile file = matched.get(name);
     return file == null || file.offset() > 0 ? null : file;
+  }
+
+  boolean isAnchorTheLog() {
+    return listing.log().map(matched::get).filter(it -> it.place().hasSentAny()).isPresent();
   }
 
   List<String> warnings() {
@@ -77,10 +86,35 @@ final class FileMatcher {
   }
 
   /** Goes on where the user has said. */
-  void restartAt(ResumePoint point, Place last) throws IOException, LostPlace {
+  void restartAt(ResumePoint point, List<Place> saved) throws IOException, LostPlace {
+    Listed first = point.findIn(listing);
+    if (point.line().isEmpty() && !listing.isLog(first) && restartOutOfOrder(first, saved)) {
+      return;
+    }
+    files.clear();
+    matched.clear();
     List<Listed> all = listing.rotations();
-    addLater(all.subList(listing.all().indexOf(point.findIn(listing)), all.size()));
-    point.moveTo(files.getFirst(), last);
+    addLater(all.subList(listing.all().indexOf(first), all.size()));
+    point.moveTo(files.getFirst(), saved.getLast());
+  }
+
+  /** Returns false unless that is the anchor, and the names do not give the order. */
+  private boolean restartOutOfOrder(Listed name, List<Place> saved) throws IOException, LostPlace {
+    Place last = saved.getLast();
+    Optional<LogFile> anchor = openIf(name, it -> last.hasSentAny() && it.resumeAt(last));
+    if (anchor.isEmpty()) {
+      return false;
+    }
+    add(0, name, anchor.get());
+    reopenEarlier(saved.subList(0, saved.size() - 1));
+    if (olderButNamedAfter(name, last.sinceMillis()).isEmpty()) {
+      return false;
+    }
+    var missed = new ArrayList<>(unmatchedSince(last.sinceMillis()));
+    missed.removeAll(ofUnknownAge(name, last.sinceMillis()));
+    missed.sort(BY_TIME);
+    addLater(missed);
+    return true;
   }
 
   /** Goes on from the files that are open, after the listing has changed. */
@@ -190,6 +224,9 @@ final class FileMatcher {
       files.remove(at);
       add(at, name, copy);
       copy.standInFor(anchor);
+      if (!listing.isLog(name) && !anchor.isIntact()) {
+        copy.markAsCopy();
+      }
     }
     return Optional.of(name);
   }
@@ -255,22 +292,25 @@ final class FileMatcher {
    * The rotations after the anchor, by their names. If one of those is known to be older, the names
    * do not give the order, as with numbers that count up. The times of modification do then.
    */
-  private List<Listed> missedAfter(Listed anchor, long sinceMillis) {
+  private List<Listed> missedAfter(Listed anchor, long sinceMillis) throws LostPlace {
     if (listing.isLog(anchor)) {
       return List.of();
     }
     List<Listed> all = listing.rotations();
     List<Listed> before = all.subList(0, all.indexOf(anchor));
-    List<Listed> after = all.subList(before.size() + 1, all.size());
+    List<Listed> after = namedAfter(anchor);
     var missed = new ArrayList<>(unmatchedSince(sinceMillis));
-    int anchorAt = files.indexOf(matched.get(anchor));
-    boolean isInOrder =
-        after.stream()
-            .allMatch(it -> missed.contains(it) || files.indexOf(matched.get(it)) > anchorAt);
+    boolean isInOrder = olderButNamedAfter(anchor, sinceMillis).isEmpty();
     // A time of 0 says that there was no rotation before this file, so none can be older.
     if (!isInOrder || sinceMillis == 0) {
+      var doubtful = new ArrayList<>(ofUnknownAge(anchor, sinceMillis));
+      missed.removeAll(doubtful);
+      doubtful.removeAll(lastMatched);
+      if (!doubtful.isEmpty()) {
+        throw LostPlace.unknownAge(doubtful.stream().map(Listed::path).toList(), anchor.path());
+      }
       if (!after.containsAll(missed) || !isInOrder) {
-        missed.sort(Comparator.comparingLong(Listed::modifiedMillis));
+        missed.sort(BY_TIME);
       }
       return missed;
     }
@@ -284,6 +324,32 @@ final class FileMatcher {
     }
     missed.retainAll(after);
     return missed;
+  }
+
+  private List<Listed> namedAfter(Listed rotation) {
+    List<Listed> all = listing.rotations();
+    return all.subList(all.indexOf(rotation) + 1, all.size());
+  }
+
+  private List<Listed> olderButNamedAfter(Listed anchor, long sinceMillis) {
+    int anchorAt = files.indexOf(matched.get(anchor));
+    return namedAfter(anchor).stream()
+        .filter(
+            it ->
+                matched.containsKey(it)
+                    ? files.indexOf(matched.get(it)) < anchorAt
+                    : it.modifiedMillis() < sinceMillis)
+        .toList();
+  }
+
+  /** Changed files among the old ones. Each was edited, or is new and has taken an old name. */
+  private List<Listed> ofUnknownAge(Listed anchor, long sinceMillis) {
+    List<String> oldSeries =
+        olderButNamedAfter(anchor, sinceMillis).stream().map(Listed::series).distinct().toList();
+    return unmatchedSince(sinceMillis).stream()
+        .filter(it -> oldSeries.contains(it.series()))
+        .filter(namedAfter(anchor)::contains)
+        .toList();
   }
 
   /** Adds those rotations and the log. */

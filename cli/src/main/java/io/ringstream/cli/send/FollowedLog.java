@@ -2,6 +2,7 @@ package io.ringstream.cli.send;
 
 import io.ringstream.cli.send.Rotations.Listed;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,10 +26,12 @@ final class FollowedLog implements AutoCloseable {
   private static final Duration DELETED_KEPT_FOR = Duration.ofHours(1);
 
   private final Rotations rotations;
+  private final UnclaimedFiles unclaimed;
   private final long patienceNanos;
   private final Consumer<String> onWarning;
   private final List<LogFile> files = new ArrayList<>();
   private Listing listing;
+  private List<Listed> lastMatched = List.of();
   private long listedNanos = System.nanoTime();
   private Status status = new Status.Unmatched();
 
@@ -58,6 +61,7 @@ final class FollowedLog implements AutoCloseable {
   FollowedLog(Rotations rotations, Duration patience, Consumer<String> onWarning)
       throws IOException {
     this.rotations = rotations;
+    this.unclaimed = new UnclaimedFiles(rotations);
     this.patienceNanos = patience.toNanos();
     this.onWarning = onWarning;
     this.listing = new Listing(rotations);
@@ -72,7 +76,9 @@ final class FollowedLog implements AutoCloseable {
   void start(@Nullable ResumePoint point) {
     long newestMillis =
         listing.rotations().stream().mapToLong(Listed::modifiedMillis).max().orElse(-1);
-    saved = List.of(Place.atStart(newestMillis + 1));
+    long logMillis = listing.log().map(Listed::modifiedMillis).orElse(0L);
+    long unclaimedMillis = Math.min(unclaimed.ignorePresent(), logMillis);
+    saved = List.of(Place.atStart(Math.max(newestMillis + 1, unclaimedMillis)));
     resumePoint = point;
   }
 
@@ -90,13 +96,27 @@ final class FollowedLog implements AutoCloseable {
     if (!(status instanceof Status.Lost) && !isMatched()) {
       match();
     }
+    files.stream().limit(anchorIndex()).filter(it -> !isLog(it)).forEach(LogFile::endIfCopy);
+    boolean wasEmpty = isEmpty();
     // Newest first: what a writer flushed before it moved on is then seen with what came after.
     for (LogFile file : files.reversed()) {
       file.look();
     }
     if (status instanceof Status.Matched) {
       closeSurplus();
+      // An empty log shows no sign of having been filled, copied and emptied since the last look.
+      if (wasEmpty && !isEmpty() && !unclaimed.after(places(), files).isEmpty()) {
+        status = new Status.Unmatched();
+      }
     }
+  }
+
+  private boolean isEmpty() {
+    return files.stream().allMatch(LogFile::isEmpty);
+  }
+
+  private int anchorIndex() {
+    return anchorOf(files).map(files::indexOf).orElse(0);
   }
 
   /**
@@ -135,7 +155,7 @@ final class FollowedLog implements AutoCloseable {
 
   /** What a restart needs. It finds the files after the anchor by itself. */
   List<Place> places() {
-    int last = anchorOf(files).map(files::indexOf).orElse(0);
+    int last = anchorIndex();
     return files.isEmpty() ? saved : files.stream().limit(last + 1).map(LogFile::place).toList();
   }
 
@@ -165,7 +185,7 @@ final class FollowedLog implements AutoCloseable {
     listing = new Listing(rotations);
     var open = new ArrayList<>(files);
     try {
-      var matcher = new FileMatcher(rotations, listing, open);
+      var matcher = new FileMatcher(rotations, listing, lastMatched, open);
       Status outcome = run(matcher);
       if (listing.isCurrent()) {
         if (outcome instanceof Status.Matched) {
@@ -190,11 +210,17 @@ final class FollowedLog implements AutoCloseable {
         }
         matcher.update(held);
       } else if (resumePoint != null) {
-        matcher.restartAt(resumePoint, saved.getLast());
+        matcher.restartAt(resumePoint, saved);
       } else {
         matcher.restart(saved);
       }
-      return new Status.Matched();
+      List<Path> unknown =
+          resumePoint != null || matcher.isAnchorTheLog()
+              ? List.of()
+              : unclaimed.after(places(), files);
+      return unknown.isEmpty()
+          ? new Status.Matched()
+          : new Status.Lost(LostPlace.unknownNames(unknown));
     } catch (LostPlace why) {
       return new Status.Lost(why);
     }
@@ -203,13 +229,27 @@ final class FollowedLog implements AutoCloseable {
   private void adopt(FileMatcher matcher) throws IOException {
     saved = places();
     resumePoint = null;
+    LogFile nextCopy =
+        listing.endsWithCopyOfLog() ? matcher.unreadFileOf(listing.rotations().getLast()) : null;
+    if (possibleCopy != null && !possibleCopy.equals(nextCopy)) {
+      skipIfCopy(possibleCopy, files.getLast());
+    }
+    lastMatched = listing.rotations();
     files.clear();
     files.addAll(matcher.files());
     matcher.warnings().forEach(onWarning);
-    possibleCopy =
-        listing.endsWithCopyOfLog() ? matcher.unreadFileOf(listing.rotations().getLast()) : null;
+    possibleCopy = nextCopy;
     if (possibleCopy != null) {
       files.getLast().recordCopy(possibleCopy);
+    }
+  }
+
+  /** The log was copied but never emptied. A file that was opened as the log is no copy. */
+  private static void skipIfCopy(LogFile file, LogFile original) throws IOException {
+    if (original.place().hasSentAny()
+        && !file.path().equals(original.path())
+        && file.isPrefixOf(original)) {
+      file.skipAsCopyOf(original);
     }
   }
 

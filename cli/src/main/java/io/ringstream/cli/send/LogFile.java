@@ -38,6 +38,7 @@ final class LogFile implements AutoCloseable {
 
   private byte[] tail = {};
   private boolean isOverwritten;
+  private boolean isEnded;
   private boolean originalEndedMidLine;
   private long grewNanos = System.nanoTime();
 
@@ -85,7 +86,7 @@ final class LogFile implements AutoCloseable {
 
   /** The next bytes. They count only if the file is intact after they were read. */
   byte[] peek(int maxBytes) throws IOException {
-    int count = Math.clamp(length - offset(), 0, maxBytes);
+    int count = isEnded ? 0 : Math.clamp(length - offset(), 0, maxBytes);
     if (count == 0 || !listed.isCompressed()) {
       return raw(offset()).readNBytes(count);
     }
@@ -173,6 +174,20 @@ final class LogFile implements AutoCloseable {
     originalEndedMidLine = original.length > length && original.endsMidLine();
   }
 
+  /** Moves to the end, since this file's records are sent from that one. */
+  void skipAsCopyOf(LogFile original) throws IOException {
+    resumeInCopy(original.place.withCopy(hash(Long.MAX_VALUE).fingerprint()));
+  }
+
+  void markAsCopy() {
+    place = place.inCopy();
+  }
+
+  /** A later file is being sent. What is added to a copy from now on was copied from that one. */
+  void endIfCopy() {
+    isEnded = place.isCopy();
+  }
+
   /** Keeps a restart from taking another file for this one, from which nothing has been sent. */
   void forgetPosition() {
     place = Place.atStart(Long.MAX_VALUE);
@@ -191,7 +206,7 @@ final class LogFile implements AutoCloseable {
   }
 
   long unreadBytes() {
-    return isOverwritten ? 0 : Math.max(0, length - offset());
+    return isOverwritten || isEnded ? 0 : Math.max(0, length - offset());
   }
 
   boolean isEmpty() {

@@ -36,6 +36,27 @@ final class LostPlace extends Exception {
             .formatted(paths.size(), paths.getFirst(), paths.getLast()));
   }
 
+  static LostPlace unknownAge(List<Path> changed, Path anchor) {
+    return new LostPlace(
+        """
+        the names of the rotations do not show whether these changed files are old or new: %s. \
+        Send any that are new without --follow. Then start once with --resume-at %s, which skips them."""
+            .formatted(named(changed), anchor));
+  }
+
+  static LostPlace unknownNames(List<Path> paths) {
+    return new LostPlace(
+        """
+        these files may be rotations that have not been sent, or may belong to another log: %s. \
+        Say which files are this log's rotations, as in --rotated '/var/log/app.*.log'. \
+        If no pattern covers them all, send the others without --follow."""
+            .formatted(named(paths)));
+  }
+
+  private static String named(List<Path> paths) {
+    return String.join(", ", paths.stream().map(Path::toString).toList());
+  }
+
   static LostPlace unreadable(Path path, IOException why) {
     return new LostPlace(
         "%s has not been sent, and cannot be read (%s). Make it readable or decompress it. To skip it, start once with --resume-at and the next file."

@@ -10,8 +10,15 @@ import org.jspecify.annotations.Nullable;
  *     that may have been sent by the time that only the copy is left.
  * @param sinceMillis every later file of the log was last modified at this time or after it
  * @param line the number of the next line
+ * @param isCopy whether this is known to be the copy of an emptied log, which no writer has open
  */
-record Place(Fingerprint sent, Fingerprint copy, long sinceMillis, long line, Context context) {
+record Place(
+    Fingerprint sent,
+    Fingerprint copy,
+    long sinceMillis,
+    long line,
+    Context context,
+    boolean isCopy) {
   /** A log keeps its format through rotations. Each of Zeek's files may be JSON or not. */
   record Layout(BodyFormat format, boolean json) {}
 
@@ -27,7 +34,8 @@ record Place(Fingerprint sent, Fingerprint copy, long sinceMillis, long line, Co
   }
 
   static Place atStart(long sinceMillis) {
-    return new Place(Fingerprint.NOTHING, Fingerprint.NOTHING, sinceMillis, 1, Context.UNKNOWN);
+    return new Place(
+        Fingerprint.NOTHING, Fingerprint.NOTHING, sinceMillis, 1, Context.UNKNOWN, false);
   }
 
   boolean hasSentAny() {
@@ -35,10 +43,14 @@ record Place(Fingerprint sent, Fingerprint copy, long sinceMillis, long line, Co
   }
 
   Place movedTo(Fingerprint nowSent, long nextLine, Context nowContext) {
-    return new Place(nowSent, copy, sinceMillis, nextLine, nowContext);
+    return new Place(nowSent, copy, sinceMillis, nextLine, nowContext, isCopy);
   }
 
   Place withCopy(Fingerprint whole) {
-    return new Place(sent, whole, sinceMillis, line, context);
+    return new Place(sent, whole, sinceMillis, line, context, isCopy);
+  }
+
+  Place inCopy() {
+    return new Place(sent, copy, sinceMillis, line, context, true);
   }
 }

@@ -1,6 +1,7 @@
 package io.ringstream.cli.send;
 
 import io.ringstream.cli.terminal.Failure;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -44,6 +45,11 @@ class Rotations {
   record Listed(Path path, String inode, long modifiedMillis, boolean isCompressed) {
     boolean isSameFile(Listed other) {
       return path.equals(other.path) && inode.equals(other.inode);
+    }
+
+    /** The name without its numbers, which the files of one series share. */
+    String series() {
+      return NUMBER.matcher(withoutCompression(path).toString()).replaceAll("0");
     }
   }
 
@@ -108,6 +114,46 @@ class Rotations {
     }
     listing = Stream.concat(numbered.values().stream(), dated.values().stream()).toList();
     return listing;
+  }
+
+  /** Files such as app.1.log, which logrotate's {@code extension} or another log may have made. */
+  List<Listed> unclaimedBeside() {
+    String stem = stemOf(realLog);
+    String extension = String.valueOf(realLog.getFileName()).substring(stem.length());
+    Pattern form = Pattern.compile(Pattern.quote(stem) + "\\.\\d+" + Pattern.quote(extension));
+    return unclaimedIn(
+        realLog.resolveSibling(""),
+        usualNames().negate().and(name -> form.matcher(name.toString()).matches()));
+  }
+
+  /** Files with the usual names in a folder just below, unless it has a log of that name itself. */
+  List<Listed> unclaimedBelow() {
+    Predicate<Path> usual = usualNames();
+    return readableEntries(realLog.resolveSibling("")).stream()
+        .filter(it -> Files.isDirectory(it) && Files.notExists(it.resolve(realLog.getFileName())))
+        .flatMap(folder -> unclaimedIn(folder, usual).stream())
+        .toList();
+  }
+
+  /** There are none once {@code --rotated} has said which files are the log's. */
+  private List<Listed> unclaimedIn(Path folder, Predicate<Path> name) {
+    var found = new ArrayList<Listed>();
+    for (Path path : glob == null ? readableEntries(folder) : List.<Path>of()) {
+      Path plain = withoutCompression(path);
+      try {
+        if (name.test(plain.getFileName()) && Files.isRegularFile(path) && Files.size(path) > 0) {
+          found.add(describe(path, !plain.equals(path)));
+        }
+      } catch (IOException _) {
+        // It was renamed or deleted just now.
+      }
+    }
+    return found;
+  }
+
+  private static List<Path> readableEntries(Path folder) {
+    File[] entries = folder.toFile().listFiles();
+    return entries == null ? List.of() : Stream.of(entries).map(File::toPath).sorted().toList();
   }
 
   /** FILE.1, FILE-20260101, STEM-20260101.EXTENSION, and the @TIME.s of svlogd's "current". */

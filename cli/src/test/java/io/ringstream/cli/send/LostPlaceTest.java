@@ -122,6 +122,86 @@ class LostPlaceTest extends FollowedLogFixture {
     assertThatThrownBy(this::read).isInstanceOf(Failure.class).hasMessageContaining(reason);
   }
 
+  @Test
+  void fileThatWentBelowAfterTheLastOneStayedBesideIsReported() throws IOException {
+    write("a b\n");
+    read();
+    rename("log.1");
+    write("c d\n");
+    rename("old/log.1");
+    write("e f\n");
+    assertStops("old/log.1", "--rotated");
+    glob = dir.resolve("old/log.*");
+    restart();
+    assertStops("--resume-at");
+
+    restartAt("old/log.1");
+
+    assertThat(read()).containsExactly("c d", "e f");
+  }
+
+  @Test
+  void archivesAndOtherLogsDoNotStopTheCommand() throws IOException {
+    follow("app.log");
+    write("a b\n");
+    read();
+    Path sent = rename("app.log.1");
+    write("c d\n");
+    append("app.log.1", "late line\n");
+    read();
+    Files.move(sent, Files.createDirectory(dir.resolve("old")).resolve("app.log.1"));
+    Files.createDirectory(dir.resolve("other"));
+    append("other/app.log.1", "not ours\n");
+    append("other/app.log", "not ours\n");
+    append("app.2.log", "not ours\n");
+    rename("app.log.1");
+    write("e f\n");
+
+    assertThat(read()).containsExactly("e f");
+  }
+
+  @Test
+  void rotationWithAnExtensionAfterAnEmptyStartIsSentOnceItIsNamed() throws IOException {
+    append("app.2.log", "before start\n");
+    follow("app.log");
+    assertThat(read()).isEmpty();
+    write("a b\n");
+    copyAndEmpty("app.1.log");
+    write("c d\n");
+    assertStops("app.1.log", "--rotated");
+
+    glob = dir.resolve("app.*.log");
+    restart();
+
+    assertThat(read()).containsExactly("a b", "c d");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"up.1, before 1", "up.3, before 3", "up.1, edited line"})
+  void changedRotationAmongNumbersThatCountUpIsNotSent(String name, String line)
+      throws IOException {
+    for (int day = 1; day <= 3; day++) {
+      append("up." + day, "before " + day + "\n");
+    }
+    follow("up");
+    write("a b\n");
+    read();
+    write("c d\n");
+    rename("up.4");
+    write("e f\n");
+    rename("up.5");
+    write("g h\n");
+    stamp(Files.writeString(dir.resolve(name), line + "\n"));
+    restart();
+    assertStops(name, "--resume-at " + dir.resolve("up.4"));
+
+    restartAt("up.4");
+
+    assertThat(read()).containsExactly("c d", "e f", "g h");
+    restart();
+    assertThat(read()).isEmpty();
+  }
+
   /** Now, and after a restart. */
   private void assertStops(String... words) throws IOException {
     for (int run = 0; run < 2; run++) {

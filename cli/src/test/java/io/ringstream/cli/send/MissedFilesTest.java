@@ -2,6 +2,7 @@ package io.ringstream.cli.send;
 
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.ingest.format.BodyFormat;
 import io.ringstream.ingest.format.table.Columns;
@@ -80,26 +81,45 @@ class MissedFilesTest extends FollowedLogFixture {
   @ValueSource(ints = {0, 2000})
   @Timeout(300) // It syncs hundreds of files.
   void oldRotationsThatGetANewTimeAreNotSentAgain(int sameRecords) throws IOException {
-    String same = "a b\n".repeat(sameRecords);
-    for (int file = 0; file < 100; file++) {
-      append("old-20260101-" + file, same + "before " + file + "\n");
-    }
-    follow("old");
-    for (int file = 100; file < 300; file++) {
-      write(same + "file " + file + "\n");
-      assertThat(read()).endsWith("file " + file);
-      rename("old-20260101-" + file);
-    }
-    for (int file = 0; file < 200; file++) {
-      compress(dir.resolve("old-20260101-" + file));
-      stamp(dir.resolve("old-20260101-" + file + ".gz"));
-    }
-    write("c d\n");
+    clockMillis = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
+    touchOldRotations("old.", sameRecords);
+    restart();
+    assertThatThrownBy(this::read).hasMessageContaining("--resume-at " + dir.resolve("old.299"));
+
+    restartAt("old.299");
+
+    assertThat(read()).containsExactly("c d");
+    assertThat(losses).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2000})
+  @Timeout(300) // It syncs hundreds of files.
+  void datedRotationsThatGetANewTimeAreNotSentAgain(int sameRecords) throws IOException {
+    touchOldRotations("old-20260101-", sameRecords);
 
     restart();
 
     assertThat(read()).containsExactly("c d");
     assertThat(losses).isEmpty();
+  }
+
+  private void touchOldRotations(String prefix, int sameRecords) throws IOException {
+    String same = "a b\n".repeat(sameRecords);
+    for (int file = 0; file < 100; file++) {
+      append(prefix + file, same + "before " + file + "\n");
+    }
+    follow("old");
+    for (int file = 100; file < 300; file++) {
+      write(same + "file " + file + "\n");
+      assertThat(read()).endsWith("file " + file);
+      rename(prefix + file);
+    }
+    for (int file = 0; file < 200; file++) {
+      compress(dir.resolve(prefix + file));
+      stamp(dir.resolve(prefix + file + ".gz"));
+    }
+    write("c d\n");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.ringstream.cli.send;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -128,8 +129,7 @@ class RotatedFilesTest extends FollowedLogFixture {
 
     restart();
 
-    assertThat(read()).containsExactly("c d");
-    assertThat(losses).singleElement().asString().contains("their lines are missing");
+    assertThatThrownBy(this::read).hasMessageContainingAll("app.1.log.gz", "--rotated");
   }
 
   @Test

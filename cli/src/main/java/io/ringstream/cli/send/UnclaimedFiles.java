@@ -1,0 +1,54 @@
+package io.ringstream.cli.send;
+
+import io.ringstream.cli.send.Rotations.Listed;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Finds files that may be missed rotations, though only {@code --rotated} can say so. They are
+ * never sent. The command stops and asks instead.
+ */
+final class UnclaimedFiles {
+  private final Rotations rotations;
+  private List<Listed> atFirstStart = List.of();
+
+  UnclaimedFiles(Rotations rotations) {
+    this.rotations = rotations;
+  }
+
+  /** Ignores the files that are there now, and returns a time after their last change. */
+  long ignorePresent() {
+    atFirstStart = list(false);
+    return atFirstStart.stream().mapToLong(it -> it.modifiedMillis() + 1).max().orElse(0);
+  }
+
+  /** Those that may have had the log's name since the last of these places, and are not open. */
+  List<Path> after(List<Place> places, List<LogFile> open) {
+    Place last = places.getLast();
+    return list(last.hasSentAny()).stream()
+        .filter(it -> it.modifiedMillis() >= last.sinceMillis() && !atFirstStart.contains(it))
+        .filter(it -> open.stream().noneMatch(file -> file.hasInodeOf(it)))
+        .filter(it -> places.stream().noneMatch(place -> endsAt(it, place)))
+        .map(Listed::path)
+        .toList();
+  }
+
+  /** A file that was sent and has a usual name shows that app.1.log is another log's. */
+  private List<Listed> list(boolean hasSentAny) {
+    var found = new ArrayList<>(rotations.unclaimedBelow());
+    if (!hasSentAny) {
+      found.addAll(rotations.unclaimedBeside());
+    }
+    return found;
+  }
+
+  private boolean endsAt(Listed name, Place place) {
+    try (LogFile file = rotations.open(name)) {
+      return file.resumeAt(place) && file.peek(1).length == 0;
+    } catch (IOException unreadable) {
+      return false;
+    }
+  }
+}
