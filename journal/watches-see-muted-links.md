@@ -28,6 +28,10 @@ Before a cut takes effect, the names that have alerted and that the new forest l
 The first design sent the names with each request. For 250,000 names and 64 shards that is about 480 MB a pass. Now a node keeps the last list, and a request has its hash and a bit for each name: 2 MB a pass.
 A request for each watch would have read the same links a thousand times, so all watches share one list.
 
+A node that lacked the list first said so with a refusal. The caller tries every replica after any failure and reports the last, so with one node away it never saw that refusal, never sent the list,
+and no watch was checked until the node returned. The simulation missed that, because it demands progress only once all nodes are back. An older script that removes a watch beside a paused node found it.
+Lacking the list is now an ordinary reply, and `WatchesIT` changes the list while a node is down.
+
 ## Limits
 
 The positions are not replicated, so a new active controller reads the history again. Up to 4,096 names go through the index. More need a scan, at about 100 ns a link, which projects to

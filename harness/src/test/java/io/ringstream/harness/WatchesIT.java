@@ -81,8 +81,12 @@ class WatchesIT {
     client.send(Request.put("/v1/mutes/" + id, Map.of("where", "src == '" + id + "'")));
     Await.until("the mute", () -> client.summary().mutes(), mutes -> mutes.contains(id));
 
+    int absent = (client.status().controlLeader() + 1) % 3;
+    cluster.kill(absent);
     put(id, Map.of("a", feed));
     awaitAlerts(id, 2);
+    cluster.restart(absent);
+    client.awaitHealthy();
     client.save(line(id, names.get(2)));
     awaitAlerts(id, 3);
     client.save(line(id, names.get(3)));

@@ -1,14 +1,10 @@
 package io.ringstream.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.ringstream.api.Code;
-import io.ringstream.api.Refusal;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.Futures;
-import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.ring.protocol.RingMessages.LookupRequest;
 import io.ringstream.ring.protocol.RingMessages.ReadView;
 import io.ringstream.shard.scan.ScanMessages.Budget;
@@ -45,17 +41,16 @@ record WatchedLinkLookup(
     var scope =
         new Scope(shard, at.positions()[shard], at.watermark(), at.metadataVersion(), null, true);
     if (from >= scope.end()) {
-      return completedFuture(new FoundWatchedNames(new long[0], from));
+      return completedFuture(new FoundWatchedNames(new long[0], from, false));
     }
     return ask(new FindWatchedNames(scope, BUDGET, jobsThrough, from, list.id(), null, wanted))
-        .exceptionallyCompose(
-            failure ->
-                RpcException.cause(failure) instanceof Refusal lacksList
-                        && lacksList.code() == Code.NOT_FOUND
+        .thenCompose(
+            reply ->
+                reply.needsList()
                     ? ask(
                         new FindWatchedNames(
                             scope, BUDGET, jobsThrough, from, list.id(), list, wanted))
-                    : failedFuture(failure));
+                    : completedFuture(reply));
   }
 
   private CompletableFuture<FoundWatchedNames> ask(FindWatchedNames request) {

@@ -146,8 +146,8 @@ public final class ScanMessages {
       List<String> names, List<String> unverified, boolean finished, byte @Nullable [] endKey) {}
 
   /**
-   * Asks which of some names the links from a position on have. Without the list, it is refused as
-   * not found if the node was last sent another.
+   * Asks which of some names the links from a position on have. The list may be left out for a node
+   * that was last sent the same one.
    *
    * @param jobsThrough the links are read as after these jobs, of which the last may still run
    * @param wanted a bit for each name of the list that is asked about
@@ -163,7 +163,7 @@ public final class ScanMessages {
       implements Scan<FoundWatchedNames> {}
 
   /** No link before the position {@code reached} has any other of the wanted names. */
-  public record FoundWatchedNames(long[] found, long reached) {}
+  public record FoundWatchedNames(long[] found, long reached, boolean needsList) {}
 
   /** Asks for the names with the most distinct neighbours in a sample of the links. */
   public record FindHubs(Scope scope, Budget budget, int limit) implements Scan<FoundHubs> {}

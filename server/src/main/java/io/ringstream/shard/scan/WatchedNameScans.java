@@ -1,7 +1,5 @@
 package io.ringstream.shard.scan;
 
-import io.ringstream.api.Code;
-import io.ringstream.api.Refusal;
 import io.ringstream.shard.index.NameHashSet;
 import io.ringstream.shard.read.WatermarkLinkReader.Rows;
 import io.ringstream.shard.scan.ScanMessages.FindWatchedNames;
@@ -29,11 +27,26 @@ final class WatchedNameScans {
       kept = new KeptList(request.listId(), source.table(sent.names()));
     }
     if (kept == null || !kept.id().equals(request.listId())) {
-      throw new Refusal(Code.NOT_FOUND, "This node has not been sent that list of names.");
+      return new RequestForList();
     }
     var afterJobs =
         new ScopedLinkSource(source.reader().after(request.jobsThrough()), source.scope(), null, 1);
     return new Task(afterJobs, request, kept.table());
+  }
+
+  private static final class RequestForList implements ScanTask<FoundWatchedNames> {
+    @Override
+    public boolean isDone() {
+      return true;
+    }
+
+    @Override
+    public void step() {}
+
+    @Override
+    public FoundWatchedNames result() {
+      return new FoundWatchedNames(new long[0], 0, true);
+    }
   }
 
   private static final class Task implements ScanTask<FoundWatchedNames> {
@@ -65,7 +78,7 @@ final class WatchedNameScans {
 
     @Override
     public FoundWatchedNames result() {
-      return new FoundWatchedNames(found.toLongArray(), scan.position());
+      return new FoundWatchedNames(found.toLongArray(), scan.position(), false);
     }
 
     private int take(Rows rows) {
