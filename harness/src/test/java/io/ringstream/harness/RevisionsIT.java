@@ -139,6 +139,21 @@ class RevisionsIT {
   }
 
   @Test
+  void aLateOrderIsStoppedByAnotherUnderItsIdButNotByACancelThatGot404() {
+    String cancelled = "/v1/cuts/cancelled";
+    String taken = "/v1/cuts/taken";
+    Map<String, String> order = Map.of("drop", "sensor == 'late'");
+    Request first = Request.put(cancelled, order).header("If-Match", etagOf(cancelled));
+    Request second = Request.put(taken, order).header("If-Match", etagOf(taken));
+
+    assertThat(client.send(Request.delete(cancelled)).status()).isEqualTo(404);
+    assertThat(client.send(Request.put(taken, Map.of("drop", "false")))).matches(Reply::isSuccess);
+
+    assertThat(client.send(first)).matches(Reply::isSuccess);
+    assertThat(client.send(second).status()).isEqualTo(412);
+  }
+
+  @Test
   void aRetryAfterALostReplyLeavesANewerHoldAlone() throws IOException {
     Request set = Request.put("/v1/holds/again", KEEP);
     client.send(set);

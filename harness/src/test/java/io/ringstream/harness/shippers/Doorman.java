@@ -1,5 +1,7 @@
 package io.ringstream.harness.shippers;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -36,6 +38,7 @@ final class Doorman implements AutoCloseable {
   private final Set<String> savedUnheard = ConcurrentHashMap.newKeySet();
   private final AtomicInteger pushedBack = new AtomicInteger();
   private final AtomicInteger passed = new AtomicInteger();
+  private final Set<String> acknowledgedLines = ConcurrentHashMap.newKeySet();
   private volatile Mood mood;
 
   Doorman(URI node, Mood mood) throws IOException {
@@ -64,6 +67,11 @@ final class Doorman implements AutoCloseable {
     return passed.get();
   }
 
+  /** How many different lines the sender was told are saved. */
+  int acknowledgedLines() {
+    return acknowledgedLines.size();
+  }
+
   int pushedBack() {
     return pushedBack.get();
   }
@@ -86,6 +94,9 @@ final class Doorman implements AutoCloseable {
       HttpResponse<byte[]> reply = forward(exchange, body);
       if (now == Mood.OPEN) {
         passed.incrementAndGet();
+        if (reply.statusCode() == 200) {
+          new String(body, UTF_8).lines().forEach(acknowledgedLines::add);
+        }
         exchange.sendResponseHeaders(reply.statusCode(), reply.body().length);
         exchange.getResponseBody().write(reply.body());
         return;

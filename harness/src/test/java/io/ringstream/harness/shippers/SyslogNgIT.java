@@ -150,6 +150,10 @@ class SyslogNgIT {
       Await.until("the newest file", () -> hasAnyOf(60_100, 60_200), it -> it);
 
       assertThat(hasAnyOf(60_000, 60_100)).as("the file between them").isFalse();
+      int acknowledged = doorman.acknowledgedLines();
+      assertThat(cluster.client().summary().entities())
+          .as("one entity for each record that the shipper did deliver, and their host")
+          .isGreaterThan(acknowledged);
       // A full buffer also drops single records, so every file of the outage is sent.
       List.of("eve.json.0", "eve.json.1", "eve.json").forEach(name -> send(folder.resolve(name)));
       awaitAll();

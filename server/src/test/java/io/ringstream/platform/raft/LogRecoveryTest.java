@@ -178,6 +178,16 @@ class LogRecoveryTest {
     assertThat(append("")).isEqualTo(FIRST);
   }
 
+  @Test
+  void withoutAMarkALastEntryThatLeftNoTraceIsForgotten() throws Exception {
+    Files.delete(own.resolve(SyncMark.FILE));
+    change(open, bytes -> Arrays.copyOf(Arrays.copyOf(bytes, startOfLast), bytes.length));
+
+    openWithoutAWitness(false);
+
+    assertThat(append("")).isEqualTo(FIRST);
+  }
+
   private void openWithoutAWitness(boolean trustDisk) {
     log =
         new RatisLogFactory(new LoopRpc(new ManualRpc(), new ManualEventLoop()), trustDisk)
