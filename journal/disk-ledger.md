@@ -62,3 +62,9 @@ We expected to reproduce [the returning node that fills its disk](bugs/returning
 - A disk that another program fills to the last byte still stops its running node.
 - A follower without room still [leaves its shard without a leader](bugs/follower-short-of-room-leaves-a-shard-without-a-leader.md) while a second node is down.
 - By our reading, a replica that repairs a damaged log is still charged for the whole shard, although it frees its old copy as it goes. On a nearly full disk, its batches wait for part of the repair.
+
+## The ballast came back too soon
+
+On an overloaded machine `SmallDiskIT` once found the ballast in place again, 4.6 s after a start without a free byte, and before the shard had a leader. A start drops the links after the shard's
+snapshot, and the log writes them again. By our reading, the ballast took that room in between. For 30 s after such a start, whatever the folder has shrunk by now counts as spoken for.
+Waiting until the node has caught up would need no such time, but a node that missed a cut needs its ballast back in order to catch up.

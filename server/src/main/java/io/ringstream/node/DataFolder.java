@@ -34,6 +34,7 @@ import java.util.stream.Stream;
 final class DataFolder {
 
   private static final long MEASURE_EVERY_MILLIS = 500;
+  private static final long REPLAY_MILLIS = 30_000;
   private static final long MIN_RESERVE_BYTES = 128 * MemoryBudget.MIB;
 
   /** A stage's journal and export take three times its memory, and a node hosts up to four. */
@@ -52,6 +53,10 @@ final class DataFolder {
 
   private final BallastFile ballast;
   private final DiskLedger ledger;
+
+  /** The folder's size at a start that found no room, or else 0. */
+  private final long bytesAtFullStart;
+
   private volatile NodeReport.Disk disk = UNMEASURED;
 
   DataFolder(NodeConfig config, EventLoop maintenance) {
@@ -81,6 +86,7 @@ final class DataFolder {
       if (ledger.availableBytes(Priority.JOURNAL) <= 0) {
         ballast.release();
       }
+      bytesAtFullStart = ballast.isReleased() ? FolderSize.upTo(folder, Long.MAX_VALUE) : 0;
       claim(data.resolve("identity"));
       syncNames(data);
     } catch (NewerFormatException newer) {
@@ -96,11 +102,12 @@ final class DataFolder {
               + failure.getMessage()
               + "): fix that, and start the node again.");
     }
+    long replayEndMillis = maintenance.nowMillis() + REPLAY_MILLIS;
     maintenance.every(
         MEASURE_EVERY_MILLIS,
         () -> {
           ledger.measure(this::measureLimits);
-          resizeBallast();
+          resizeBallast(maintenance.nowMillis() < replayEndMillis);
         });
   }
 
@@ -229,13 +236,21 @@ final class DataFolder {
         : new DiskLedger.Limits(measured.freeBytes(), measured.marginBytes(), forest.lasting());
   }
 
-  private void resizeBallast() {
+  /**
+   * A start drops the shards' unfinished segments, and their logs then write them again. The
+   * ballast must not come back into that room meanwhile.
+   */
+  private void resizeBallast(boolean mayBeReplaying) {
+    long owedBytes =
+        mayBeReplaying && ballast.isReleased()
+            ? Math.max(0, bytesAtFullStart - FolderSize.upTo(folder, bytesAtFullStart))
+            : 0;
     long folderBytes = FolderSize.upTo(folder, BallastFile.LARGE_FOLDER_BYTES);
-    long wanted = ballast.wantedBytes(folderBytes, disk.marginBytes());
+    long wanted = ballast.wantedBytes(folderBytes + owedBytes, disk.marginBytes());
     long more = wanted - ballast.bytes();
     if (more != 0) {
       ledger
-          .tryReserveForBallast(Math.max(0, more))
+          .tryReserveForBallast(Math.max(0, more) + owedBytes)
           .ifPresent(
               room -> {
                 try (room) {

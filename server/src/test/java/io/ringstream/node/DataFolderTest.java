@@ -76,6 +76,22 @@ class DataFolderTest {
   }
 
   @Test
+  void theBallastLeavesALogTheRoomThatItsReplayNeeds(@TempDir Path data) throws Exception {
+    Path ballast = Files.write(data.resolve("disk-ballast"), new byte[4 << 20]);
+    Path unfinished = Files.write(data.resolve("links"), new byte[16 << 20]);
+    var disk = new SmallDisk(data);
+    disk.foreignBytes = 80 << 20;
+    var loop = new ManualEventLoop();
+    var folder = new DataFolder(limitedTo(Long.MAX_VALUE, data), disk, loop);
+
+    Files.delete(unfinished);
+    loop.runFor(5_000);
+
+    assertThat(ballast).doesNotExist();
+    assertThat(folder.disk().full()).isTrue();
+  }
+
+  @Test
   void theBallastStartsSmallAndGrowsWithTheDataToATwentiethOfTheDisk(@TempDir Path data)
       throws Exception {
     var loop = new ManualEventLoop();
