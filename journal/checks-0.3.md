@@ -54,7 +54,7 @@ No run showed a wrong answer, or a loss within the stated limits.
 That is true of the controller. But one shard had acknowledged links on the two rolled-back nodes alone, so it elected no leader, the status said so, and the forest could not be rebuilt.
 This is the limit [One loss at a time](../docs/promises.md#where-a-promise-stops). Run 10 sends no links between those two snapshots and the rollback, so that it stays within that limit.
 
-**Three checks were wrong, and were replaced.** Nobody else has reviewed these replacements.
+**Three checks were wrong, and were replaced.** A second model read parts of the replacements, and found that they match the promises. It noted that the check of revisions skips reads that got 404.
 
 - The general model still hid muted links from a watch without targets (run 1). It now matches such a watch against all stored links.
 - I assumed that an `ETag` always comes with the same content (run 5). A node reads the revision first, so a read that overlaps a change can show the new content with the old `ETag`.
@@ -72,3 +72,26 @@ This is the limit [One loss at a time](../docs/promises.md#where-a-promise-stops
 - Upgrades from 0.1 and 0.2.0, replicas that differ at the upgrade, rolling upgrades and backups were not tried.
 - A witness that returns late, `trust-disk`, and the growth of a cluster of one were not tried.
 - All clients spoke HTTP directly. The command, the libraries, the console, `send --follow`, Kafka, tables, aging, and logs other than Zeek's logons were not used.
+
+## Other runs on the merged changes
+
+The machine was overloaded throughout, at a load of about 100 on 32 cores.
+
+| Run | Commit | Result |
+|---|---|---|
+| `bin/test` | Just before `078e7afc` | Three unit tests failed. A hold spared a user's cut that selects nothing, and a malformed message threw the wrong exception: both were fixed. The third lacked aging's retention. |
+| 155 scripts of earlier bugs, with `--columns` and `kafka --init` added where the changelog asks for them | `078e7afc` | None showed its bug, and three gave no verdict. One states no retention. One found [that watches stalled while a node was away](watches-see-muted-links.md). In one, draining a node under failing syncs ended with an error that was not recorded. A second run, made to record it, passed, so that is unexplained. |
+| The first 20 classes of long tests | `078e7afc`, or just after | Four tests failed. `CutStepsIT` met the same stall. `SmallDiskIT` found [the ballast back too soon](disk-ledger.md). `ScrubIT` tried to damage a file that had just been trimmed, and `PoliciesIT` used a malformed token; those two tests were mended. |
+
+## What the fixes cost
+
+Eight nodes of 0.2.1 and of the new code took the same load alternately, three times each, on a quiet machine and from a cold start. No answer was wrong.
+
+| | 0.2.1 | New |
+|---|---|---|
+| A scan of 20 million links at full speed, one core a node (`078e7afc`), in 1,000 links a second | 427, 582, 577 | 608, 498, 598 |
+| Its CPU, in µs a link | 17.4, 13.6, 13.6 | 13.3, 15.8, 13.4 |
+| 12 million links at 200,000 a second through five faults and five cuts (`4dcb4a34`): the longest time without a fresh answer, in seconds | 12.3, 12.0, 12.2 | 12.6, 13.8, 12.8 |
+| Its CPU, in µs a link | 59.0, 59.9, 58.3 | 60.6, 61.0, 59.4 |
+
+The scan's differences are within its spread. The longest outage grew by about 0.7 s. The witnesses' round before an election is the likely cause, but that was not measured by itself.
