@@ -32,7 +32,7 @@ A state of 0.2.1 has only the two samples. They find each file once more, and th
 - **The size.** The aim was 700 lines in place of 2,323. The classes that identify files have about 1,530, with the conversion
   of old states and `--resume-at`. The hash settles only the file that was being read. Files from which nothing has been sent,
   unfinished copies and late writers still need rules.
-- **That times of modification could go.** They remain as a lower bound, for a log that has sent nothing and for numbers that count up.
+- **That times of modification could go.** They remain as a lower bound, for a log that has sent nothing and for names that are reused in a cycle.
 
 The model found five faults in the first version. The rarest showed in 2 of 10,000 runs.
 
@@ -50,6 +50,13 @@ An independent check then found cases that 0.2.1 had handled, and whose tests th
 | A missed file went to a folder below, or to `app.1.log` after an empty start. | The command stops and asks for `--rotated`. | Sending it might send another log. Stopping at every new neighbour would stop ordinary use in `/var/log`. |
 | A copy of a log that was never emptied was sent at the next rename. | It is skipped, since the log begins with all of it. | |
 | Lines that were added to a copy were sent as late lines. | A known copy is not read once a later file is being sent. | Ending it at once would lose lines that a script had moved there before they were seen. |
+
+## The order of numbers
+
+At first, times of modification decided whether numbers count up. That failed twice: `--resume-at` sent the lower numbers, and
+old rotations that had all been touched were sent again. Now `--newest-number` states the order, and without it the command stops
+where the files contradict logrotate's (`NumberingTest`). A plain switch would not do, since a user of logrotate who has edited
+an old file needs an answer too. If the order is not stated and every older file was touched, nothing contradicts it.
 
 ## What it costs
 

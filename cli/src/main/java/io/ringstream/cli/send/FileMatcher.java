@@ -88,6 +88,9 @@ final class FileMatcher {
   /** Goes on where the user has said. */
   void restartAt(ResumePoint point, List<Place> saved) throws IOException, LostPlace {
     Listed first = point.findIn(listing);
+    if (!listing.isLog(first)) {
+      requireStatedOrder(first, modifiedOutOfOrderWith(first));
+    }
     if (point.line().isEmpty() && !listing.isLog(first) && restartOutOfOrder(first, saved)) {
       return;
     }
@@ -96,6 +99,24 @@ final class FileMatcher {
     List<Listed> all = listing.rotations();
     addLater(all.subList(listing.all().indexOf(first), all.size()));
     point.moveTo(files.getFirst(), saved.getLast());
+  }
+
+  private List<Listed> modifiedOutOfOrderWith(Listed rotation) {
+    List<Listed> all = listing.rotations();
+    var found = new ArrayList<>(all.subList(0, all.indexOf(rotation)));
+    found.removeIf(it -> BY_TIME.compare(it, rotation) <= 0);
+    namedAfter(rotation).stream()
+        .filter(it -> BY_TIME.compare(it, rotation) < 0)
+        .forEach(found::add);
+    return found;
+  }
+
+  /** Only the user knows whether numbers count up, or old files were changed. */
+  private void requireStatedOrder(Listed rotation, List<Listed> outOfOrder) throws LostPlace {
+    List<Listed> numbered = rotations.numberedLike(rotation, outOfOrder);
+    if (rotations.numbering() == Numbering.UNSTATED && !numbered.isEmpty()) {
+      throw LostPlace.unknownOrder(rotation.path(), numbered.getFirst().path());
+    }
   }
 
   /** Returns false unless that is the anchor, and the names do not give the order. */
@@ -290,7 +311,7 @@ final class FileMatcher {
 
   /**
    * The rotations after the anchor, by their names. If one of those is known to be older, the names
-   * do not give the order, as with numbers that count up. The times of modification do then.
+   * do not give the order, as with weekdays. The times of modification do then.
    */
   private List<Listed> missedAfter(Listed anchor, long sinceMillis) throws LostPlace {
     if (listing.isLog(anchor)) {
@@ -300,15 +321,18 @@ final class FileMatcher {
     List<Listed> before = all.subList(0, all.indexOf(anchor));
     List<Listed> after = namedAfter(anchor);
     var missed = new ArrayList<>(unmatchedSince(sinceMillis));
-    boolean isInOrder = olderButNamedAfter(anchor, sinceMillis).isEmpty();
+    List<Listed> older = olderButNamedAfter(anchor, sinceMillis);
+    requireStatedOrder(anchor, older);
+    var doubtful = new ArrayList<>(ofUnknownAge(anchor, sinceMillis));
+    missed.removeAll(doubtful);
+    doubtful.removeAll(lastMatched);
+    if (!doubtful.isEmpty()) {
+      throw LostPlace.unknownAge(doubtful.stream().map(Listed::path).toList(), anchor.path());
+    }
+    boolean isInOrder = older.isEmpty();
     // A time of 0 says that there was no rotation before this file, so none can be older.
     if (!isInOrder || sinceMillis == 0) {
-      var doubtful = new ArrayList<>(ofUnknownAge(anchor, sinceMillis));
-      missed.removeAll(doubtful);
-      doubtful.removeAll(lastMatched);
-      if (!doubtful.isEmpty()) {
-        throw LostPlace.unknownAge(doubtful.stream().map(Listed::path).toList(), anchor.path());
-      }
+      requireStatedOrder(anchor, missed.stream().filter(before::contains).toList());
       if (!after.containsAll(missed) || !isInOrder) {
         missed.sort(BY_TIME);
       }
@@ -318,6 +342,7 @@ final class FileMatcher {
         && !before.isEmpty()
         && missed.containsAll(before)
         && before.getLast().modifiedMillis() > anchor.modifiedMillis()) {
+      requireStatedOrder(anchor, before);
       warnings.add(
           "%s has changed, but is not sent, because its name makes it older than %s. If it is newer, send it and any like it without --follow."
               .formatted(before.getLast().path(), anchor.path()));
@@ -346,9 +371,14 @@ final class FileMatcher {
   private List<Listed> ofUnknownAge(Listed anchor, long sinceMillis) {
     List<String> oldSeries =
         olderButNamedAfter(anchor, sinceMillis).stream().map(Listed::series).distinct().toList();
-    return unmatchedSince(sinceMillis).stream()
-        .filter(it -> oldSeries.contains(it.series()))
-        .filter(namedAfter(anchor)::contains)
+    List<Listed> changed = unmatchedSince(sinceMillis);
+    List<Listed> after = namedAfter(anchor);
+    List<Listed> reusable =
+        rotations.numbering() == Numbering.HIGHEST_IS_NEWEST
+            ? rotations.numberedLike(anchor, changed)
+            : List.of();
+    return changed.stream()
+        .filter(it -> after.contains(it) ? oldSeries.contains(it.series()) : reusable.contains(it))
         .toList();
   }
 

@@ -44,6 +44,15 @@ final class LostPlace extends Exception {
             .formatted(named(changed), anchor));
   }
 
+  static LostPlace unknownOrder(Path one, Path other) {
+    return new LostPlace(
+        """
+        %s and %s do not seem to be in logrotate's order, in which the lowest number is the newest. \
+        If the numbers count up, add --newest-number highest from now on. \
+        If not, add --newest-number lowest."""
+            .formatted(one, other));
+  }
+
   static LostPlace unknownNames(List<Path> paths) {
     return new LostPlace(
         """

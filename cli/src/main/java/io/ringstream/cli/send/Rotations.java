@@ -34,6 +34,7 @@ class Rotations {
 
   private final Path log;
   private final @Nullable Path glob;
+  private final Numbering numbering;
   private Path realLog;
 
   /** An archive can be too large to list at every poll, so a listing lasts until these change. */
@@ -53,14 +54,33 @@ class Rotations {
     }
   }
 
-  /** {@code glob} is the pattern of {@code --rotated}, which replaces the usual names. */
   Rotations(Path log, @Nullable Path glob) {
+    this(log, glob, Numbering.UNSTATED);
+  }
+
+  /** {@code glob} is the pattern of {@code --rotated}, which replaces the usual names. */
+  Rotations(Path log, @Nullable Path glob, Numbering numbering) {
+    this.numbering = numbering;
     this.log = log.toAbsolutePath();
     this.realLog = this.log;
     this.glob = glob == null ? null : glob.toAbsolutePath();
     if (glob != null) {
       requirePattern(glob);
     }
+  }
+
+  Numbering numbering() {
+    return numbering;
+  }
+
+  /**
+   * Those of the files whose names differ from that rotation's only in a number that is no date.
+   */
+  List<Listed> numberedLike(Listed rotation, List<Listed> files) {
+    String series = rotation.series();
+    return isDated(rotation.path())
+        ? List.of()
+        : files.stream().filter(it -> it.series().equals(series) && !isDated(it.path())).toList();
   }
 
   /** The file that has the log's name now, if any. */
@@ -88,20 +108,24 @@ class Rotations {
     return isCurrent ? listing : list();
   }
 
-  /** The rotations, oldest first: those with a number from the highest down, then those by date. */
+  /** The rotations, oldest first: those with a number, then those with a date. */
   List<Listed> list() throws IOException {
     folderMillis.clear();
     listedMillis = System.currentTimeMillis();
-    Path root = glob == null ? realLog.resolveSibling("") : fixedFolder(glob);
+    Path root = root();
     Set<Path> paths = Set.copyOf(glob == null ? entries(root, usualNames()) : expand(root, glob));
-    var numbered = new TreeMap<String, Listed>(Comparator.reverseOrder());
+    var numbered =
+        new TreeMap<String, Listed>(
+            numbering == Numbering.HIGHEST_IS_NEWEST
+                ? Comparator.<String>naturalOrder()
+                : Comparator.<String>reverseOrder());
     var dated = new TreeMap<String, Listed>();
     for (Path path : paths) {
       Path plain = withoutCompression(path);
       boolean isCompressed = !plain.equals(path);
       // While its original is still there, a compressed file is being written.
       if (!(isCompressed && paths.contains(plain)) && Files.isRegularFile(path)) {
-        String name = root.relativize(path).toString().replace(stemOf(realLog), "");
+        String name = nameBelow(root, path);
         try {
           if (!path.toRealPath().equals(realLog)) {
             (DATED.matcher(name).find() ? dated : numbered)
@@ -114,6 +138,18 @@ class Rotations {
     }
     listing = Stream.concat(numbered.values().stream(), dated.values().stream()).toList();
     return listing;
+  }
+
+  private Path root() {
+    return glob == null ? realLog.resolveSibling("") : fixedFolder(glob);
+  }
+
+  private String nameBelow(Path root, Path rotation) {
+    return root.relativize(rotation).toString().replace(stemOf(realLog), "");
+  }
+
+  private boolean isDated(Path rotation) {
+    return DATED.matcher(nameBelow(root(), rotation)).find();
   }
 
   /** Files such as app.1.log, which logrotate's {@code extension} or another log may have made. */

@@ -82,6 +82,13 @@ public final class SendCommand implements Callable<Integer> {
   private @Nullable Path rotated;
 
   @Option(
+      names = "--newest-number",
+      paramLabel = "lowest|highest",
+      description =
+          "Which numbered rotation of the followed log is the newest. Default: the lowest, as in logrotate, with a stop if the files contradict that.")
+  private @Nullable String newestNumber;
+
+  @Option(
       names = "--resume-at",
       paramLabel = "FILE[:LINE]",
       description =
@@ -113,6 +120,10 @@ public final class SendCommand implements Callable<Integer> {
     }
     if (!resumeAt.isEmpty() && !follow) {
       throw new Failure("Only --follow keeps its place: add that, or leave --resume-at out.");
+    }
+    if (newestNumber != null && !follow) {
+      throw new Failure(
+          "Only --follow reads rotated files: add that, or leave --newest-number out.");
     }
     if (rotated != null && !follow) {
       throw new Failure("Only --follow reads rotated files: add that, or leave --rotated out.");
@@ -183,8 +194,9 @@ public final class SendCommand implements Callable<Integer> {
   private int follow(Input input, Ringstream cluster, SendTotals totals, Terminal terminal)
       throws IOException, InterruptedException {
     Consumer<String> onLoss = sentence -> totals.warn(input.name() + ": " + sentence);
+    var rotations = new Rotations(input.path(), rotated, Numbering.parse(newestNumber));
     try (var stateFile = new FollowStateFile(stateFileOf(input.path()));
-        var log = new FollowedLog(new Rotations(input.path(), rotated), ROTATION_LIMIT, onLoss)) {
+        var log = new FollowedLog(rotations, ROTATION_LIMIT, onLoss)) {
       var reader = new LogReader(log, format, labels.columns(), skipErrors, onLoss);
       var follower =
           new Follower(

@@ -40,6 +40,7 @@ class AlikeFilesTest extends FollowedLogFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void dumpThatComesAndGoesBetweenTwoPollsIsSent(boolean isCompressed) throws IOException {
+    stateNumbering(Numbering.HIGHEST_IS_NEWEST);
     for (int dump = 1; dump <= 4; dump++) {
       write(SAME + "dump " + dump + "\n");
       Path rotated = rename("log." + dump);
@@ -104,6 +105,7 @@ class AlikeFilesTest extends FollowedLogFixture {
 
   @Test
   void rotationThatWasEditedIsNotSentAgain() throws IOException {
+    stateNumbering(Numbering.LOWEST_IS_NEWEST);
     write(SAME + "secret line\nc d\n");
     read();
     Path rotated = rename("log.2");
@@ -169,6 +171,7 @@ class AlikeFilesTest extends FollowedLogFixture {
 
   @Test
   void dumpThatWasEditedIsNotSentAgain() throws IOException {
+    stateNumbering(Numbering.LOWEST_IS_NEWEST);
     write(SAME + "secret line\nc d\n");
     read();
     Path rotated = rename("log.2");
@@ -183,6 +186,7 @@ class AlikeFilesTest extends FollowedLogFixture {
 
   @Test
   void dumpThatWasCompressedBeforeItsLastLineIsNotSentAgain() throws IOException {
+    stateNumbering(Numbering.LOWEST_IS_NEWEST);
     write(SAME + "first dump\n");
     read();
     Path rotated = rename("log.2");

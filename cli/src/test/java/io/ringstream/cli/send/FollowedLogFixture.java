@@ -31,6 +31,7 @@ abstract class FollowedLogFixture {
   long clockMillis = 1_767_225_600_000L;
   Path path;
   Path glob;
+  Numbering numbering = Numbering.UNSTATED;
   BodyFormat format = BodyFormat.EDGES;
   FollowedLog log;
   LogReader reader;
@@ -58,7 +59,7 @@ abstract class FollowedLogFixture {
       log.close();
     }
     var rotations =
-        new Rotations(path, glob) {
+        new Rotations(path, glob, numbering) {
           @Override
           LogFile open(Listed file) throws IOException {
             Step step = beforeOpening.remove(file.path().getFileName().toString());
@@ -117,6 +118,12 @@ abstract class FollowedLogFixture {
   /** Begins anew with {@code --rotated}. */
   void nameRotations(String pattern) throws IOException {
     glob = dir.resolve(pattern);
+    follow("log");
+  }
+
+  /** Begins anew with {@code --newest-number}. */
+  void stateNumbering(Numbering stated) throws IOException {
+    numbering = stated;
     follow("log");
   }
 

@@ -76,6 +76,7 @@ class LogReaderTest extends FollowedLogFixture {
 
   @Test
   void headerOutlastsATruncationAndARestartUntilAFileHasItsOwn() throws IOException {
+    stateNumbering(Numbering.HIGHEST_IS_NEWEST);
     readAs(null);
     write("dst,src\na,b\n");
     read();

@@ -180,6 +180,7 @@ class LostPlaceTest extends FollowedLogFixture {
   @CsvSource({"up.1, before 1", "up.3, before 3", "up.1, edited line"})
   void changedRotationAmongNumbersThatCountUpIsNotSent(String name, String line)
       throws IOException {
+    numbering = Numbering.HIGHEST_IS_NEWEST;
     for (int day = 1; day <= 3; day++) {
       append("up." + day, "before " + day + "\n");
     }

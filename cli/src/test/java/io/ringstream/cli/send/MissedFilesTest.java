@@ -38,6 +38,7 @@ class MissedFilesTest extends FollowedLogFixture {
 
   @Test
   void manyFilesThatAreNewerThanAnEmptyLogAreSentOnce() throws IOException {
+    stateNumbering(Numbering.HIGHEST_IS_NEWEST);
     write("a b\n");
     read();
     rename("log.0");
@@ -81,6 +82,7 @@ class MissedFilesTest extends FollowedLogFixture {
   @ValueSource(ints = {0, 2000})
   @Timeout(300) // It syncs hundreds of files.
   void oldRotationsThatGetANewTimeAreNotSentAgain(int sameRecords) throws IOException {
+    stateNumbering(Numbering.HIGHEST_IS_NEWEST);
     clockMillis = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
     touchOldRotations("old.", sameRecords);
     restart();
@@ -178,7 +180,23 @@ class MissedFilesTest extends FollowedLogFixture {
   }
 
   @Test
+  void missedFileThatAloneWentFarAwayIsTheOnlyOneNotSent() throws IOException {
+    write("a b\n");
+    read();
+    rename("log.1");
+    write("c d\n");
+    rename("far/away/log.1");
+    restart();
+    assertThat(read()).isEmpty();
+
+    write("e f\n");
+
+    assertThat(read()).containsExactly("e f");
+  }
+
+  @Test
   void numbersMayCountUp() throws IOException {
+    numbering = Numbering.HIGHEST_IS_NEWEST;
     write("a b\n");
     read();
     for (int number = 1; number < 20; number += 2) {

@@ -186,6 +186,7 @@ class RotatedFilesTest extends FollowedLogFixture {
 
   @Test
   void missedFileIsNotTakenForTheCopyOfOneThatHadOnlyItsHeader() throws IOException {
+    stateNumbering(Numbering.HIGHEST_IS_NEWEST);
     readAs(null);
     leaveAFile("src,dst\n", "src,dst\na,b\n");
     compress(dir.resolve("log.1"));

@@ -1,0 +1,62 @@
+package io.ringstream.cli.send;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NumberingTest extends FollowedLogFixture {
+  @ParameterizedTest
+  @CsvSource({
+    "log.2, HIGHEST_IS_NEWEST, day 3",
+    "log.2:1, HIGHEST_IS_NEWEST, day 3",
+    "log.2, LOWEST_IS_NEWEST, day 1"
+  })
+  void resumingAmongNumbersThatSeemToCountUpFollowsTheStatedOrder(
+      String point, Numbering stated, String next) throws IOException {
+    for (int day = 1; day <= 3; day++) {
+      append("log." + day, "day " + day + "\n");
+    }
+    restartAt(point);
+    assertThatThrownBy(this::read).hasMessageContaining("--newest-number");
+
+    numbering = stated;
+    restartAt(point);
+
+    assertThat(read()).containsExactly("day 2", next);
+  }
+
+  @Test
+  void changingEveryOldRotationStopsTheCommand() throws IOException {
+    numbering = Numbering.HIGHEST_IS_NEWEST;
+    rotateUpwards();
+    stamp(dir.resolve("up.1"));
+    restart();
+
+    assertThatThrownBy(this::read).hasMessageContaining("--resume-at");
+  }
+
+  @Test
+  void numbersThatCountUpStopTheCommandUntilThatIsStated() throws IOException {
+    rotateUpwards();
+    write("c d\n");
+    rename("up.3");
+    assertThatThrownBy(this::read).hasMessageContaining("--newest-number");
+
+    numbering = Numbering.HIGHEST_IS_NEWEST;
+    restart();
+
+    assertThat(read()).containsExactly("c d");
+  }
+
+  private void rotateUpwards() throws IOException {
+    append("up.1", "before start\n");
+    follow("up");
+    write("a b\n");
+    read();
+    rename("up.2");
+  }
+}
