@@ -1,6 +1,6 @@
 # Which known losses and wrong answers of 0.2.1 have ended
 
-- **Decision:** An entry is closed only by a test that passes now, or by a limit whose argument holds. Entries D9, W5 and W7 are not closed, and a part of D7 is a choice rather than a limit.
+- **Decision:** An entry is closed only by a test that passes now, or by a limit whose argument holds. A narrow part of W5 and W7 is not closed, and a part of D7 is a choice rather than a limit.
 - **Stands:** Yes.
 - **Evidence:** Tests and reading. **This check was made by a model that wrote none of the changes.**
 - **Repeat it:** Run the named tests, as CONTRIBUTING.md shows. For the failures, check out 643a8835, remove `@ExpectedToFail`, and run the tests in the last column.
@@ -22,7 +22,7 @@ Today's tests were not run at that commit, so a test with another name shows onl
 | D6 | Aging takes a flood for history. | `AgingPlannerTest.aFloodCostsAQuietTokenNothingHoweverItIsDated`. A flood on the same token is a **true limit**: `withinOneTokenAFloodAndRealGrowthBothDisplaceItsOldestLinks`. | Marked and run: `MinimumAgeTest.norDoesOneThatComesOnTheDayOfThatImport`, `norDoesOneThatDwarfsThatImport` and `aSlowFloodCostsNoneOfTheHistory`. All use one token, which is the limit's case. [Another entry](aging-by-sender.md) reports a run with two. |
 | D7 | Wrong clocks make a cut drop young links. | `TimeGuardTest.aConfirmationOutlastsShortStopsButNotALongOne`, and `TimeConfirmationIT`†. Clocks that are all wrong alike are a **true limit**: `aCutIsBelievedIfItsClientStatesNoTimeOrTheSameWrongOne`. **Believing a cut that states no time is a choice,** since the cluster knows when its time is unconfirmed. | Marked and run: `ClockVoteTest.clocksThatAreWrongAlikeFromTheFirstStartAreNotBelieved` and `LastTimeFileTest.aSmallerJumpAtARestartIsNoticedToo`. |
 | D8 | A lost sector in an old log passes for a torn write. | `LogRecoveryTest.withoutAMarkOrAWitnessAnIncompleteLastEntryNeedsTheOperatorsWord`. An entry that vanished whole is a **true limit**: `withoutAMarkALastEntryThatLeftNoTraceIsForgotten`. | Marked and run: `withoutAMarkALostSectorInTheLastEntryIsDamageToASoleMember`. |
-| D9 | `send --follow` misses rotations with other names. | `LostPlaceTest.rotationsWithOtherNamesAreSentOnceTheyAreNamed`. **Not closed** after a start on an empty log: `RotatedFilesTest.rotationWithAnExtensionAfterAnEmptyStartIsReported` shows a warning and unsent lines. | Marked and run: `missedFileIsSentWhateverItsName`, `rotationWithAnExtensionAfterAnEmptyStartIsSentOrReported` and `firstFileThatAgedOutBeforeItsFirstRecordWasSeenIsReported`. |
+| D9 | `send --follow` misses rotations with other names. | `LostPlaceTest.rotationsWithOtherNamesAreSentOnceTheyAreNamed`. After a start on an empty log, this check found only a warning. [A later fix](#fixes-after-this-check) stops the command: `rotationWithAnExtensionAfterAnEmptyStartIsSentOnceItIsNamed`. | Marked and run: `missedFileIsSentWhateverItsName`, `rotationWithAnExtensionAfterAnEmptyStartIsSentOrReported` and `firstFileThatAgedOutBeforeItsFirstRecordWasSeenIsReported`. |
 | D10 | It skips files that begin alike. | `AlikeFilesTest.missedDumpIsSentThoughOnlyItsMiddleDiffers` and `dumpThatComesAndGoesIsSentThoughNoOtherIsKept`. | Marked and run under the same names. |
 | D11 | It opens a later file under a listed name. | `MissedFilesTest.missedFileIsSentThoughAnotherTakesItsNameAndInodeAsItIsOpened`. | Marked and run under the same name. |
 | D12 | Rows after a stray quote are not sent. | A **true limit**: `SplitterTest.linesAfterAnOpenQuoteWaitHoweverOftenTheInputPauses` and `quoteThatStaysOpenTooLongStopsTheInputBeforeItsLine`. `MissedFilesTest.rowsAfterAQuoteThatIsOpenAtARotationAreReportedAndNotSent` shows the warning. | Marked: `LogReaderTest.rowsAfterAStrayQuoteAreSentAtARotation`. |
@@ -32,9 +32,9 @@ Today's tests were not run at that commit, so a test with another name shows onl
 | W2 | A CSV header becomes a link. | `TableLayoutTest.aTableWithoutAKnownHeaderIsRefusedWithTheOptionToAdd`. | Marked and run: `NoWrongLinksTest.csvHeaderOfAnyTwoTitlesIsNoLink` and `csvRowsUnderUnknownTitlesWithADigitAreNotReadByPosition`. |
 | W3 | `--skip-errors` reads a cell's lines as rows. | `MissedFilesTest.skippingErrorsWaitsForTheRestOfALateWritersCell`. | Marked and run under the same name. |
 | W4 | Two realms or two sites become one. | `LookAlikeEntitiesTest.accountsOfTwoRealmsAreTwo` and `privateAddressesOfTwoSitesAreTwo`. Unstated sites (`sensorsThatStateNoSiteShareTheirHosts`) and a shared short name are **true limits**. A sender that knows whose `CORP` it means has no way to say so. | Marked and run under the same names. The second stated no site then, which is the limit's case. |
-| W5 | An edited log or a touched rotation is sent again. | `LostPlaceTest.logThatIsEditedIsNotSentAgain` and `MissedFilesTest.theOldestOfThousandsOfRotationsIsNotSentWhenItGetsANewTime`. **Not closed** if the rotations' numbers count up. | Marked and run under the same names. The second had numbers that count up then, and now has logrotate's. |
+| W5 | An edited log or a touched rotation is sent again. | `LostPlaceTest.logThatIsEditedIsNotSentAgain` and `MissedFilesTest.theOldestOfThousandsOfRotationsIsNotSentWhenItGetsANewTime`. This check found it open if the rotations' numbers count up. [A later fix](#fixes-after-this-check) leaves a narrow case **not closed**. | Marked and run under the same names. The second had numbers that count up then, and now has logrotate's. |
 | W6 | A dump is sent twice under `copytruncate`. | `AlikeFilesTest.dumpIsSentOnceThoughTheLogIsCopiedAgainWhileItsCopyIsSought`. | Marked and run under the same name. |
-| W7 | A changed rotation is sent again. | `AlikeFilesTest.dumpThatWasEditedIsNotSentAgain` and `dumpThatWasCompressedBeforeItsLastLineIsNotSentAgain`. **Not closed** if the numbers count up. | Marked and run under the same names. |
+| W7 | A changed rotation is sent again. | `AlikeFilesTest.dumpThatWasEditedIsNotSentAgain` and `dumpThatWasCompressedBeforeItsLastLineIsNotSentAgain`. Numbers that count up are as in W5. | Marked and run under the same names. |
 | W8 | A shipper's retry counts twice. | A **true limit**: `SyslogNgIT.aBatchWhoseReplyIsLostCountsAgainButChangesNoGroup`†. | Marked: `aBatchWhoseReplyIsLostCountsOnce`. |
 | W9 | A forgotten Kafka group reads everything again. | `GroupMemberTest.aGroupThatKafkaHasForgottenDoesNotBeginAgain` and `noPropertyMakesAForgottenGroupBeginAgain`. | Marked and run: `aGroupThatKafkaForgotSoonerDoesNotBeginAgainOnAnotherMachine`. |
 | S1 | A password is typed as a name. | A **true limit**: `PasswordInNameTest.aPasswordTypedAsTheNameIsAnAccountOnlyIfTheLogonSucceeded`. | Marked: `aPasswordIsNotSaved`. |
@@ -71,3 +71,13 @@ The tests of votes, fences, clocks, producers, upgrades and aging changed as the
 - `FullDiskTest` was expected to fail, and its issue is still open.
 - `JobSchedulerTest` checked that a cut fails early if the serving forest would not fit again. A cut now fails when a reservation does.
 - `ProducerDedupTableTest` checked that long names count for more memory.
+
+## Fixes after this check
+
+These came later, and the check above did not cover them.
+
+- The four cases of `send --follow` have tests again, with their old workloads. Two now expect the command to stop and ask, where 0.2.1 went on or warned. `FollowModelTest` has the stricter rule.
+- `--newest-number` states which way rotations count, and files that contradict logrotate's order stop the command (`NumberingTest`). Ten tests now state their order.
+  Without the option, numbers that count up are still repeated if every older rotation was changed. The README lists that.
+- A missed rotation that alone went to an unknown name is listed as a limit. Its argument was read by a model other than its author: nothing records that the file ever had the log's name.
+- Links with the same time and arrival are no longer listed among the cases that no system can tell apart.
