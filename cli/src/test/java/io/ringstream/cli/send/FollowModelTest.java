@@ -96,10 +96,18 @@ class FollowModelTest {
       var written = HashMultiset.create(world.written());
       var got = HashMultiset.create(sent);
       Multisets.difference(written, got).stream()
-          .filter(it -> !hasStopped && !world.destroyed().contains(it))
+          .filter(it -> !world.destroyed().contains(it))
+          .filter(it -> !(hasStopped && followsATracelessLine(it)))
           .forEach(it -> faults.add("lost " + nameIn(it)));
       Multisets.difference(got, written).forEach(it -> faults.add("extra " + nameIn(it)));
       return faults;
+    }
+
+    /** A stop excuses only the lines after the last sent line that left no trace. */
+    private boolean followsATracelessLine(String line) {
+      return world.traceless().stream()
+          .filter(sent::contains)
+          .allMatch(it -> world.written().indexOf(it) < world.written().indexOf(line));
     }
 
     /** Until now it has waited out every rotation, however many steps that took. */

@@ -213,6 +213,26 @@ class LogReaderTest extends FollowedLogFixture {
   }
 
   @Test
+  void rotationThatRenamesFilesJustAsTheyAreListedHidesNone() throws IOException {
+    write("a b\n");
+    read();
+    rename("log.2");
+    write("c d\n");
+    rename("log.1");
+    write("e f\n");
+    beforeOpening.put(
+        "log.1",
+        () -> {
+          Files.move(dir.resolve("log.2"), dir.resolve("log.3"));
+          Files.move(dir.resolve("log.1"), dir.resolve("log.2"));
+        });
+    restart();
+
+    assertThat(read()).containsExactly("c d", "e f");
+    assertThat(beforeOpening).isEmpty();
+  }
+
+  @Test
   void restartReadsWhatWasRotatedIntoAnotherFolderMeanwhile() throws IOException {
     nameRotations("old/log.*");
     write("a b\n");
