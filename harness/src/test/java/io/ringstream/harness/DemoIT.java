@@ -51,7 +51,7 @@ class DemoIT {
             "7 of them by a hold")
         .containsPattern("console is at http://127.0.0.1:\\d+/#ticket=\\w")
         .doesNotContain("Exception");
-    var step = Pattern.compile("\\|\\s+(\\S+Z)\\s").matcher(read(output));
+    var step = Pattern.compile("\\|\\s+(?:->|<-)\\s+(\\S+Z)\\s").matcher(read(output));
     assertThat(step.results().map(match -> match.group(1)).skip(1))
         .as("the times of the path's steps after the beacon")
         .hasSize(3)
