@@ -168,9 +168,22 @@ final class WitnessCheck {
         && state().filter(state -> answers(state, testimony)).isEmpty();
   }
 
-  private static boolean answers(ControllerState state, Testimony testimony) {
+  /**
+   * A new leader's first entry has no round. A node that has seen it still proves that this log is
+   * short, and a member that is away may have rounds after it.
+   */
+  private boolean standsWithout(LogEntryId entry) {
+    return replica
+        .get()
+        .flatMap(open -> open.log().candidacy())
+        .filter(candidacy -> !candidacy.lastEntry().isAtLeast(entry))
+        .isPresent();
+  }
+
+  private boolean answers(ControllerState state, Testimony testimony) {
     return state.mark(LogEntryId.NONE).overrules(testimony.mark())
         || (state.includes(testimony.mark())
+            && !standsWithout(testimony.mark().entry())
             && testimony.metadataVersion() <= state.metadata().version());
   }
 
