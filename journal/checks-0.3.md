@@ -75,13 +75,16 @@ This is the limit [One loss at a time](../docs/promises.md#where-a-promise-stops
 
 ## Other runs on the merged changes
 
-The machine was overloaded throughout, at a load of about 100 on 32 cores.
+The machine was overloaded for most of these, at a load of about 100 on 32 cores.
 
 | Run | Commit | Result |
 |---|---|---|
 | `bin/test` | Just before `078e7afc` | Three unit tests failed. A hold spared a user's cut that selects nothing, and a malformed message threw the wrong exception: both were fixed. The third lacked aging's retention. |
 | 155 scripts of earlier bugs, with `--columns` and `kafka --init` added where the changelog asks for them | `078e7afc` | None showed its bug, and three gave no verdict. One states no retention. One found [that watches stalled while a node was away](watches-see-muted-links.md). In one, draining a node under failing syncs ended with an error that was not recorded. A second run, made to record it, passed, so that is unexplained. |
 | The first 20 classes of long tests | `078e7afc`, or just after | Four tests failed. `CutStepsIT` met the same stall. `SmallDiskIT` found [the ballast back too soon](disk-ledger.md). `ScrubIT` tried to damage a file that had just been trimmed, and `PoliciesIT` used a malformed token; those two tests were mended. |
+| The other long tests, and those four classes again | `34e18ddc` | Passed. |
+| `.ci/run` | `8ba5753d` | Failed in `DemoIT`, which did not expect the arrows in a path. It was mended. |
+| Seeds 1 to 3,000 of the simulation | `8ba5753d` | Seeds 2055 and 2582 failed. A witness had seen only a new leader's first entry, which has no round, so it did not object, and older disks elected a leader without that entry. A member that stands for election now compares entries too. All seeds then passed. |
 
 ## What the fixes cost
 
@@ -93,5 +96,7 @@ Eight nodes of 0.2.1 and of the new code took the same load alternately, three t
 | Its CPU, in µs a link | 17.4, 13.6, 13.6 | 13.3, 15.8, 13.4 |
 | 12 million links at 200,000 a second through five faults and five cuts (`4dcb4a34`): the longest time without a fresh answer, in seconds | 12.3, 12.0, 12.2 | 12.6, 13.8, 12.8 |
 | Its CPU, in µs a link | 59.0, 59.9, 58.3 | 60.6, 61.0, 59.4 |
+| The same with 24 million links (`61a4dd26`): the longest time without a fresh answer, in seconds | 12.2, 13.0, 12.0 | 13.6, 12.9, 12.3 |
+| Its CPU, in µs a link | 55.0, 55.3, 52.7 | 56.0, 53.7, 55.1 |
 
 The scan's differences are within its spread. The longest outage grew by about 0.7 s. The witnesses' round before an election is the likely cause, but that was not measured by itself.
