@@ -66,7 +66,8 @@ public final class Clusters implements BeforeEachCallback, AfterEachCallback, Af
   @Override
   public void beforeEach(ExtensionContext context) {
     shared = running.size();
-    if (running.isEmpty() && context.getTags().contains("long")) {
+    boolean isWholeSuite = System.getProperty("it.test") == null;
+    if (isWholeSuite && running.isEmpty() && context.getTags().contains("long")) {
       awaitSpareCpu();
     }
   }
