@@ -33,6 +33,21 @@ had only paused, so it is gone. What remains is a [limit](../docs/promises.md#wh
 An export can hold a link with up to 516 tags, and a sender may give only 16. Splitting such a link would change the counts, and raising
 the limit for everyone would let a sensor make taggings fail. So the higher limit holds only for an exported record that an admin sends.
 
+## Loopback, early times and titles
+
+The rules for loopback and unset clocks first held only for logs. Each test below, except the limit's, failed before its fix.
+
+| Fault | Now | Rejected | Test |
+|---|---|---|---|
+| Loopback and anonymous names in a table joined strangers. | The other name is linked to itself. | Skipping the row would end the alerts for a domain that is asked for through a local resolver. | `PlaceholdersTest.loopbackAndAnonymousNamesInATableJoinNobody` |
+| `links` took the time 0 in silence. | It is saved with a warning. | A refusal would break the promise that a time may be early. | `PlaceholdersTest.anEarlyTimeInTheLinksFormatGetsAWarning` |
+| A date in 1970 won over a right time beside it. | The next known title wins, and an unknown one has the row reported. | Taking any later time could take an expiry. | `PlaceholdersTest.anEarlyTimeYieldsToTheNextKnownTitle` |
+| A title above numbers or addresses became a link. | The batch is refused. | Skipping the line would be a guess. | `EdgeListFormatTest.theOnlyTwoPlainWordsAboveNumbersOrAddressesAreRefused` |
+| A title that has the form of the links below it becomes a link. | It is a limit, as the bytes are the same. | Requiring `columns=` would only have the sender state a second time that there is no header. | `EdgeListFormatTest.twoPlainWordsAboveOthersAreALink` |
+
+A node does not know whether a batch begins a file. So a small batch from a list that mixes plain names with addresses can be refused too, until its sender lists the columns.
+The figures below are from before these checks.
+
 ## Speed
 
 These are millions of links for each second of CPU time, from bytes to packed chunks, in bodies of 10,000 links. The two versions

@@ -9,6 +9,7 @@ import io.ringstream.ingest.format.table.Cells;
 import io.ringstream.ingest.format.table.Columns;
 import io.ringstream.ingest.format.table.CsvQuotes;
 import io.ringstream.ingest.format.table.CsvTable;
+import io.ringstream.ingest.format.table.Field;
 import io.ringstream.ingest.format.table.LayoutException;
 import io.ringstream.ingest.format.table.TableLayout;
 import java.io.IOException;
@@ -131,6 +132,9 @@ final class CsvFormat {
 
   /** An old link that got the time of its arrival would outlive every cut by age. */
   private void requireNoUnreadTime(TableLayout layout, Cells cells) throws LayoutException {
+    if (layout.has(Field.TIME)) {
+      return;
+    }
     for (int column : layout.possibleTimeColumns()) {
       String text = cells.texts().get(column);
       if (CellText.looksLikeTime(text)) {

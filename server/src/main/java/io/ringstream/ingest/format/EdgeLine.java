@@ -61,6 +61,10 @@ record EdgeLine(List<String> words, boolean hasTabs, boolean hasSpaces, boolean 
     return isSureName(words.get(0)) && isSureName(words.get(1));
   }
 
+  boolean hasOnlyPlainNames() {
+    return !isSureName(words.get(0)) && !isSureName(words.get(1));
+  }
+
   private static boolean isSureName(String word) {
     int mark = AFTER_A_PREFIX.indexIn(word);
     return CellText.beginsWithDigit(word) || (mark >= 0 && mark < word.length() - 1);

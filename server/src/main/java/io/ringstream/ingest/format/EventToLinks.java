@@ -1,5 +1,7 @@
 package io.ringstream.ingest.format;
 
+import static io.ringstream.ingest.format.field.TimestampParser.FIRST_LIKELY_MILLIS;
+
 import io.ringstream.ingest.format.field.AccountNames;
 import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.field.EntityNameNormalizer;
@@ -16,12 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts a log event into links, as the table in docs/formats.md specifies. */
 final class EventToLinks {
-  /**
-   * In 1973. An earlier time comes from a clock that was never set: such a clock stands at the year
-   * 1, 1601 or 1970, or counts from 1970 since its device started.
-   */
-  private static final long FIRST_LIKELY_MILLIS = 100_000_000_000L;
-
   private static final String EARLY_WARNING =
       "Some records have no time later than 1973. Their links were saved with those dates, so a cut by age will drop them. Check the sensor's clock.";
 

@@ -1,5 +1,6 @@
 package io.ringstream.ingest.format;
 
+import static io.ringstream.ingest.format.field.TimestampParser.FIRST_LIKELY_MILLIS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ringstream.api.Code;
@@ -38,6 +39,9 @@ final class ParsedBodyBuilder {
    */
   static final int MAX_COUNT = 4 << 20;
 
+  static final String EARLY_DATE_WARNING =
+      "Some dates lie before 1974, as those of an unset clock do. Their links were saved with those dates, so a cut by age will drop them.";
+
   /** As seconds, these are the years 1973 to 2286. As milliseconds they all lie early in 1970. */
   private static final long MIN_LIKELY_SECONDS = 100_000_000L;
 
@@ -64,7 +68,6 @@ final class ParsedBodyBuilder {
   private final RealmNames realms;
   private final String site;
   private int links;
-  private boolean sawLikelySeconds;
 
   ParsedBodyBuilder(ChunkBuilder builder, ParseOptions reading, LongConsumer onPacked) {
     this.builder = builder;
@@ -167,9 +170,6 @@ final class ParsedBodyBuilder {
     }
     var counts = new LinkedHashMap<String, Long>();
     skipped.forEach((reason, count) -> counts.put(reason.name().toLowerCase(Locale.ROOT), count));
-    if (sawLikelySeconds && reading.format() == BodyFormat.LINKS) {
-      warnings.add(SECONDS_WARNING);
-    }
     warnings.addAll(realms.warnings());
     return new ParsedBody(
         List.copyOf(chunks),
@@ -224,7 +224,10 @@ final class ParsedBodyBuilder {
         builder.sender(sender, 0, sender.length),
         reading.nowMillis());
     links++;
-    sawLikelySeconds |= timeMillis >= MIN_LIKELY_SECONDS && timeMillis < MAX_LIKELY_SECONDS;
+    if (timeMillis < FIRST_LIKELY_MILLIS && reading.format() == BodyFormat.LINKS) {
+      boolean isLikelySeconds = timeMillis >= MIN_LIKELY_SECONDS && timeMillis < MAX_LIKELY_SECONDS;
+      warn(isLikelySeconds ? SECONDS_WARNING : EARLY_DATE_WARNING);
+    }
     if (builder.isFull()) {
       pack();
     }

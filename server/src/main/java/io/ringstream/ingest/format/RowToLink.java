@@ -1,24 +1,26 @@
 package io.ringstream.ingest.format;
 
+import static io.ringstream.ingest.format.field.TimestampParser.FIRST_LIKELY_MILLIS;
+
 import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.field.LinkFieldBuffer;
 import io.ringstream.ingest.format.field.LinkKinds;
+import io.ringstream.ingest.format.field.SharedNames;
 import io.ringstream.ingest.format.table.CellText;
 import io.ringstream.ingest.format.table.Cells;
+import io.ringstream.ingest.format.table.Columns;
 import io.ringstream.ingest.format.table.Field;
 import io.ringstream.ingest.format.table.TableLayout;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Turns a row of CSV or of an edge list into a link, unless its cells cannot be meant as one. */
 final class RowToLink {
-  /** In 1973. A port or a count, read as seconds, lies before that. */
-  private static final long MIN_LIKELY_MILLIS = 100_000_000_000L;
-
   private static final String EARLY_WARNING =
       "Some times are numbers too small for seconds since 1970: those links were saved with dates before 1974, so a cut by age will drop them.";
 
-  private static final String EARLY_DATE_WARNING =
-      "Some dates lie before 1974, as those of an unset clock do. Their links were saved with those dates, so a cut by age will drop them.";
+  private static final String SHARED_NAME_WARNING =
+      "Some rows name loopback or an anonymous or built-in account, which would join strangers. Those names were left out, and any other name in such a row was linked to itself. To keep them, use the links format.";
 
   /** The first title in Wireshark's exports, whose times count from the start of the capture. */
   private static final String PACKET_NUMBER = "No.";
@@ -114,7 +116,10 @@ final class RowToLink {
   private void link(TableLayout layout, Cells row, List<String> tags) throws BadRecordException {
     String time = layout.text(row, Field.TIME).strip();
     long timeMillis = layout.has(Field.TIME) ? CellText.timeMillis(time) : nowMillis;
-    boolean isEarly = timeMillis < MIN_LIKELY_MILLIS && CellText.isNumber(time);
+    if (timeMillis < FIRST_LIKELY_MILLIS) {
+      timeMillis = laterTime(layout, row).orElse(timeMillis);
+    }
+    boolean isEarly = timeMillis < FIRST_LIKELY_MILLIS && CellText.isNumber(time);
     if (isEarly && layout.titles().getFirst().equalsIgnoreCase(PACKET_NUMBER)) {
       throw new BadRecordException(
           "time counts from the start of the capture: have Wireshark show seconds since 1970");
@@ -124,17 +129,65 @@ final class RowToLink {
     boolean hasSensor =
         !ownSensor.isEmpty()
             || (layout.origin() == TableLayout.Origin.EXPORT && layout.has(Field.SENSOR));
+    src.set(layout.text(row, Field.SRC));
+    dst.set(layout.text(row, Field.DST));
+    boolean isSrcShared = isShared(layout, row, Field.SRC);
+    boolean isDstShared = isShared(layout, row, Field.DST);
+    if (isSrcShared || isDstShared) {
+      packer.warn(SHARED_NAME_WARNING);
+    }
+    if (isSrcShared && isDstShared) {
+      packer.skip(SkipReason.NO_ADDRESS);
+      return;
+    }
+    // A name that is linked to itself joins nobody, and a watch on it still sees it.
     packer.link(
-        src.set(layout.text(row, Field.SRC)),
-        dst.set(layout.text(row, Field.DST)),
+        isSrcShared ? dst : src,
+        isDstShared ? src : dst,
         timeMillis,
         hasSensor ? sensor.set(ownSensor) : null,
         checked(tags),
         kind.set(kindIn(layout, row)));
     if (isEarly) {
       packer.warn(EARLY_WARNING);
-    } else if (timeMillis < MIN_LIKELY_MILLIS && layout.origin() != TableLayout.Origin.EXPORT) {
-      packer.warn(EARLY_DATE_WARNING);
+    } else if (timeMillis < FIRST_LIKELY_MILLIS && layout.origin() != TableLayout.Origin.EXPORT) {
+      packer.warn(ParsedBodyBuilder.EARLY_DATE_WARNING);
+    }
+  }
+
+  private static boolean isShared(TableLayout layout, Cells row, Field end) {
+    return layout.origin() != TableLayout.Origin.EXPORT
+        && SharedNames.contains(layout.text(row, end));
+  }
+
+  /** The first likely time under another known title. An unknown title could mean an expiry. */
+  private static OptionalLong laterTime(TableLayout layout, Cells row) throws BadRecordException {
+    for (int column : layout.spareTimeColumns()) {
+      OptionalLong millis = likelyTime(row.texts().get(column));
+      if (millis.isPresent()) {
+        return millis;
+      }
+    }
+    for (int column : layout.possibleTimeColumns()) {
+      String text = row.texts().get(column);
+      if (CellText.looksLikeTime(text) && likelyTime(text).isPresent()) {
+        throw new BadRecordException(
+            "time lies before 1974, but %s has %s: to say which column has the link's time, %s"
+                .formatted(
+                    CellText.shown(layout.titles().get(column)),
+                    CellText.shown(text),
+                    Columns.advice("time=TITLE")));
+      }
+    }
+    return OptionalLong.empty();
+  }
+
+  private static OptionalLong likelyTime(String cell) {
+    try {
+      long millis = CellText.timeMillis(cell.strip());
+      return millis < FIRST_LIKELY_MILLIS ? OptionalLong.empty() : OptionalLong.of(millis);
+    } catch (BadRecordException _) {
+      return OptionalLong.empty();
     }
   }
 

@@ -102,6 +102,24 @@ class EdgeListFormatTest {
   }
 
   @Test
+  void theOnlyTwoPlainWordsAboveNumbersOrAddressesAreRefused() {
+    for (String rows : List.of("1 2\n2 3\n", "ann 10.0.0.1\nbob host:b\n")) {
+      String list = "Weekly logons\n" + rows;
+
+      assertThat(refusal(as(BodyFormat.EDGES), list))
+          .hasMessageContainingAll("Line 1", "'Weekly logons'", "may be a title", "src,dst");
+      assertThat(pairs(read(stating(BodyFormat.EDGES, "src,dst"), list))).hasSize(3);
+    }
+    assertThat(pairs(edges("ann laptop\nlaptop 10.0.0.1\nbob 10.0.0.2\n"))).hasSize(3);
+  }
+
+  @Test
+  void twoPlainWordsAboveOthersAreALink() {
+    assertThat(pairs(edges("Sales network\nSupport printer\n1 2\n3 4\n")))
+        .startsWith("Sales network");
+  }
+
+  @Test
   void anEdgeListIsRecognisedOnlyIfItsFirstLineCannotBeAHeader() {
     for (String first : List.of("Utilisateur Poste", "Host1\tHost2", "Logon report 2026")) {
       assertThat(recognise(first + "\n1 2\n")).isNotEqualTo(Optional.of(BodyFormat.EDGES));

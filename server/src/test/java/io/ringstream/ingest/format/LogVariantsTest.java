@@ -57,6 +57,32 @@ class LogVariantsTest {
   }
 
   @Test
+  void anEcsAddressCountsIfItIsAnIpAddress() {
+    var sample =
+        new Sample(
+            BodyFormat.ECS,
+            "{'@timestamp':'"
+                + THEN
+                + "','source.address':'10.0.0.1','destination.address':'10.0.0.2'}");
+
+    assertThat(pairs(sample.read())).containsExactly("host:10.0.0.1 host:10.0.0.2");
+    assertThat(sample.replacing("10.0.0.1", "/run/app.sock").read().skipped())
+        .isEqualTo(Map.of("other_kind", 1L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4005, 4006, 4007, 4008})
+  void anOcsfSessionIsAConnection(int classId) {
+    var sample =
+        new Sample(
+            BodyFormat.OCSF,
+            "{'class_uid':%d,'time':'%s','src_endpoint.ip':'10.0.0.1','dst_endpoint.ip':'10.0.0.2'}"
+                .formatted(classId, THEN));
+
+    assertThat(pairs(sample.read())).containsExactly("host:10.0.0.1 host:10.0.0.2");
+  }
+
+  @Test
   void theRootUsersOfTwoCloudAccountsAreTwo() {
     Sample one = ocsfLogon("'user':{'name':'root','uid':'arn:aws:iam::111:root'}");
 

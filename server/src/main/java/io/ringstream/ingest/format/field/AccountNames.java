@@ -85,6 +85,16 @@ public final class AccountNames {
     return NOBODY.contains(lowerCase(name)) || MissingValues.contains(name);
   }
 
+  /** Whether a name in lower case, perhaps with a realm, is an anonymous or built-in account. */
+  static boolean isShared(String name) {
+    int backslash = name.indexOf('\\');
+    int at = name.indexOf('@');
+    return NOBODY.contains(lowerCase(before('@', name.substring(backslash + 1))))
+        || name.startsWith("wellknown/anonymous/")
+        || (backslash >= 0 && OF_EVERY_MACHINE.contains(lowerCase(name.substring(0, backslash))))
+        || (at >= 0 && OF_EVERY_MACHINE.contains(lowerCase(name.substring(at + 1))));
+  }
+
   /** Whether what follows a slash belongs to a Kerberos principal, as in {@code ann/admin}. */
   private static boolean isInstance(String end, String realm) {
     return !isBlank(realm)

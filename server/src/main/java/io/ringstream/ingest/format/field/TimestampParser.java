@@ -8,6 +8,12 @@ import java.time.LocalDate;
 
 /** Parses timestamps in several formats into milliseconds since 1970, rounded down. */
 public final class TimestampParser {
+  /**
+   * In 1973. An earlier time comes from a clock that was never set: such a clock stands at the year
+   * 1, 1601 or 1970, or counts from 1970 since its device started.
+   */
+  public static final long FIRST_LIKELY_MILLIS = 100_000_000_000L;
+
   private static final String DATE_AND_TIME = "0000-00-00T00:00:00";
   private static final int MILLIS_DIGITS = 3;
 

@@ -69,9 +69,21 @@ public final class EcsFormat implements LogFormat {
           .map(EcsFormat::user)
           .toList();
 
-  private record Side(Field ip, Field port) {
+  private record Side(Field ip, Field address, Field port) {
     static Side of(String name) {
-      return new Side(SCHEMA.field(name + ".ip"), SCHEMA.field(name + ".port"));
+      return new Side(
+          SCHEMA.field(name + ".ip"),
+          SCHEMA.field(name + ".address"),
+          SCHEMA.field(name + ".port"));
+    }
+
+    /** An {@code address} may also be a machine's name or a socket's path, which name no host. */
+    List<String> ips(LogFieldValues record) {
+      return record.has(ip) || !record.has(address)
+          ? record.all(ip)
+          : record.all(address).stream()
+              .filter(it -> EntityNameNormalizer.host(it) != null)
+              .toList();
     }
   }
 
@@ -126,16 +138,19 @@ public final class EcsFormat implements LogFormat {
   }
 
   private static boolean isSameHost(LogFieldValues record, Side one, Side other) {
-    if (!record.has(one.ip()) || !record.has(other.ip())) {
+    List<String> ones = one.ips(record);
+    List<String> others = other.ips(record);
+    if (ones.isEmpty() || others.isEmpty()) {
       return false;
     }
-    String host = EntityNameNormalizer.host(record.one(one.ip()));
-    return host != null && host.equals(EntityNameNormalizer.host(record.one(other.ip())));
+    String host = EntityNameNormalizer.host(ones.getFirst());
+    return host != null && host.equals(EntityNameNormalizer.host(others.getFirst()));
   }
 
   private static Endpoint endpoint(LogFieldValues record, Side role, Side fallback) {
+    List<String> ips = role.ips(record);
     return new Endpoint(
-        record.all(record.has(role.ip()) ? role.ip() : fallback.ip()),
+        ips.isEmpty() ? fallback.ips(record) : ips,
         record.one(record.has(role.port()) ? role.port() : fallback.port()));
   }
 
@@ -180,9 +195,15 @@ public final class EcsFormat implements LogFormat {
   }
 
   private static UserFields userOf(LogFieldValues record) {
-    return USERS.stream()
-        .filter(user -> user.hasNameOrEmail(record))
+    // Beside a target, even an unknown one, the other users are not the one who logs on.
+    if (USERS.getFirst().hasNameOrEmail(record)) {
+      return USERS.getFirst();
+    }
+    List<UserFields> named = USERS.stream().filter(user -> user.hasNameOrEmail(record)).toList();
+    return named.stream()
+        .filter(user -> !user.isUnknown(record))
         .findFirst()
+        .or(() -> named.stream().findFirst())
         .or(() -> USERS.stream().filter(user -> user.hasDistinctId(record)).findFirst())
         .orElse(USERS.getFirst());
   }

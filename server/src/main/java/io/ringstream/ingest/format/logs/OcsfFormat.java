@@ -13,6 +13,10 @@ public final class OcsfFormat implements LogFormat {
   private static final String NETWORK_ACTIVITY = "4001";
   private static final String HTTP_ACTIVITY = "4002";
   private static final String DNS_ACTIVITY = "4003";
+  private static final String RDP_ACTIVITY = "4005";
+  private static final String SMB_ACTIVITY = "4006";
+  private static final String SSH_ACTIVITY = "4007";
+  private static final String FTP_ACTIVITY = "4008";
   private static final String SUCCESS = "1";
 
   /** With no id, or the id of "Unknown" or "Other", the name beside it decides. */
@@ -79,6 +83,7 @@ public final class OcsfFormat implements LogFormat {
             record.one(SENSOR));
     return switch (record.one(CLASS)) {
       case NETWORK_ACTIVITY -> traffic(record, ends);
+      case RDP_ACTIVITY, SMB_ACTIVITY, SSH_ACTIVITY, FTP_ACTIVITY -> connection(record, ends);
       case HTTP_ACTIVITY -> {
         String requested = requestedServer(record);
         yield new LogEvent.Visit(
@@ -106,7 +111,11 @@ public final class OcsfFormat implements LogFormat {
     Optional<String> webKind = WebRequests.kindOf(record.oneOfEach(APPLICATION));
     return webKind.isPresent() && record.hasName(SERVER_NAME)
         ? new LogEvent.Visit(ends, webKind.get(), record.name(SERVER_NAME))
-        : new LogEvent.Connection(ends, record.one(PROTOCOL), record.one(DESTINATION_PORT));
+        : connection(record, ends);
+  }
+
+  private static LogEvent connection(LogFieldValues record, Ends ends) {
+    return new LogEvent.Connection(ends, record.one(PROTOCOL), record.one(DESTINATION_PORT));
   }
 
   /** The server that the client named in its request, or the empty string. */

@@ -22,6 +22,14 @@ record UserFields(Field name, Field realm, Field email, Field id, Field fullName
     return record.has(name) || record.hasName(email);
   }
 
+  /** Whether the name is a word such as "unknown", and nothing else here says who the user is. */
+  boolean isUnknown(LogFieldValues record) {
+    return !record.hasName(name)
+        && !record.hasName(email)
+        && !record.has(id, WindowsEvents.ANONYMOUS_SID)
+        && !isBuiltIn(record);
+  }
+
   /** A number is no such id: Unix gives 0 and 1000 to somebody on every machine. */
   boolean hasDistinctId(LogFieldValues record) {
     return !DIGITS.matchesAllOf(record.one(id));

@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** The fixed table of the titles that a header may give to each field. */
 public final class ColumnTitles {
@@ -152,7 +153,14 @@ public final class ColumnTitles {
     }
     var origin =
         keys.equals(EXPORTED_LINKS) ? TableLayout.Origin.EXPORT : TableLayout.Origin.HEADER;
-    return Optional.of(new TableLayout(origin, separator, cells, places));
+    if (origin == TableLayout.Origin.EXPORT || stated.titles().containsKey(Field.TIME)) {
+      return Optional.of(new TableLayout(origin, separator, cells, places));
+    }
+    List<Integer> spareTimes =
+        candidates(Field.TIME, keys, stated).stream().skip(1).map(Candidate::column).toList();
+    List<Integer> unread =
+        IntStream.range(0, cells.size()).boxed().filter(at -> !places.containsValue(at)).toList();
+    return Optional.of(new TableLayout(origin, separator, cells, places, spareTimes, unread));
   }
 
   /** Titles are compared without their case and their punctuation. */

@@ -4,7 +4,6 @@ import io.ringstream.ingest.format.field.BadRecordException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /** Which column of a table holds which field. */
 public final class TableLayout {
@@ -24,9 +23,21 @@ public final class TableLayout {
   private final List<String> titles;
   private final int[] columnOfField;
   private final List<Integer> possibleTimeColumns;
+  private final List<Integer> spareTimeColumns;
+
+  /** A layout in which it is certain which column has the times, if any does. */
+  TableLayout(Origin origin, Separator separator, List<String> titles, Map<Field, Integer> places) {
+    this(origin, separator, titles, places, List.of(), List.of());
+  }
 
   /** In {@code places}, a field that is stated to have no column is {@link #ABSENT}. */
-  TableLayout(Origin origin, Separator separator, List<String> titles, Map<Field, Integer> places) {
+  TableLayout(
+      Origin origin,
+      Separator separator,
+      List<String> titles,
+      Map<Field, Integer> places,
+      List<Integer> spareTimeColumns,
+      List<Integer> possibleTimeColumns) {
     this.origin = origin;
     this.separator = separator;
     this.titles = titles;
@@ -34,13 +45,8 @@ public final class TableLayout {
         Arrays.stream(Field.values())
             .mapToInt(field -> places.getOrDefault(field, ABSENT))
             .toArray();
-    this.possibleTimeColumns =
-        places.containsKey(Field.TIME)
-            ? List.of()
-            : IntStream.range(0, titles.size())
-                .boxed()
-                .filter(at -> !places.containsValue(at))
-                .toList();
+    this.possibleTimeColumns = possibleTimeColumns;
+    this.spareTimeColumns = spareTimeColumns;
   }
 
   public Origin origin() {
@@ -51,7 +57,12 @@ public final class TableLayout {
     return titles;
   }
 
-  /** The columns that are not read, if nothing says whether the table has times. */
+  /** The other columns that have a known title for times, the surest first. */
+  public List<Integer> spareTimeColumns() {
+    return spareTimeColumns;
+  }
+
+  /** The columns that no field has, unless the sender has stated which column has the times. */
   public List<Integer> possibleTimeColumns() {
     return possibleTimeColumns;
   }
