@@ -139,18 +139,34 @@ class RevisionsIT {
   }
 
   @Test
-  void aLateOrderIsStoppedByAnotherUnderItsIdButNotByACancelThatGot404() {
-    String cancelled = "/v1/cuts/cancelled";
-    String taken = "/v1/cuts/taken";
-    Map<String, String> order = Map.of("drop", "sensor == 'late'");
-    Request first = Request.put(cancelled, order).header("If-Match", etagOf(cancelled));
-    Request second = Request.put(taken, order).header("If-Match", etagOf(taken));
+  void aLateOrderIsStoppedByAnotherUnderItsId() {
+    String path = "/v1/cuts/taken";
+    Request late =
+        Request.put(path, Map.of("drop", "sensor == 'late'")).header("If-Match", etagOf(path));
 
-    assertThat(client.send(Request.delete(cancelled)).status()).isEqualTo(404);
-    assertThat(client.send(Request.put(taken, Map.of("drop", "false")))).matches(Reply::isSuccess);
+    assertThat(client.send(Request.put(path, Map.of("drop", "false")))).matches(Reply::isSuccess);
 
-    assertThat(client.send(first)).matches(Reply::isSuccess);
-    assertThat(client.send(second).status()).isEqualTo(412);
+    assertThat(client.send(late).status()).isEqualTo(412);
+  }
+
+  @Test
+  void aCancelThatGot404StopsALateOrderButNotANewOne() {
+    Map<String, Object> jobs =
+        Map.of(
+            "/v1/cuts/cancelled", Map.of("drop", "sensor == 'late'"),
+            "/v1/mutes/cancelled", Map.of("where", "sensor == 'late'"),
+            "/v1/taggings/cancelled", Map.of("tag", "t", "where", "sensor == 'late'"));
+    jobs.forEach(
+        (path, body) -> {
+          Request order = Request.put(path, body);
+          Request late = order.header("If-Match", etagOf(path));
+
+          assertThat(client.send(Request.delete(path)).status()).as(path).isEqualTo(404);
+
+          assertThat(client.send(late).status()).as(path).isEqualTo(412);
+          assertThat(client.send(Request.get(path)).status()).as(path).isEqualTo(404);
+          assertThat(client.send(order.header("If-Match", etagOf(path)))).matches(Reply::isSuccess);
+        });
   }
 
   @Test

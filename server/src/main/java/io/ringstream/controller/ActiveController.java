@@ -85,6 +85,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -299,16 +300,26 @@ final class ActiveController implements CommitBatcher.Listener {
         by(
             request.author(),
             pendingState -> {
-              TimeGuard.requireTrustedTime(pendingState, request);
+              timeGuard.requireTrustedTime(pendingState, request);
               jobs.place(pendingState, request);
             }),
         state -> find(state, request.spec().kind(), request.spec().id(), request.earlier()));
   }
 
+  /**
+   * The order of an unknown job may still be on its way. So its cancellation is accepted, which
+   * outdates that order's revision, and only the reply says that there is no such job.
+   */
   CompletableFuture<Jobs> withdraw(CancelJob request) {
+    var wasKnown = new AtomicBoolean();
     return rounds.pendingRequest(
-        by(request.author(), pendingState -> jobs.withdraw(pendingState, request)),
-        state -> find(state, request.kind(), request.id(), request.earlier()));
+        by(request.author(), pendingState -> wasKnown.set(jobs.withdraw(pendingState, request))),
+        state -> {
+          if (!wasKnown.get()) {
+            throw JobScheduler.unknown(request.kind(), request.id());
+          }
+          return find(state, request.kind(), request.id(), request.earlier());
+        });
   }
 
   CompletableFuture<Jobs> find(GetJobs request) {

@@ -7,6 +7,7 @@ import io.ringstream.api.PredicateText;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
 import io.ringstream.controller.client.ClusterClock;
+import io.ringstream.controller.job.JobScheduler;
 import io.ringstream.controller.protocol.ControllerMessages.ConfirmTime;
 import io.ringstream.controller.protocol.ControllerMessages.SetPolicy;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
@@ -23,7 +24,8 @@ import java.util.Map;
 
 /**
  * Keeps clocks that are all wrong alike from deleting links, by comparing them with a client's. It
- * refuses a cut whose client has another time, and makes policies wait for an admin's clock.
+ * refuses a cut whose client has another time, or states none after a gap, and makes policies wait
+ * for an admin's clock.
  */
 final class TimeGuard {
   private static final long RECORD_EVERY_MILLIS = 60_000;
@@ -41,12 +43,17 @@ final class TimeGuard {
     if (calendar.isAgreed()
         && calendar.isCurrent()
         && Math.abs(now - trust.seenMillis()) >= RECORD_EVERY_MILLIS) {
-      pendingState.trustTime(trust.at(now));
+      pendingState.trustTime(advance(trust, now));
     }
   }
 
+  /** After an upgrade the controller has no earlier time, but this node may have one. */
+  private TimeTrust advance(TimeTrust trust, long nowMillis) {
+    return (trust.seenMillis() == 0 ? trust.at(calendar.lastRunMillis()) : trust).at(nowMillis);
+  }
+
   /** Throws the refusal if that job is a cut by a time that is in doubt. */
-  static void requireTrustedTime(NextControllerState pendingState, SubmitJob request) {
+  void requireTrustedTime(NextControllerState pendingState, SubmitJob request) {
     JobSpec spec = request.spec();
     Collection<String> holds = request.holds().values();
     if (request.decision() != null
@@ -56,13 +63,28 @@ final class TimeGuard {
             .stops(request.decision().policy().policy(), holds)) {
       throw Refusal.unavailable("The time has yet to be confirmed.");
     }
-    Long sentMillis = request.author().sentMillis();
-    if (sentMillis != null
-        && spec.kind() == Job.Kind.CUT
-        && (PredicateText.usesNow(spec.predicate())
-            || holds.stream().anyMatch(PredicateText::usesNow))) {
-      requireSameTime(spec.atMillis(), sentMillis);
+    boolean usesNow =
+        PredicateText.usesNow(spec.predicate()) || holds.stream().anyMatch(PredicateText::usesNow);
+    if (spec.kind() != Job.Kind.CUT || !usesNow) {
+      return;
     }
+    Long sentMillis = request.author().sentMillis();
+    TimeTrust trust = advance(pendingState.timeTrust(), spec.atMillis());
+    if (sentMillis != null) {
+      requireSameTime(spec.atMillis(), sentMillis);
+    } else if (trust.level() == TimeTrust.Level.INTERRUPTED && isNew(pendingState, request)) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "This cut or a hold uses now, and nobody has confirmed the cluster's time, %s, since a long stop or a jump of its clocks. Nothing was changed. Send your own time in the header Ringstream-Sent, in milliseconds since 1970, or run this on a machine whose clock is right: ringstream clock confirm"
+              .formatted(spelled(spec.atMillis())));
+    }
+  }
+
+  /** A repeated order keeps the {@code now} of the first. */
+  private static boolean isNew(NextControllerState pendingState, SubmitJob request) {
+    JobSpec spec = request.spec();
+    return JobScheduler.find(pendingState.metadata(), spec.kind(), spec.id(), request.earlier())
+        .isEmpty();
   }
 
   /**

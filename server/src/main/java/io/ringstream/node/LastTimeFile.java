@@ -47,7 +47,7 @@ final class LastTimeFile {
     if (last != null && hasJumpedSince(last, now)) {
       clock.expect(last.expectedMillis());
     } else if (last != null) {
-      clock.followsLastRun();
+      clock.followsLastRun(last.expectedMillis());
     }
   }
 

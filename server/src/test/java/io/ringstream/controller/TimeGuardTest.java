@@ -17,6 +17,7 @@ import io.ringstream.controller.protocol.ControllerMessages.SetPolicy;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
 import io.ringstream.controller.state.ControllerStateMachine;
 import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.controller.state.TimeTrust;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.platform.codec.CborCodec;
@@ -107,10 +108,39 @@ class TimeGuardTest {
   }
 
   @Test
-  void aCutIsBelievedIfItsClientStatesNoTimeOrTheSameWrongOne() {
-    pass(FIVE_DAYS);
+  void aCutThatStatesNoTimeIsRefusedFromAGapUntilTheTimeIsConfirmed() {
+    now += FIVE_DAYS;
+    assertThatThrownBy(() -> cut(BY_AGE, Map.of(), null, null))
+        .hasMessageContainingAll("Ringstream-Sent", "ringstream clock confirm");
+    pass(0);
+    assertThatThrownBy(() -> cut("true", Map.of("h", "time > now"), null, null))
+        .hasMessageContaining("Ringstream-Sent");
+    cut("sensor == 'lab'", Map.of(), null, null);
 
+    confirm(now);
+    cut(BY_AGE, Map.of(), null, null);
+  }
+
+  @Test
+  void anUpgradeIsAGapOnlyIfTheNodeRecordedALongStop() {
+    commit(round -> round.trustTime(new TimeTrust(TimeTrust.Level.UPGRADED, 0)));
+    assertThat(waiting()).containsExactly("aging", "by-age");
+    cut(BY_AGE, Map.of(), null, null);
+    clock.followsLastRun(now - 120_000);
+    cut(BY_AGE, Map.of(), null, null);
+
+    clock.followsLastRun(now - FIVE_DAYS);
+    pass(0);
+    assertThatThrownBy(() -> cut(BY_AGE, Map.of(), null, null))
+        .hasMessageContaining("Ringstream-Sent");
+  }
+
+  @Test
+  void aCutIsBelievedIfNothingContradictsTheClocks() {
+    pass(Duration.ofMinutes(8).toMillis());
     assertThatCode(() -> cut(BY_AGE, Map.of(), null, null)).doesNotThrowAnyException();
+
+    pass(FIVE_DAYS);
     assertThatCode(() -> cut(BY_AGE, Map.of(), now, null)).doesNotThrowAnyException();
   }
 
@@ -137,7 +167,7 @@ class TimeGuardTest {
   private void cut(
       String drop, Map<String, String> holds, Long sentMillis, PolicyDecision decision) {
     var spec = new JobSpec(Job.Kind.CUT, "c", drop, new Formula.Constant(true), null, "admin", now);
-    TimeGuard.requireTrustedTime(
+    guard.requireTrustedTime(
         new NextControllerState(machine.state()),
         new SubmitJob(spec, holds, JobAndAuditArchive.Lookup.NOTHING, admin(sentMillis), decision));
   }

@@ -15,6 +15,7 @@ import io.ringstream.harness.http.Request;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -26,6 +27,7 @@ class TimeConfirmationIT {
 
   private static final String OLD = "time < now - duration('72h')";
   private static final int HOURS_AHEAD = 120;
+  private static final Request PLAIN_CUT = Request.put("/v1/cuts/plain", Map.of("drop", OLD));
 
   @Test
   void nothingIsDeletedByAgeUntilAnAdminConfirmsTheTime() {
@@ -53,6 +55,7 @@ class TimeConfirmationIT {
           .contains("ringstream_policies_waiting 1");
       assertThatThrownBy(() -> admin.cut("by-hand", OLD))
           .hasMessageContaining("depends on the time");
+      assertThat(client.send(PLAIN_CUT).status()).isEqualTo(409);
       assertThat(confirm(cluster).exitCode()).isEqualTo(2);
     }
 
@@ -66,6 +69,7 @@ class TimeConfirmationIT {
 
     Await.until("the policy's next cut", client::cuts, cuts -> cuts.size() > cutsBefore + 1);
     assertThat(client.status().waitingPolicies()).isEmpty();
+    assertThat(client.send(PLAIN_CUT).status()).isEqualTo(202);
     assertThat(client.summary().links()).isEqualTo(1);
   }
 

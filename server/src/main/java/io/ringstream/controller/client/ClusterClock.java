@@ -36,7 +36,7 @@ public final class ClusterClock implements InstantSource {
   private volatile long ownOriginMillis;
 
   private volatile boolean isWitness;
-  private volatile boolean fitsLastRun;
+  private volatile long lastRunMillis;
 
   public ClusterClock(InstantSource own, LongSupplier monotonicMillis) {
     this.own = own;
@@ -63,12 +63,20 @@ public final class ClusterClock implements InstantSource {
 
   public ClockReading reading() {
     return new ClockReading(
-        own.millis(), expectedOriginMillis + monotonicMillis.getAsLong(), isWitness, fitsLastRun);
+        own.millis(),
+        expectedOriginMillis + monotonicMillis.getAsLong(),
+        isWitness,
+        lastRunMillis != 0);
   }
 
   /** At the start, this node's clock was a little later than at the end of its last run. */
-  public void followsLastRun() {
-    fitsLastRun = true;
+  public void followsLastRun(long endMillis) {
+    lastRunMillis = endMillis;
+  }
+
+  /** When the run that this one follows ended, or 0 if none is known. */
+  public long lastRunMillis() {
+    return lastRunMillis;
   }
 
   /** From here on, this node's clock has jumped unless it goes on from that time. */

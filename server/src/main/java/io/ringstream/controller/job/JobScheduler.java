@@ -142,10 +142,16 @@ public final class JobScheduler {
         && !Arrays.equals(CborCodec.encode(known.formula()), CborCodec.encode(restored.formula()));
   }
 
-  public void withdraw(NextControllerState pendingState, ControllerMessages.CancelJob request) {
-    JobRecord job =
-        find(pendingState.metadata(), request.kind(), request.id(), request.earlier())
-            .orElseThrow(() -> unknown(request.kind(), request.id()));
+  /** Returns whether there is such a job. */
+  public boolean withdraw(NextControllerState pendingState, ControllerMessages.CancelJob request) {
+    Optional<JobRecord> job =
+        find(pendingState.metadata(), request.kind(), request.id(), request.earlier());
+    job.ifPresent(known -> withdraw(pendingState, request, known));
+    return job.isPresent();
+  }
+
+  private void withdraw(
+      NextControllerState pendingState, ControllerMessages.CancelJob request, JobRecord job) {
     JobSpec spec = job.spec();
     boolean inForce =
         job.kind() == Job.Kind.UNMUTE ? job.state() instanceof Failed : job.state() instanceof Done;

@@ -15,7 +15,7 @@ public record TimeTrust(Level level, long seenMillis) {
   public static final TimeTrust OF_NEW_CLUSTER = new TimeTrust(Level.UNCHECKED, 0);
 
   /** Releases before 0.3 did not record when the controller last ran. */
-  static final TimeTrust AFTER_UPGRADE = new TimeTrust(Level.INTERRUPTED, 0);
+  static final TimeTrust AFTER_UPGRADE = new TimeTrust(Level.UPGRADED, 0);
 
   /** Two times that are no further apart than this count as the same. */
   public static final Duration TOLERANCE = Duration.ofMinutes(10);
@@ -27,7 +27,9 @@ public record TimeTrust(Level level, long seenMillis) {
     /** It has run steadily since an admin's clock agreed with it. */
     CONFIRMED,
     /** It has had a gap since then, so not even intervals are sure. */
-    INTERRUPTED
+    INTERRUPTED,
+    /** No gap is known, but a release before 0.3 may have had one. */
+    UPGRADED
   }
 
   public static boolean agree(long oneMillis, long otherMillis) {
@@ -52,7 +54,7 @@ public record TimeTrust(Level level, long seenMillis) {
     return switch (level) {
       case CONFIRMED -> false;
       case UNCHECKED -> needsDate;
-      case INTERRUPTED -> needsDate || policy instanceof Policy.Aging;
+      case INTERRUPTED, UPGRADED -> needsDate || policy instanceof Policy.Aging;
     };
   }
 }
