@@ -19,6 +19,7 @@ info:
     prefixes. A `GET` gives it in `ETag`, also with a 404. Send it in `If-Match` with a change, so that
     a request which arrives late cannot undo a newer one. The change gets 412 if another change to
     that subject was accepted since, even one that changed nothing. Reads and refusals do not count.
+    Cancelling an unknown job does count, though it gets 404, because its order may be on its way.
     A token's revocation gets 412 only if the token was created since.
 
     Names are compared byte for byte. A query is percent-encoded UTF-8 in which `+` is a space and
@@ -1882,7 +1883,8 @@ components:
       description: |
         The time by the client's own clock, in milliseconds since 1970. If it is over ten minutes from
         the cluster's, a cut or a schedule that uses `now` gets 409, as does any cut under a hold that
-        uses `now`. If it agrees, setting a policy confirms the cluster's time.
+        uses `now`. If it agrees, setting a policy confirms the cluster's time. Without this header,
+        such a cut gets 409 after a stop of over ten minutes, until an admin confirms the time.
       schema: {type: integer, minimum: 0}
     Realm:
       name: id

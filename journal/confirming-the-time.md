@@ -28,4 +28,12 @@ Aging does not wait after a first start: it spares links by the time since their
 | Take the time from the links | Sensors may send any time, and imports are old. |
 | Drop the rule that a stop of over a week counts as a jump | This was planned too. A node that restarts 40 days ahead would again accept a cut by age from `curl`, or from the command on its own machine. Version 0.2.1 refuses both, so the rule stays. |
 
-What remains is [a limit](../docs/promises.md#what-no-system-can-tell-apart): if the client states no time, or the same wrong one, its cut is believed.
+## Cuts that state no time
+
+These were believed at first, even after a gap that the controller had recorded. `TimeConfirmationIT` showed it: a node that came back five days ahead gave a plain cut of links over three days old 202.
+Such a cut now gets 409 from a gap until a confirmation. It is not 503, because sending it again does not help. The repeat of an accepted order still succeeds, since its `now` is fixed.
+
+Refusing on a new cluster as well would break the first cut of every plain HTTP client, with no sign that any clock is wrong. The same holds for a quick upgrade, which used to count as a gap.
+So an upgrade has its own level, at which policies wait as before. It becomes a gap if the leader's file `last-time`, which 0.2.1 wrote, shows a stop of over ten minutes.
+
+What remains is [a limit](../docs/promises.md#what-no-system-can-tell-apart): a cut is believed if its client states the same wrong time, or states none while the cluster has seen no gap.

@@ -1,6 +1,6 @@
 # Which known losses and wrong answers of 0.2.1 have ended
 
-- **Decision:** An entry is closed only by a test that passes now, or by a limit whose argument holds. A narrow part of W5 and W7 is not closed, and a part of D7 is a choice rather than a limit.
+- **Decision:** An entry is closed only by a test that passes now, or by a limit whose argument holds. A narrow part of W5 and W7 is not closed.
 - **Stands:** Yes.
 - **Evidence:** Tests and reading. **This check was made by a model that wrote none of the changes.**
 - **Repeat it:** Run the named tests, as CONTRIBUTING.md shows. For the failures, check out 643a8835, remove `@ExpectedToFail`, and run the tests in the last column.
@@ -81,3 +81,5 @@ These came later, and the check above did not cover them.
   Without the option, numbers that count up are still repeated if every older rotation was changed. The README lists that.
 - A missed rotation that alone went to an unknown name is listed as a limit. Its argument was read by a model other than its author: nothing records that the file ever had the log's name.
 - Links with the same time and arrival are no longer listed among the cases that no system can tell apart.
+- A cancel that gets 404 [now stops a held order](revisions.md#the-details), and a cut that states no time [is refused after a gap](confirming-the-time.md#cuts-that-state-no-time).
+  The two tests above that asserted the old behaviour were replaced.

@@ -32,4 +32,8 @@ So a revision is a point in one sequence of all changes, and a read never gives 
 
 **`revision_only=true` exists because a watch can have 12 MiB of names,** and reading those is rationed. `HEAD` would do too, but its refusals have no body by which a client can tell a node from a proxy.
 
-**A refusal does not move a revision.** So cancelling a job that has not arrived yet, which gets 404, does not stop an order that a proxy still holds. The estimate of age did stop that, outside its margins. The fence still stops one that a node holds.
+**A refusal does not move a revision, but cancelling an unknown job does.** At first its 404 counted as a refusal, so an order that a proxy held could still run, which 0.2.1 had prevented.
+Now it is a change that changed nothing, and only its reply is 404. `RevisionsIT.aCancelThatGot404StopsALateOrderButNotANewOne` got 202 for the late order before, and gets 412 now. Two other ways lost:
+
+- Keeping the `ETag` and barring the id would refuse new orders too, since a held order and a new one would be the same bytes. A script that removes a mute and then sets it would break.
+- Answering 200 would hide a mistyped id, and there is no job to put in the reply.
