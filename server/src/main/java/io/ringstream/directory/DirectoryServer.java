@@ -9,6 +9,7 @@ import io.ringstream.directory.DirectoryMessages.LookedUp;
 import io.ringstream.directory.DirectoryMessages.Pages;
 import io.ringstream.directory.DirectoryMessages.ReadPages;
 import io.ringstream.forest.ForestMemoryLimits;
+import io.ringstream.forest.NameLookupResults;
 import io.ringstream.forest.RetiredStageFile;
 import io.ringstream.forest.file.CorruptPageException;
 import io.ringstream.forest.file.ForestFileId;
@@ -24,8 +25,11 @@ import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.platform.rpc.RpcRequest.Done;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -45,6 +49,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DirectoryServer {
   private static final long REPORT_EVERY_MILLIS = 50;
+
+  /** Lets lookups have the lock between the steps of a sweep. */
+  private static final long SWEEP_PAUSE_MILLIS = 1;
 
   private final LoopRpc endpoint;
   private final MetadataCache metadataCache;
@@ -102,18 +109,106 @@ public final class DirectoryServer {
 
   /** Opens a retired stage for one request. Any thread may call. */
   public <T> T readStage(long generation, int stage, Function<RetiredStageFile, T> request) {
-    LocalPartitions store = store(generation);
-    int partition = store.partitioning().ofStage(stage);
+    int partition = store(generation).partitioning().ofStage(stage);
     var id = ForestFileId.ofStage(generation, partition, ForestFileId.Kind.STAGE, stage);
+    return withPath(
+        id,
+        path -> {
+          try (var file = new RetiredStageFile(path, id)) {
+            return request.apply(file);
+          }
+        });
+  }
+
+  /**
+   * Opens a file of a ready base for one request. It declines if this node lacks the file, or finds
+   * it damaged. Any thread may call.
+   */
+  public <T> T readFile(ForestFileId id, Function<PagedFile, T> request) {
+    return withPath(
+        id,
+        path -> {
+          try (var file = new PagedFile(path, id)) {
+            return request.apply(file);
+          }
+        });
+  }
+
+  /**
+   * Looks names up in the base and in the retired eras before {@code endEra}. It declines unless
+   * this node has those, in the partitions of all the names. Any thread may call.
+   *
+   * @param fingerprints two longs each, in any order
+   */
+  public NameLookupResults lookUpNames(long generation, long[] fingerprints, int endEra) {
+    return currentStore(generation).lookUpNames(fingerprints, endEra);
+  }
+
+  /**
+   * Moves a finished file of a base or an era into this node's replica of its partition, and syncs
+   * it. The other replicas copy it once its stage is sealed. It counts only if the stage is then
+   * retired in that ring epoch. If this node has no such replica, it declines and leaves the file
+   * alone. Any thread may call.
+   *
+   * @param finished a committed {@link PagedFile} in the data folder, outside {@code forest}
+   */
+  public CompletableFuture<Done> handOver(long ringEpoch, ForestFileId id, Path finished) {
+    return endpoint
+        .loop()
+        .submit(
+            () -> {
+              arrange(metadataCache.metadata());
+              try {
+                DurableFiles.sync(finished);
+                var key = new ProvisionalFiles.Key(ringEpoch, id);
+                store(id.generation()).change(id.partition(), files -> files.take(key, finished));
+              } catch (UncheckedIOException failure) {
+                throw failure.getCause() instanceof NoSuchFileException
+                    ? RpcException.declined("the writer has deleted " + id.path())
+                    : failure;
+              }
+              return completedFuture(Done.DONE);
+            });
+  }
+
+  /**
+   * Loads the filters of a partition with large sequential reads, for a node that is about to get
+   * all its lookups. Lookups need not wait for it. Any thread may call.
+   */
+  public void loadFilters(long generation, int partition) {
+    endpoint
+        .loop()
+        .after(
+            SWEEP_PAUSE_MILLIS,
+            () -> {
+              if (replicas.containsKey(new ReplicaId(generation, partition))
+                  && store(generation).get(partition, PartitionStore::loadSomeFilters)) {
+                loadFilters(generation, partition);
+              }
+            });
+  }
+
+  private <T> T withPath(ForestFileId id, Function<Path, T> request) {
+    LocalPartitions store = currentStore(id.generation());
     Path path =
         store
-            .get(partition, files -> files.containing(id).map(files::path))
-            .orElseThrow(() -> RpcException.declined("this replica lacks stage " + stage));
-    try (var file = new RetiredStageFile(path, id)) {
-      return request.apply(file);
+            .get(id.partition(), files -> files.containing(id).map(files::path))
+            .orElseThrow(() -> RpcException.declined("this replica lacks " + id.path()));
+    try {
+      return request.apply(path);
     } catch (CorruptPageException damage) {
       throw store.discard(damage);
     }
+  }
+
+  /** The directory's own loop may not have seen this node's newest metadata yet. */
+  private LocalPartitions currentStore(long generation) {
+    LocalPartitions store = store(generation);
+    return metadataCache
+        .metadata()
+        .generation(generation)
+        .map(known -> store.knowing(known.directory().lastRetired()))
+        .orElse(store);
   }
 
   /** A node that is behind drops the lookups that their callers have already sent elsewhere. */
@@ -131,12 +226,22 @@ public final class DirectoryServer {
   private LookedUp lookUp(LookUp request) {
     long[] labels = new long[request.labels().length / Long.BYTES];
     ByteBuffer.wrap(request.labels()).asLongBuffer().get(labels);
-    return new LookedUp(store(request.generation()).lookUp(labels, request.range()).encode());
+    LocalPartitions store = store(request.generation()).knowing(request.retired());
+    return new LookedUp(
+        request.names()
+            ? store.lookUpNames(labels, request.range().to()).encode()
+            : store.lookUp(labels, request.range()).encode());
   }
 
   private Pages readPages(ReadPages request) {
     ForestFileId wanted = request.file();
     if (request.export() != null) {
+      var key = new ProvisionalFiles.Key(request.export().ringEpoch(), wanted);
+      if (replicas.containsKey(new ReplicaId(wanted.generation(), wanted.partition()))
+          && store(wanted.generation())
+              .get(wanted.partition(), files -> files.provisional().has(key))) {
+        return readProvisional(key, request);
+      }
       Path folder = folders.export(request.export(), wanted.from());
       return readExport(folder.resolve(wanted.exportName()), request);
     }
@@ -152,6 +257,18 @@ public final class DirectoryServer {
       return read(store.get(id.partition(), files -> files.path(id)), id, request);
     } catch (CorruptPageException damage) {
       throw store.discard(damage);
+    }
+  }
+
+  private Pages readProvisional(ProvisionalFiles.Key key, ReadPages request) {
+    LocalPartitions store = store(key.file().generation());
+    int partition = key.file().partition();
+    try {
+      return read(
+          store.get(partition, files -> files.provisional().path(key)), key.file(), request);
+    } catch (CorruptPageException damage) {
+      store.change(partition, files -> files.provisional().remove(key));
+      throw RpcException.declined(String.valueOf(damage.getMessage()));
     }
   }
 
@@ -245,10 +362,7 @@ public final class DirectoryServer {
             generation.id(),
             id ->
                 new LocalPartitions(
-                    id,
-                    generation.directory().partitioning(),
-                    folders.generation(id),
-                    filterBytes));
+                    id, generation.directory().layout(), folders.generation(id), filterBytes));
     return new PartitionReplica(
         new LabelLookupClient(endpoint, metadataCache, true),
         store,

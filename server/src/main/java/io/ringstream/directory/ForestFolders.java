@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -14,7 +15,8 @@ import java.util.stream.Stream;
  * The folders of the forest in a node's data folder.
  *
  * <pre>
- * forest/G/P/F-T.run, S-T.stage   the replica of partition P of generation G
+ * forest/G/P/F-T.KIND             the replica of partition P of generation G: stages F to before T
+ * forest/G/P/epoch-L.F-T.KIND     its provisional files, which ring epoch L wrote
  * stages/G-S.journal              the journal of stage S, while the stage is in the ring
  * stages/G-L-S.export/            the files that the host of stage S wrote in ring epoch L
  * </pre>
@@ -66,6 +68,15 @@ public record ForestFolders(Path data) {
   public static void delete(Path file) {
     try {
       Files.deleteIfExists(file);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Renames a file within the data folder. */
+  static void move(Path from, Path to) {
+    try {
+      Files.move(from, to, StandardCopyOption.ATOMIC_MOVE, StandardCopyOption.REPLACE_EXISTING);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

@@ -8,6 +8,7 @@ import com.google.common.collect.Sets;
 import io.ringstream.directory.DirectoryMessages.LookUp;
 import io.ringstream.forest.DirectoryPartitioner;
 import io.ringstream.forest.LabelLookupResults;
+import io.ringstream.forest.NameLookupResults;
 import io.ringstream.forest.StageLookupRange;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.MetadataCache;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,11 +42,24 @@ public record LabelLookupClient(LoopRpc endpoint, MetadataCache metadataCache, b
   public CompletableFuture<LabelLookupResults> lookUp(
       long generation, long[] labels, StageLookupRange range) {
     var found = new LabelLookupResults(labels.length / 2);
-    if (range.isEmpty()) {
-      return completedFuture(found);
-    }
-    int[] all = IntStream.range(0, labels.length / 2).toArray();
-    return new Lookup(generation, labels, range, found).ask(all, Set.of()).thenApply(_ -> found);
+    return new Lookup(
+            generation, false, labels, range, (reply, places) -> found.merge(reply, places, range))
+        .askAll()
+        .thenApply(_ -> found);
+  }
+
+  /**
+   * Like {@link #lookUp}, for the records of names.
+   *
+   * @param endEra the era after the last one to search; 1 searches only a base
+   */
+  public CompletableFuture<NameLookupResults> lookUpNames(
+      long generation, long[] fingerprints, int endEra) {
+    var found = new NameLookupResults(fingerprints.length / 2);
+    return new Lookup(
+            generation, true, fingerprints, StageLookupRange.oldestBefore(endEra), found::merge)
+        .askAll()
+        .thenApply(_ -> found);
   }
 
   /** The replicas of a partition, in the order in which to ask them. */
@@ -55,23 +70,36 @@ public record LabelLookupClient(LoopRpc endpoint, MetadataCache metadataCache, b
         .toList();
   }
 
-  /** One call of {@link #lookUp}. */
+  /** One call of {@link #lookUp} or {@link #lookUpNames}. */
   private final class Lookup {
     private final long generationId;
+    private final boolean names;
     private final long[] labels;
     private final StageLookupRange range;
-    private final LabelLookupResults found;
+    private final BiConsumer<byte[], int[]> replies;
 
-    Lookup(long generationId, long[] labels, StageLookupRange range, LabelLookupResults found) {
+    Lookup(
+        long generationId,
+        boolean names,
+        long[] labels,
+        StageLookupRange range,
+        BiConsumer<byte[], int[]> replies) {
       this.generationId = generationId;
+      this.names = names;
       this.labels = labels;
       this.range = range;
-      this.found = found;
+      this.replies = replies;
+    }
+
+    CompletableFuture<?> askAll() {
+      return range.isEmpty()
+          ? completedFuture(this)
+          : ask(IntStream.range(0, labels.length / 2).toArray(), Set.of());
     }
 
     CompletableFuture<?> ask(int[] places, Set<Integer> failed) {
       ForestGeneration generation = metadataCache.metadata().generation(generationId).orElse(null);
-      if (generation == null || !generation.isLaidOut()) {
+      if (generation == null || generation.directory().partitions().isEmpty()) {
         return failedFuture(RpcException.declined("this node's metadata has no such generation"));
       }
       DirectoryPartitioner partitioning = generation.directory().partitioning();
@@ -95,11 +123,15 @@ public record LabelLookupClient(LoopRpc endpoint, MetadataCache metadataCache, b
       }
       return CompletableFuture.allOf(
           byNode.entrySet().stream()
-              .map(group -> askNode(group.getKey(), group.getValue().build().toArray(), failed))
+              .map(
+                  group ->
+                      askNode(
+                          generation, group.getKey(), group.getValue().build().toArray(), failed))
               .toArray(CompletableFuture[]::new));
     }
 
-    private CompletableFuture<?> askNode(int node, int[] places, Set<Integer> failed) {
+    private CompletableFuture<?> askNode(
+        ForestGeneration generation, int node, int[] places, Set<Integer> failed) {
       var packed = ByteBuffer.allocate(places.length * 2 * Long.BYTES);
       for (int place : places) {
         packed.putLong(labels[2 * place]).putLong(labels[2 * place + 1]);
@@ -110,17 +142,24 @@ public record LabelLookupClient(LoopRpc endpoint, MetadataCache metadataCache, b
       return endpoint
           .call(
               node,
-              new LookUp(generationId, range, packed.array(), live, timeoutMillis),
+              new LookUp(
+                  generationId,
+                  generation.directory().lastRetired(),
+                  names,
+                  range,
+                  packed.array(),
+                  live,
+                  timeoutMillis),
               timeoutMillis)
           .handle(
               (reply, failure) -> {
                 if (failure != null) {
                   return ask(places, Sets.union(failed, Set.of(node)));
                 }
-                found.merge(reply.entries(), places, range);
-                return completedFuture(found);
+                replies.accept(reply.entries(), places);
+                return completedFuture(this);
               })
-          .thenCompose(rest -> rest.thenApply(_ -> found));
+          .thenCompose(rest -> rest.thenApply(_ -> this));
     }
   }
 }

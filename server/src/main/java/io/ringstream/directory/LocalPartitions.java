@@ -5,14 +5,19 @@ import static java.util.Objects.requireNonNull;
 import io.ringstream.forest.BloomFilterCache;
 import io.ringstream.forest.DirectoryPartitioner;
 import io.ringstream.forest.LabelLookupResults;
+import io.ringstream.forest.NameLookupResults;
 import io.ringstream.forest.StageLookupRange;
 import io.ringstream.forest.file.CorruptPageException;
 import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.forest.file.ForestLayout;
+import io.ringstream.metadata.DirectoryAssignment;
 import io.ringstream.platform.rpc.RpcException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -27,16 +32,17 @@ final class LocalPartitions {
   private static final int NONE = -1;
 
   private final long generation;
+  private final ForestLayout layout;
   private final DirectoryPartitioner partitioning;
   private final Path folder;
   private final BloomFilterCache filters;
   private final Map<Integer, PartitionStore> partitions = new TreeMap<>();
   private int partitionInWideMerge = NONE;
 
-  LocalPartitions(
-      long generation, DirectoryPartitioner partitioning, Path folder, long filterBytes) {
+  LocalPartitions(long generation, ForestLayout layout, Path folder, long filterBytes) {
     this.generation = generation;
-    this.partitioning = partitioning;
+    this.layout = layout;
+    this.partitioning = new DirectoryPartitioner(layout.partitions());
     this.folder = folder;
     this.filters = new BloomFilterCache(filterBytes);
   }
@@ -49,11 +55,7 @@ final class LocalPartitions {
     partitions.put(
         partition,
         new PartitionStore(
-            generation,
-            partition,
-            partitioning.partitions(),
-            folder.resolve(Integer.toString(partition)),
-            filters));
+            generation, partition, layout, folder.resolve(Integer.toString(partition)), filters));
   }
 
   /** Leaves the files on disk. */
@@ -80,14 +82,29 @@ final class LocalPartitions {
     }
   }
 
+  /** Like {@link #get}, for an action without a result. */
+  void change(int partition, Consumer<PartitionStore> action) {
+    get(
+        partition,
+        store -> {
+          action.accept(store);
+          return store;
+        });
+  }
+
+  /** A lookup may know of a retired stage before this node's replicas do. */
+  synchronized LocalPartitions knowing(DirectoryAssignment.Retired retired) {
+    partitions.values().forEach(store -> store.accept(retired));
+    return this;
+  }
+
   /**
    * The partition's next merge, unless it must wait. All partitions become ready for a wide merge
    * at the same stage, and each needs its size again until it ends, so they take turns.
    */
   synchronized Optional<PartitionStore.Merge> beginMerge(int partition) {
     Optional<PartitionStore.Merge> next = get(partition, PartitionStore::nextMerge);
-    if (next.isEmpty()
-        || next.get().output().to() - next.get().output().from() < WIDE_MERGE_STAGES) {
+    if (next.isEmpty() || next.get().output().stages() < WIDE_MERGE_STAGES) {
       return next;
     }
     if (partitionInWideMerge != NONE) {
@@ -117,19 +134,25 @@ final class LocalPartitions {
   }
 
   LabelLookupResults lookUp(long[] labels, StageLookupRange range) {
-    int[][] byPartition = partitioning.sortedPlaces(labels);
     var found = new LabelLookupResults(labels.length / 2);
+    inEachPartition(labels, (store, places) -> store.lookUp(labels, places, range, found));
+    return found;
+  }
+
+  NameLookupResults lookUpNames(long[] fingerprints, int endEra) {
+    var found = new NameLookupResults(fingerprints.length / 2);
+    inEachPartition(
+        fingerprints, (store, places) -> store.lookUpNames(fingerprints, places, endEra, found));
+    return found;
+  }
+
+  private void inEachPartition(long[] labels, BiConsumer<PartitionStore, int[]> search) {
+    int[][] byPartition = partitioning.sortedPlaces(labels);
     for (int partition = 0; partition < byPartition.length; partition++) {
       int[] places = byPartition[partition];
       if (places.length > 0) {
-        get(
-            partition,
-            store -> {
-              store.lookUp(labels, places, range, found);
-              return found;
-            });
+        change(partition, store -> search.accept(store, places));
       }
     }
-    return found;
   }
 }

@@ -4,6 +4,8 @@ import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.directory.DirectoryMessages.Pages;
 import io.ringstream.directory.DirectoryMessages.ReadPages;
 import io.ringstream.forest.DirectoryRunMerger;
+import io.ringstream.forest.NameRunMerger;
+import io.ringstream.forest.RunMerger;
 import io.ringstream.forest.file.CorruptPageException;
 import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.forest.file.PagedFile;
@@ -75,9 +77,10 @@ final class PartitionReplica {
 
   private long scrubbedPages;
   private long nextScrubMillis;
+  private boolean retryIsDue;
   private boolean closed;
 
-  /** A replica, or the host that exported the stage in that ring epoch. */
+  /** A replica, or a node that has an export or a provisional file of that ring epoch. */
   private record Source(int node, @Nullable RingEpochId export) {}
 
   /** A file that is being written, and the room that is reserved for the rest of it. */
@@ -87,7 +90,7 @@ final class PartitionReplica {
     }
   }
 
-  private record Merge(DirectoryRunMerger merger, ForestFileId file, Output output) {
+  private record Merge(RunMerger merger, ForestFileId file, Output output) {
     void close() {
       merger.close();
       output.room().close();
@@ -112,12 +115,20 @@ final class PartitionReplica {
     this.ledger = ledger;
     this.nextScrubMillis = endpoint.loop().nowMillis() + scrubEveryMillis;
     store.open(partition);
+    follow();
     endpoint.loop().execute(this::tick);
   }
 
   void update(ForestGeneration next) {
     generation = next;
+    follow();
     startFetch();
+  }
+
+  private void follow() {
+    store.change(
+        partition,
+        files -> files.follow(generation.directory().lastRetired(), generation.ringEpoch()));
   }
 
   /** Whether it fetches no new stage for lack of room. A merge soon gives its room back. */
@@ -135,7 +146,13 @@ final class PartitionReplica {
         partition,
         files ->
             new NodeReport.Partition(
-                generation.id(), partition, files.completeStages(), files.bytes(), isPaused));
+                generation.id(),
+                partition,
+                files.completeStages(),
+                files.bytes(),
+                isPaused,
+                generation.ringEpoch(),
+                files.firstMissing().from()));
   }
 
   void close() {
@@ -167,10 +184,24 @@ final class PartitionReplica {
       return;
     }
     List<Source> sources =
-        wanted.from() < generation.directory().sealed() ? sources(wanted.from()) : List.of();
+        wanted.from() < generation.directory().sealed() ? sources(wanted) : List.of();
     if (!sources.isEmpty()) {
       fetch = new Fetch(sources.get(failedFetches % sources.size()), wanted);
       fetch.request();
+    }
+  }
+
+  private void retrySoon() {
+    if (!retryIsDue) {
+      retryIsDue = true;
+      endpoint
+          .loop()
+          .after(
+              NOT_YET_MILLIS,
+              () -> {
+                retryIsDue = false;
+                startFetch();
+              });
     }
   }
 
@@ -181,20 +212,36 @@ final class PartitionReplica {
 
   /**
    * The host of a stage that is not yet retired is still part of the ring, so it sends each file
-   * only once, to the first replica. The others fetch from that one, unless it fails them.
+   * only once, to the first replica. The others fetch from that one, unless it fails them. A
+   * provisional file may also have been handed to any replica.
    */
-  private List<Source> sources(int stage) {
+  private List<Source> sources(ForestFileId wanted) {
+    int stage = wanted.from();
     List<Integer> replicas = directory.replicas(generation, partition);
+    var others = new ArrayList<>(replicas);
+    others.removeIf(node -> node == endpoint.self());
     if (stage < generation.directory().retired()) {
-      return replicas.stream()
-          .filter(node -> node != endpoint.self())
-          .map(node -> new Source(node, null))
+      return others.stream().map(node -> new Source(node, null)).toList();
+    }
+    if (isProvisional(stage)) {
+      if (wanted.kind() != ForestFileId.Kind.NAMES && generation.ring().has(stage)) {
+        others.add(
+            replicas.getFirst() == endpoint.self() ? 0 : 1,
+            generation.ring().assignment(stage).host());
+      }
+      return others.stream()
+          .distinct()
+          .map(node -> new Source(node, generation.ringEpochId()))
           .toList();
     }
     var host = new Source(generation.ring().assignment(stage).host(), generation.ringEpochId());
     return replicas.getFirst() == endpoint.self()
         ? List.of(host)
         : List.of(new Source(replicas.getFirst(), null), host);
+  }
+
+  private boolean isProvisional(int stage) {
+    return generation.directory().layout().isProvisional(stage);
   }
 
   private void startMerge() {
@@ -217,8 +264,12 @@ final class PartitionReplica {
       for (ForestFileId run : next.get().inputs()) {
         inputs.add(new PagedFile(path(run), run));
       }
-      var output = new Output(writer(file, "merge"), room.get());
-      merge = new Merge(new DirectoryRunMerger(inputs, output.writer()), file, output);
+      var output = new Output(writer(path(file), file, "merge"), room.get());
+      RunMerger merger =
+          file.kind() == ForestFileId.Kind.NAMES
+              ? new NameRunMerger(inputs, output.writer())
+              : new DirectoryRunMerger(inputs, output.writer());
+      merge = new Merge(merger, file, output);
       continueMerge(merge);
     } catch (CorruptPageException damage) {
       room.get().close();
@@ -293,13 +344,17 @@ final class PartitionReplica {
     return store.get(partition, files -> files.path(file));
   }
 
-  private PagedFileWriter writer(ForestFileId file, String purpose) {
-    return new PagedFileWriter(path(file), file, purpose, PagedFileWriter.Durability.SYNCED);
+  private static PagedFileWriter writer(Path path, ForestFileId file, String purpose) {
+    return new PagedFileWriter(path, file, purpose, PagedFileWriter.Durability.SYNCED);
   }
 
   /** Copies one file from one node. Files of one id may differ in bytes, so it never mixes two. */
   private final class Fetch {
     private final Source source;
+
+    /** Null if the file counts as soon as it has been copied. */
+    private final ProvisionalFiles.@Nullable Key provisional;
+
     private ForestFileId file;
     private @Nullable Output output;
     private long pages;
@@ -308,6 +363,11 @@ final class PartitionReplica {
     Fetch(Source source, ForestFileId wanted) {
       this.source = source;
       this.file = wanted;
+      RingEpochId epoch = source.export();
+      this.provisional =
+          epoch != null && isProvisional(wanted.from())
+              ? new ProvisionalFiles.Key(epoch.ringEpoch(), wanted)
+              : null;
     }
 
     void request() {
@@ -346,7 +406,7 @@ final class PartitionReplica {
       }
       if (reply.length() == Pages.NOT_YET && file.from() >= generation.directory().retired()) {
         close();
-        endpoint.loop().after(NOT_YET_MILLIS, PartitionReplica.this::startFetch);
+        retrySoon();
         return;
       }
       if (!followsOn(reply)) {
@@ -367,11 +427,21 @@ final class PartitionReplica {
         request();
         return;
       }
-      output.writer().commit();
-      store.add(file);
+      commit(output);
       failedFetches = file.from() >= generation.directory().retired() ? 0 : failedFetches;
       close();
       startFetch();
+    }
+
+    /** The file may have been handed to this replica meanwhile. */
+    private void commit(Output finished) {
+      if (provisional == null) {
+        finished.writer().commit();
+        store.add(file);
+      } else if (!store.get(partition, files -> files.has(file))) {
+        finished.writer().commit();
+        store.change(partition, files -> files.add(provisional));
+      }
     }
 
     private Optional<Output> openIfItFits() {
@@ -379,7 +449,11 @@ final class PartitionReplica {
       Optional<Reservation> room =
           ledger.tryReserve(replacesDamage(file) ? Priority.JOURNAL : Priority.FOREST, bytes);
       refusedBytes = room.isEmpty() ? bytes : 0;
-      return room.map(reserved -> new Output(writer(file, "fetch"), reserved));
+      Path path =
+          provisional == null
+              ? path(file)
+              : store.get(partition, files -> files.provisional().path(provisional));
+      return room.map(reserved -> new Output(writer(path, file, "fetch"), reserved));
     }
 
     private void adaptTo(long askedMillis, boolean replied) {
@@ -403,11 +477,17 @@ final class PartitionReplica {
               : reply.file().equals(file) && reply.length() == length);
     }
 
-    /** Abandons this fetch. The next tick tries the next source. */
+    /**
+     * Abandons this fetch. The next tick tries the next source, but a checkpoint waits for a
+     * provisional file.
+     */
     private void failed() {
       if (!closed) {
         failedFetches = (failedFetches + 1) & Integer.MAX_VALUE;
         close();
+        if (provisional != null) {
+          retrySoon();
+        }
       }
     }
   }

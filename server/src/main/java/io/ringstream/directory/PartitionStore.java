@@ -1,50 +1,58 @@
 package io.ringstream.directory;
 
-import static java.util.Objects.requireNonNull;
-
 import io.ringstream.forest.BloomFilterCache;
 import io.ringstream.forest.DirectoryRun;
 import io.ringstream.forest.LabelLookupResults;
+import io.ringstream.forest.NameLookupResults;
+import io.ringstream.forest.NameRun;
+import io.ringstream.forest.SortedRun;
 import io.ringstream.forest.StageLookupRange;
 import io.ringstream.forest.file.CorruptPageException;
 import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.forest.file.ForestFileId.Kind;
+import io.ringstream.forest.file.ForestLayout;
+import io.ringstream.metadata.DirectoryAssignment.Retired;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.rpc.RpcException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.SequencedCollection;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The files of one replica of one partition: runs, and the stage files that belong to it. The
- * folder is the only record of what the replica has.
- *
- * <p>A run covers 1, 4, 16, … stages and begins at a multiple of that number. Two runs therefore
- * never overlap unless one contains the other, even if different replicas merged them. That lets a
- * replica fill any gap with whatever run another replica has there.
+ * The files of one replica of one partition: its part of the base, its runs, and the stage files
+ * that belong to it. The folder is the only record of what the replica has.
  *
  * <p>It is not thread-safe; {@link LocalPartitions} guards it.
  */
 final class PartitionStore {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionStore.class);
-  private static final int MERGE_WIDTH = 4;
 
   private final long generation;
   private final int partition;
-  private final int partitions;
+  private final ForestLayout layout;
   private final Path folder;
-  private final BloomFilterCache filters;
-  private final TreeMap<Integer, DirectoryRun> runs = new TreeMap<>();
-  private final BitSet stageFiles = new BitSet();
+  private final RunSeries<DirectoryRun> runs;
+  private final RunSeries<NameRun> nameRuns;
+
+  /** It has one run at most, so the base is never merged. */
+  private final RunSeries<NameRun> baseNames;
+
+  private final ProvisionalFiles provisional;
   private final Map<ForestFileId, Long> sizes = new LinkedHashMap<>();
+  private Retired retired = new Retired(0, 0);
+  private long ringEpoch;
   private int stagesEverHeld;
+
+  /** At least this many stages are complete. */
+  private int knownComplete;
 
   /**
    * The inputs are named together with the output. A lookup may discard one at any time, and the
@@ -53,16 +61,26 @@ final class PartitionStore {
   record Merge(ForestFileId output, List<ForestFileId> inputs) {}
 
   PartitionStore(
-      long generation, int partition, int partitions, Path folder, BloomFilterCache filters) {
+      long generation, int partition, ForestLayout layout, Path folder, BloomFilterCache filters) {
     this.generation = generation;
     this.partition = partition;
-    this.partitions = partitions;
+    this.layout = layout;
     this.folder = folder;
-    this.filters = filters;
+    this.runs =
+        new RunSeries<>(layout.firstLiveStage(), id -> new DirectoryRun(path(id), id, filters));
+    this.nameRuns =
+        new RunSeries<>(layout.firstLiveStage(), id -> new NameRun(path(id), id, filters));
+    this.baseNames = new RunSeries<>(0, id -> new NameRun(path(id), id, filters));
+    this.provisional = new ProvisionalFiles(folder);
     DurableFiles.createDirectories(folder);
     for (Path file : ForestFolders.list(folder)) {
-      ForestFileId.parse(generation, partition, file.getFileName().toString())
-          .ifPresentOrElse(this::add, () -> ForestFolders.delete(file));
+      String name = file.getFileName().toString();
+      ForestFileId.parse(generation, partition, name)
+          .ifPresentOrElse(
+              this::add,
+              () ->
+                  ProvisionalFiles.parse(generation, partition, name)
+                      .ifPresentOrElse(provisional::add, () -> ForestFolders.delete(file)));
     }
   }
 
@@ -70,34 +88,50 @@ final class PartitionStore {
     return folder.resolve(file.name());
   }
 
+  ProvisionalFiles provisional() {
+    return provisional;
+  }
+
+  /** All but the provisional files. */
   List<ForestFileId> files() {
     return List.copyOf(sizes.keySet());
   }
 
   long bytes() {
-    return sizes.values().stream().mapToLong(Long::longValue).sum();
+    return provisional.bytes() + sizes.values().stream().mapToLong(Long::longValue).sum();
   }
 
   long bytes(List<ForestFileId> files) {
     return files.stream().mapToLong(file -> sizes.getOrDefault(file, 0L)).sum();
   }
 
+  /** The most runs that one lookup searches, apart from the base. */
   int runCount() {
-    return runs.size();
+    return Math.max(runs.count(), nameRuns.count());
   }
 
-  /** The number of stages for which this replica has every file. */
+  /** The number of stages for which this replica has every file, and none is provisional. */
   int completeStages() {
-    return Math.min(firstMissingRun(), firstMissingStageFile());
+    while (missingOf(knownComplete).findAny().isEmpty()) {
+      knownComplete++;
+    }
+    return knownComplete;
   }
 
-  /** Runs come first among the files of one stage, because lookups need them. */
+  /** The provisional files of the present ring epoch are not missing. */
   ForestFileId firstMissing() {
-    int run = firstMissingRun();
-    int stage = firstMissingStageFile();
-    return run <= stage
-        ? ForestFileId.ofStage(generation, partition, ForestFileId.Kind.RUN, run)
-        : ForestFileId.ofStage(generation, partition, ForestFileId.Kind.STAGE, stage);
+    for (int stage = completeStages(); ; stage++) {
+      Optional<ForestFileId> missing = missingOf(stage).filter(file -> !has(file)).findFirst();
+      if (missing.isPresent()) {
+        return missing.get();
+      }
+    }
+  }
+
+  /** Whether it has that file, for good or in the present ring epoch. */
+  boolean has(ForestFileId file) {
+    return containing(file).isPresent()
+        || provisional.has(new ProvisionalFiles.Key(ringEpoch, file));
   }
 
   /** Whether this replica has had files of that stage or a later one, since it was opened. */
@@ -106,11 +140,9 @@ final class PartitionStore {
   }
 
   Optional<ForestFileId> containing(ForestFileId wanted) {
-    Optional<ForestFileId> nearest =
-        wanted.kind() == ForestFileId.Kind.STAGE
-            ? Optional.of(wanted).filter(sizes::containsKey)
-            : Optional.ofNullable(runs.floorEntry(wanted.from())).map(run -> run.getValue().id());
-    return nearest.filter(file -> file.contains(wanted));
+    return sizes.containsKey(wanted)
+        ? Optional.of(wanted)
+        : seriesOf(wanted).flatMap(series -> series.containing(wanted));
   }
 
   /** Adds a finished file, and deletes the runs that it makes redundant. */
@@ -123,21 +155,62 @@ final class PartitionStore {
       }
       return;
     }
-    if (file.kind() == ForestFileId.Kind.STAGE) {
-      stageFiles.set(file.from() / partitions);
-    } else {
-      DirectoryRun run;
-      try {
-        run = new DirectoryRun(path(file), file, filters);
-      } catch (CorruptPageException damage) {
-        warn(damage);
-        ForestFolders.delete(path(file));
-        return;
-      }
-      runsIn(file).forEach(this::remove);
-      runs.put(file.from(), run);
+    try {
+      seriesOf(file).ifPresent(series -> series.add(file, this::remove));
+      sizes.put(file, ForestFolders.size(path(file)));
+    } catch (CorruptPageException damage) {
+      warn(damage);
+      ForestFolders.delete(path(file));
     }
-    sizes.put(file, ForestFolders.size(path(file)));
+  }
+
+  /** Adds a finished file that is at its provisional path. */
+  void add(ProvisionalFiles.Key key) {
+    provisional.add(key);
+    follow(retired, ringEpoch);
+  }
+
+  /**
+   * Takes a synced file from elsewhere on this disk. It never replaces one, which another replica
+   * may be copying.
+   */
+  void take(ProvisionalFiles.Key key, Path finished) {
+    if (provisional.has(key)) {
+      ForestFolders.delete(finished);
+    } else {
+      ForestFolders.move(finished, provisional.path(key));
+      DurableFiles.syncDirectory(folder);
+      add(key);
+    }
+  }
+
+  /**
+   * Applies one version of the metadata. What earlier ring epochs left unretired will never count.
+   */
+  void follow(Retired known, long presentEpoch) {
+    accept(known);
+    ringEpoch = presentEpoch;
+    provisional.all().stream()
+        .filter(key -> key.ringEpoch() < ringEpoch)
+        .forEach(provisional::remove);
+  }
+
+  /**
+   * Gives the files that now count their lasting names. That needs no sync. The metadata names
+   * their epoch until a later stage retires, and a replica syncs this folder when it stores that
+   * stage.
+   */
+  void accept(Retired known) {
+    retired = known.stages() > retired.stages() ? known : retired;
+    for (ProvisionalFiles.Key key : provisional.all()) {
+      if (key.ringEpoch() == known.ringEpoch() && key.file().to() <= known.stages()) {
+        if (containing(key.file()).isEmpty() && Files.exists(provisional.path(key))) {
+          ForestFolders.move(provisional.path(key), path(key.file()));
+          add(key.file());
+        }
+        provisional.remove(key);
+      }
+    }
   }
 
   /** Deletes a damaged file, which leaves a gap for the replica to fill. */
@@ -148,64 +221,78 @@ final class PartitionStore {
     }
   }
 
-  private List<ForestFileId> runsIn(ForestFileId range) {
-    return runs.subMap(range.from(), range.to()).values().stream().map(DirectoryRun::id).toList();
-  }
-
   /** The narrowest run that several of the present ones make up. */
   Optional<Merge> nextMerge() {
-    int end = firstMissingRun();
-    return runs.headMap(end).values().stream()
-        .map(DirectoryRun::id)
-        .map(
-            run -> {
-              int width = MERGE_WIDTH * (run.to() - run.from());
-              int from = run.from() / width * width;
-              return new ForestFileId(generation, partition, run.kind(), from, from + width);
-            })
-        .filter(merged -> merged.to() <= end)
-        .min(Comparator.comparingInt(merged -> merged.to() - merged.from()))
-        .map(merged -> new Merge(merged, runsIn(merged)));
+    return Stream.concat(nameRuns.mergeable(), runs.mergeable())
+        .min(Comparator.comparingInt(ForestFileId::stages))
+        .map(merged -> new Merge(merged, seriesOf(merged).orElseThrow().within(merged)));
   }
 
   void lookUp(long[] labels, int[] places, StageLookupRange range, LabelLookupResults found) {
-    if (firstMissingRun() < range.to()) {
-      throw RpcException.declined("this replica of partition " + partition + " is behind");
+    requireStages(runs.firstMissing(), range.to());
+    boolean includesBase = layout.isBase(range.from()) && !range.isEmpty();
+    if (includesBase && range.oldest()) {
+      base().lookUpAsStage(labels, places, found);
     }
-    NavigableMap<Integer, DirectoryRun> candidates = runs.headMap(range.to(), false);
-    for (DirectoryRun run : (range.oldest() ? candidates : candidates.descendingMap()).values()) {
+    SequencedCollection<DirectoryRun> candidates = runs.before(range.to());
+    for (DirectoryRun run : range.oldest() ? candidates : candidates.reversed()) {
       if (run.id().to() > range.from()) {
         run.lookUp(labels, places, range, found);
       }
     }
+    if (includesBase && !range.oldest()) {
+      base().lookUpAsStage(labels, places, found);
+    }
+  }
+
+  /** A name is in one run only, so the largest come first. */
+  void lookUpNames(long[] fingerprints, int[] places, int endEra, NameLookupResults found) {
+    requireStages(nameRuns.firstMissing(), endEra);
+    if (layout.hasBase() && endEra > 0) {
+      base().lookUp(fingerprints, places, endEra, found);
+    }
+    nameRuns.before(endEra).forEach(run -> run.lookUp(fingerprints, places, endEra, found));
+  }
+
+  /** See {@link SortedRun#loadSomeFilters}. */
+  boolean loadSomeFilters() {
+    return Stream.of(runs, nameRuns, baseNames)
+        .flatMap(series -> series.before(Integer.MAX_VALUE).stream())
+        .anyMatch(SortedRun::loadSomeFilters);
   }
 
   void close() {
-    runs.values().forEach(DirectoryRun::close);
-    runs.clear();
-    stageFiles.clear();
+    Stream.of(runs, nameRuns, baseNames).forEach(RunSeries::close);
     sizes.clear();
   }
 
-  private int firstMissingRun() {
-    int stage = 0;
-    for (DirectoryRun run = runs.get(0); run != null; run = runs.get(stage)) {
-      stage = run.id().to();
-    }
-    return stage;
+  private NameRun base() {
+    requireStages(baseNames.count(), 1);
+    return baseNames.before(1).getFirst();
   }
 
-  private int firstMissingStageFile() {
-    return stageFiles.nextClearBit(0) * partitions + partition;
+  private void requireStages(int present, int needed) {
+    if (present < needed) {
+      throw RpcException.declined("this replica of partition " + partition + " is behind");
+    }
+  }
+
+  private Stream<ForestFileId> missingOf(int stage) {
+    return layout.files(generation, partition, stage).stream()
+        .filter(file -> containing(file).isEmpty());
+  }
+
+  private Optional<RunSeries<?>> seriesOf(ForestFileId file) {
+    if (file.kind() == Kind.NAMES) {
+      return Optional.of(layout.isBase(file.from()) ? baseNames : nameRuns);
+    }
+    return file.kind() == Kind.RUN ? Optional.of(runs) : Optional.empty();
   }
 
   private void remove(ForestFileId file) {
-    if (file.kind() == ForestFileId.Kind.STAGE) {
-      stageFiles.clear(file.from() / partitions);
-    } else {
-      requireNonNull(runs.remove(file.from())).close();
-    }
+    seriesOf(file).ifPresent(series -> series.remove(file));
     sizes.remove(file);
+    knownComplete = Math.min(knownComplete, file.from());
     ForestFolders.delete(path(file));
   }
 

@@ -1,6 +1,7 @@
 package io.ringstream.forest;
 
 import io.ringstream.forest.file.PagedFile;
+import io.ringstream.platform.os.PageCache;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class BloomFilterCache implements AutoCloseable {
   private static final int FRAME_BYTES = 4096;
   private static final int ABSENT = -1;
+  private static final int SWEEP_FRAMES = 256;
   private static final ValueLayout.OfLong WORD =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
@@ -44,6 +46,7 @@ public final class BloomFilterCache implements AutoCloseable {
     private final long offset;
     private final long bytes;
     private final int[] frameOfPart;
+    private int sweptParts;
 
     private Table(PagedFile file, long offset, long bytes) {
       this.file = file;
@@ -78,6 +81,28 @@ public final class BloomFilterCache implements AutoCloseable {
     int frame = table.frameOfPart[part];
     return (long) (frame == ABSENT ? load(table, part) : frame) * FRAME_BYTES
         + offset % FRAME_BYTES;
+  }
+
+  /**
+   * Loads the table's next frames with one read from the disk, where lookups would need one for
+   * each. It evicts nothing. Returns false if it has reached the end of the table, or the cache is
+   * full.
+   */
+  boolean sweep(Table table, PageCache pageCache) {
+    int room = freeCount + owners.length - everUsed;
+    int end = Math.min(table.frameOfPart.length, table.sweptParts + Math.min(room, SWEEP_FRAMES));
+    if (end == table.sweptParts) {
+      return false;
+    }
+    long start = PagedFile.pageStart(table.offset + (long) table.sweptParts * FRAME_BYTES);
+    pageCache.readAhead(
+        start, PagedFile.pageStart(table.offset + (long) end * FRAME_BYTES) - start);
+    for (; table.sweptParts < end; table.sweptParts++) {
+      if (table.frameOfPart[table.sweptParts] == ABSENT) {
+        load(table, table.sweptParts);
+      }
+    }
+    return true;
   }
 
   /** Starts to fetch that offset from memory, so that the processor waits for many at once. */

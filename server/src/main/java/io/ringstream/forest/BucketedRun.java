@@ -93,6 +93,11 @@ final class BucketedRun implements AutoCloseable {
     }
   }
 
+  /** See {@link SortedRun#loadSomeFilters}. */
+  boolean loadSomeFilters() {
+    return cache.sweep(lines, pageCache);
+  }
+
   /** See {@link DirectoryPartitioner#rankInBucket}. */
   long rankInBucket(long low, long records) {
     return partitioning.rankInBucket(low, buckets, records);

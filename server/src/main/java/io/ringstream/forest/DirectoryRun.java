@@ -13,7 +13,7 @@ import java.nio.file.Path;
  * record = label (16 bytes) | entry (see {@link LabelLookupResults})
  * </pre>
  */
-public final class DirectoryRun implements AutoCloseable {
+public final class DirectoryRun implements SortedRun {
   static final int RECORD_BYTES = 16 + LabelLookupResults.ENTRY_BYTES;
 
   /** This many records around a label's estimated place include it in about 19 cases of 20. */
@@ -27,8 +27,14 @@ public final class DirectoryRun implements AutoCloseable {
     this.run = new BucketedRun(path, id, RECORD_BYTES, cache);
   }
 
+  @Override
   public ForestFileId id() {
     return id;
+  }
+
+  @Override
+  public boolean loadSomeFilters() {
+    return run.loadSomeFilters();
   }
 
   /** Looks up the labels that have no entry in {@code found}; see {@link BucketedRun#lookUp}. */

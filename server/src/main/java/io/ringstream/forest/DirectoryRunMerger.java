@@ -10,7 +10,7 @@ import java.util.List;
  * Merges runs of one partition into one, a step at a time. It keeps every record: members and paths
  * need the older entries of a label too.
  */
-public final class DirectoryRunMerger implements AutoCloseable {
+public final class DirectoryRunMerger implements RunMerger {
   private static final int BUFFER_RECORDS = 1024;
   private static final int STEP_RECORDS = 4_096;
 
@@ -29,7 +29,7 @@ public final class DirectoryRunMerger implements AutoCloseable {
             runs.stream().mapToLong(run -> run.field(0)).sum());
   }
 
-  /** Does less than a millisecond of work, and returns true once the output is committed. */
+  @Override
   public boolean step() {
     inputs.forEach(Input::load);
     for (int records = 0; records < STEP_RECORDS; records++) {

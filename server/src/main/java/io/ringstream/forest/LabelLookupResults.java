@@ -97,6 +97,20 @@ public final class LabelLookupResults {
     }
   }
 
+  /** Records that the label is that of a base's group. A base has no blocks. */
+  void putRoot(int label, int stage, long size) {
+    stages[label] = stage;
+    blocks[label] = ROOT;
+    values[2 * label] = size;
+  }
+
+  /** Records that the label is a member of the base's group with another label. */
+  void putParent(int label, int stage, long high, long low) {
+    stages[label] = stage;
+    values[2 * label] = high;
+    values[2 * label + 1] = low;
+  }
+
   /** Writes the entry of a block of a stage that is in memory. */
   static void write(ByteBuffer out, int stage, UnionFind blocks, int block) {
     int root = blocks.root(block);

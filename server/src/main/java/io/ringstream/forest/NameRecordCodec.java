@@ -1,11 +1,8 @@
 package io.ringstream.forest;
 
-import io.ringstream.forest.NameRecord.FirstSet;
-import io.ringstream.model.Label;
 import io.ringstream.model.LinkAddress;
 import io.ringstream.model.Varints;
 import java.nio.ByteBuffer;
-import java.util.function.IntFunction;
 
 /**
  * Encodes or decodes consecutive {@link NameRecord}s.
@@ -26,6 +23,8 @@ final class NameRecordCodec {
   private static final int REST_BITS = Long.SIZE - DirectoryPartitioner.KEY_BITS;
   private static final int FLAG_BITS = Integer.SIZE - REST_BITS;
 
+  private static final int END_BIT = 1;
+
   // The record that was written or read last.
   private long key;
   private int packed;
@@ -36,57 +35,101 @@ final class NameRecordCodec {
   private long setHigh;
   private long setLow;
 
-  void write(ByteBuffer out, NameRecord name, boolean opensBucket, int setRow) {
-    long low = name.fingerprint().low();
+  /** A run's table of sets. */
+  interface SetRows {
+    int WORDS = 3;
+
+    long word(int index);
+  }
+
+  /** Writes a record up to its set, which must follow. */
+  void writeName(
+      ByteBuffer out,
+      boolean opensBucket,
+      long nameHigh,
+      long nameLow,
+      int nameEra,
+      long address,
+      int depth) {
     long lastKey = key;
-    key = DirectoryPartitioner.key(low);
+    key = DirectoryPartitioner.key(nameLow);
+    packed = (int) nameLow << FLAG_BITS | depth << 1 | (LinkAddress.isDst(address) ? END_BIT : 0);
+    high = nameHigh;
     Varints.put(out, opensBucket ? 2 * key + 1 : 2 * (key - lastKey));
-    out.putInt(
-        (int) low << FLAG_BITS | name.depth() << 1 | (LinkAddress.isDst(name.address()) ? 1 : 0));
-    out.putLong(name.fingerprint().high());
-    Varints.put(out, name.era());
-    Varints.put(out, LinkAddress.shard(name.address()));
-    Varints.put(out, LinkAddress.position(name.address()));
-    if (setRow != NO_ROW) {
-      Varints.put(out, 2L * setRow + 1);
-    } else if (name.set().label().equals(name.fingerprint())) {
-      Varints.put(out, 4 * name.set().size());
+    out.putInt(packed).putLong(high);
+    Varints.put(out, nameEra);
+    Varints.put(out, LinkAddress.shard(address));
+    Varints.put(out, LinkAddress.position(address));
+  }
+
+  void writeSet(ByteBuffer out, int row, long labelHigh, long labelLow, long size) {
+    if (row != NO_ROW) {
+      Varints.put(out, 2L * row + 1);
+    } else if (isOf(labelHigh, labelLow)) {
+      Varints.put(out, 4 * size);
     } else {
-      Varints.put(out, 4 * name.set().size() + 2);
-      out.putLong(name.set().label().high()).putLong(name.set().label().low());
+      Varints.put(out, 4 * size + 2);
+      out.putLong(labelHigh).putLong(labelLow);
     }
   }
 
-  /** Reads the next record without making an object, since a lookup passes over most. */
+  /**
+   * Reads the next record. Its set is known only after {@link #resolveSet}, since a lookup passes
+   * over most.
+   */
   void read(ByteBuffer in) {
     long keyField = Varints.get(in);
-    key = keyField / 2 + (keyField % 2 == 1 ? 0 : key);
+    key = (keyField >>> 1) + ((keyField & 1) == 1 ? 0 : key);
     packed = in.getInt();
     high = in.getLong();
     era = (int) Varints.get(in);
     link = LinkAddress.of((int) Varints.get(in), Varints.get(in));
     set = Varints.get(in);
-    if (set % 4 == 2) {
+    if ((set & 3) == 2) {
       setHigh = in.getLong();
       setLow = in.getLong();
     }
   }
 
-  boolean hasRead(long wantedHigh, long wantedLow) {
+  void resolveSet(SetRows rows) {
+    if (set % 2 == 1) {
+      int first = (int) (set / 2) * SetRows.WORDS;
+      setHigh = rows.word(first);
+      setLow = rows.word(first + 1);
+      set = 4 * rows.word(first + 2) + 2;
+    } else if (set % 4 == 0) {
+      setHigh = high;
+      setLow = low();
+    }
+  }
+
+  /** Whether the record has that fingerprint. */
+  boolean isOf(long wantedHigh, long wantedLow) {
     return high == wantedHigh && low() == wantedLow;
   }
 
-  /** The record that was read last. */
-  NameRecord record(IntFunction<FirstSet> setsByRow) {
-    var fingerprint = new Label(high, low());
-    return new NameRecord(
-        fingerprint,
-        era,
-        (packed & 1) == 1 ? LinkAddress.dstOf(link) : link,
-        (packed >>> 1) & NameRecord.MAX_DEPTH,
-        set % 2 == 1
-            ? setsByRow.apply((int) (set / 2))
-            : new FirstSet(set % 4 == 0 ? fingerprint : new Label(setHigh, setLow), set / 4));
+  int era() {
+    return era;
+  }
+
+  long key() {
+    return key;
+  }
+
+  void copyTo(NameLookupResults found, int place) {
+    found.put(place, era, address(), depth(), setHigh, setLow, set / 4);
+  }
+
+  void copyTo(NameRunWriter output) {
+    output.add(high, low(), era, address(), depth(), setHigh, setLow, set / 4);
+  }
+
+  private long address() {
+    return (packed & END_BIT) != 0 ? LinkAddress.dstOf(link) : link;
+  }
+
+  private int depth() {
+    return (packed >>> 1) & NameRecord.MAX_DEPTH;
   }
 
   private long low() {

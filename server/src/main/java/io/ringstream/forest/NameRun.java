@@ -1,14 +1,11 @@
 package io.ringstream.forest;
 
-import com.google.common.collect.AbstractIterator;
-import io.ringstream.forest.NameRecord.FirstSet;
+import io.ringstream.forest.NameRecordCodec.SetRows;
 import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.forest.file.PagedFileWriter;
-import io.ringstream.model.Label;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
  * The {@link NameRecord}s of one partition, for a forest's base or for some consecutive eras. It is
@@ -20,82 +17,86 @@ import org.jspecify.annotations.Nullable;
  * row                 = label (16 bytes) | size i64; the first begins on the page after the records
  * </pre>
  */
-public final class NameRun implements AutoCloseable {
-  private static final int ROW_WORDS = 3;
-  private static final int SCAN_BYTES = 64 * 1024;
+public final class NameRun implements SortedRun {
+  static final int RECORDS_END_FIELD = 3;
+  static final int ROWS_FIELD = 4;
 
+  private final ForestFileId id;
   private final BucketedRun run;
-  private final long recordsEnd;
   private final BloomFilterCache cache;
   private final BloomFilterCache.Table sets;
 
   public NameRun(Path path, ForestFileId id, BloomFilterCache cache) {
+    this.id = id;
     this.run = new BucketedRun(path, id, 1, cache);
-    this.recordsEnd = run.file().field(3);
     this.cache = cache;
     this.sets =
         cache.open(
             run.file(),
-            PagedFileWriter.align(recordsEnd),
-            run.file().field(4) * ROW_WORDS * Long.BYTES);
+            PagedFileWriter.align(run.file().field(RECORDS_END_FIELD)),
+            run.file().field(ROWS_FIELD) * SetRows.WORDS * Long.BYTES);
   }
 
-  /** Fills the empty places of {@code found} that it has; see {@link BucketedRun#lookUp}. */
-  public void lookUp(long[] fingerprints, int[] places, @Nullable NameRecord[] found) {
+  @Override
+  public ForestFileId id() {
+    return id;
+  }
+
+  /**
+   * Looks up the names that have no record in {@code found}; see {@link BucketedRun#lookUp}. It
+   * ignores the records of {@code endEra} and later.
+   */
+  public void lookUp(long[] fingerprints, int[] places, int endEra, NameLookupResults found) {
     var codec = new NameRecordCodec();
+    SetRows rows = index -> cache.word(cache.locate(sets, (long) index * Long.BYTES));
     run.lookUp(
         fingerprints,
         places,
-        place -> found[place] != null,
+        found::isFound,
         (window, first, end, place) -> {
           if (!window.load(first, end)) {
             return false;
           }
           ByteBuffer in = window.bytes().position(window.indexOf(first));
-          while (found[place] == null && in.position() < window.indexOf(end)) {
+          while (in.position() < window.indexOf(end)) {
             codec.read(in);
-            if (codec.hasRead(fingerprints[2 * place], fingerprints[2 * place + 1])) {
-              found[place] = codec.record(this::setAt);
+            if (codec.isOf(fingerprints[2 * place], fingerprints[2 * place + 1])
+                && codec.era() < endEra) {
+              codec.resolveSet(rows);
+              codec.copyTo(found, place);
+              break;
             }
           }
           return true;
         });
   }
 
-  /** Reads all records, in the order of their keys. */
-  public Iterator<NameRecord> scan() {
-    return new AbstractIterator<>() {
-      private final NameRecordCodec codec = new NameRecordCodec();
-      private final ByteBuffer in = ByteBuffer.allocate(SCAN_BYTES).limit(0);
-      private long bufferOffset = run.offsetOf(0);
-
-      @Override
-      protected @Nullable NameRecord computeNext() {
-        if (in.remaining() < NameRecordCodec.MAX_BYTES) {
-          bufferOffset += in.position();
-          in.position(0).limit((int) Math.min(SCAN_BYTES, recordsEnd - bufferOffset));
-          run.file().read(bufferOffset, in.array(), in.limit());
-        }
-        if (!in.hasRemaining()) {
-          return endOfData();
-        }
-        codec.read(in);
-        return codec.record(NameRun.this::setAt);
+  /** Looks labels up in a base's run, as if each name were a block of a retired stage. */
+  public void lookUpAsStage(long[] labels, int[] places, LabelLookupResults found) {
+    int[] open = IntStream.of(places).filter(place -> !found.isFound(place)).toArray();
+    var names = new NameLookupResults(labels.length / 2);
+    lookUp(labels, open, id.to(), names);
+    for (int place : open) {
+      if (!names.isFound(place)) {
+        continue;
       }
-    };
+      if (names.setHigh(place) == labels[2 * place]
+          && names.setLow(place) == labels[2 * place + 1]) {
+        found.putRoot(place, id.from(), names.setSize(place));
+      } else {
+        found.putParent(place, id.from(), names.setHigh(place), names.setLow(place));
+      }
+    }
+  }
+
+  @Override
+  public boolean loadSomeFilters() {
+    return run.loadSomeFilters();
   }
 
   @Override
   public void close() {
     cache.release(sets);
     run.close();
-  }
-
-  private FirstSet setAt(int row) {
-    return new FirstSet(new Label(word(row, 0), word(row, 1)), word(row, 2));
-  }
-
-  private long word(int row, int index) {
-    return cache.word(cache.locate(sets, ((long) row * ROW_WORDS + index) * Long.BYTES));
   }
 }

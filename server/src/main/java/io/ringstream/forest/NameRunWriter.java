@@ -1,25 +1,33 @@
 package io.ringstream.forest;
 
-import io.ringstream.forest.NameRecord.FirstSet;
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.ringstream.forest.NameRecordCodec.SetRows;
 import io.ringstream.forest.file.PagedFileWriter;
+import io.ringstream.model.Label;
 import java.nio.ByteBuffer;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.Arrays;
 
 /** Writes a {@link NameRun} from records that arrive in the order of their keys. */
 public final class NameRunWriter {
   /**
-   * It bounds the writer's memory. Names come in random order, so the largest sets are the first to
-   * get rows.
+   * It bounds the memory of the writer and of a merge. Names come in random order, so the largest
+   * sets are the first to get rows.
    */
-  private static final int MAX_ROWS = 1 << 16;
+  private static final int MAX_ROWS = 1 << 15;
 
   private final PagedFileWriter file;
   private final int partitions;
   private final BucketedRunWriter run;
   private final NameRecordCodec codec = new NameRecordCodec();
   private final ByteBuffer record = ByteBuffer.allocate(NameRecordCodec.MAX_BYTES);
-  private final Map<FirstSet, Integer> rows = new LinkedHashMap<>();
+  private final int maxRows;
+
+  /** A hash table of the rows. Each slot has a row's number plus one. */
+  private final int[] slots;
+
+  private long[] rowWords = new long[SetRows.WORDS];
+  private int rows;
 
   /** More names than expected make lookups slower, but not wrong. */
   public NameRunWriter(
@@ -27,33 +35,75 @@ public final class NameRunWriter {
     this.file = file;
     this.partitions = partitioning.partitions();
     this.run = new BucketedRunWriter(file, partitioning, expectedNames, 1);
+    this.maxRows = Math.clamp(expectedNames, 1, MAX_ROWS);
+    this.slots = new int[4 * Integer.highestOneBit(maxRows)];
   }
 
   public void add(NameRecord name) {
-    long low = name.fingerprint().low();
-    codec.write(record.clear(), name, run.opensBucket(low), rowOf(name.set()));
-    run.add(name.fingerprint().high(), low, record.array(), 0, record.position());
+    Label set = name.set().label();
+    add(
+        name.fingerprint().high(),
+        name.fingerprint().low(),
+        name.era(),
+        name.address(),
+        name.depth(),
+        set.high(),
+        set.low(),
+        name.set().size());
+  }
+
+  /**
+   * Adds the fields of a {@link NameRecord}. Sorting by the unsigned low half gives the right
+   * order.
+   */
+  public void add(
+      long high,
+      long low,
+      int era,
+      long address,
+      int depth,
+      long setHigh,
+      long setLow,
+      long setSize) {
+    checkArgument(depth >= 0 && depth <= NameRecord.MAX_DEPTH, "a name has depth %s", depth);
+    codec.writeName(record.clear(), run.opensBucket(low), high, low, era, address, depth);
+    codec.writeSet(record, rowOf(setHigh, setLow, setSize), setHigh, setLow, setSize);
+    run.add(high, low, record.array(), 0, record.position());
   }
 
   public void commit() {
     long recordsEnd = run.endOffset();
     PagedFileWriter.Section table = file.section(PagedFileWriter.align(recordsEnd));
-    for (FirstSet set : rows.keySet()) {
-      table.putLong(set.label().high());
-      table.putLong(set.label().low());
-      table.putLong(set.size());
+    for (int word = 0; word < rows * SetRows.WORDS; word++) {
+      table.putLong(rowWords[word]);
     }
     table.finish();
-    run.commit(recordsEnd, rows.size());
+    run.commit(recordsEnd, rows);
   }
 
   /** A row pays only for a set that is likely to have several names in this partition. */
-  private int rowOf(FirstSet set) {
-    if (set.size() > 0 && set.size() <= partitions) {
+  private int rowOf(long high, long low, long size) {
+    if (size > 0 && size <= partitions) {
       return NameRecordCodec.NO_ROW;
     }
-    return rows.size() < MAX_ROWS
-        ? rows.computeIfAbsent(set, _ -> rows.size())
-        : rows.getOrDefault(set, NameRecordCodec.NO_ROW);
+    int slot = (int) low & (slots.length - 1);
+    for (; slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
+      int at = (slots[slot] - 1) * SetRows.WORDS;
+      if (rowWords[at] == high && rowWords[at + 1] == low && rowWords[at + 2] == size) {
+        return slots[slot] - 1;
+      }
+    }
+    if (rows == maxRows) {
+      return NameRecordCodec.NO_ROW;
+    }
+    int at = rows * SetRows.WORDS;
+    if (at == rowWords.length) {
+      rowWords = Arrays.copyOf(rowWords, 2 * at);
+    }
+    rowWords[at] = high;
+    rowWords[at + 1] = low;
+    rowWords[at + 2] = size;
+    slots[slot] = ++rows;
+    return rows - 1;
   }
 }

@@ -1,22 +1,61 @@
 package io.ringstream.metadata;
 
 import io.ringstream.forest.DirectoryPartitioner;
+import io.ringstream.forest.file.ForestLayout;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a generation's forest is on disk, and how many stages it has there.
  *
  * @param partitions for each partition, the nodes that store it. The first three are to keep it, in
  *     the order in which lookups try them; any others keep it only until those three have it all.
- * @param sealed a committed checkpoint has this many stages as sealed, so their files are final
+ * @param sealed this many stages have ended, so the replicas copy their files. Those of a
+ *     {@linkplain ForestLayout#isProvisional provisional} stage count only once it is retired, and
+ *     a new ring epoch discards them until then.
  * @param retired the partitions have this many stages, so the ring no longer needs them
+ * @param retiredEpoch the ring epoch in which the last provisional stage was retired
+ * @param base null if the generation's ring began with no links
+ * @param hasEras whether homes record the names, in a name run for each stage and partition
  */
-public record DirectoryAssignment(List<List<Integer>> partitions, int sealed, int retired) {
+public record DirectoryAssignment(
+    List<List<Integer>> partitions,
+    int sealed,
+    int retired,
+    long retiredEpoch,
+    @Nullable ForestBase base,
+    boolean hasEras) {
   public static final DirectoryAssignment NONE = new DirectoryAssignment(List.of(), 0, 0);
+
+  /** What that ring epoch wrote for the stages before {@code stages} counts, for good. */
+  public record Retired(long ringEpoch, int stages) {}
+
+  /** A directory with neither a base nor eras. */
+  public DirectoryAssignment(List<List<Integer>> partitions, int sealed, int retired) {
+    this(partitions, sealed, retired, 0, null, false);
+  }
 
   public DirectoryPartitioner partitioning() {
     return new DirectoryPartitioner(partitions.size());
+  }
+
+  public ForestLayout layout() {
+    return new ForestLayout(partitions.size(), base != null, hasEras);
+  }
+
+  public Retired lastRetired() {
+    return new Retired(retiredEpoch, retired);
+  }
+
+  /** Whether the live forest cannot start, because the base is being built or copied. */
+  public boolean awaitsBase() {
+    return base != null && retired == 0;
+  }
+
+  /** The point from which the generation's first ring starts. */
+  public RingCheckpoint start(int shards) {
+    return base == null ? RingCheckpoint.empty(shards) : base.checkpoint();
   }
 
   public List<Integer> replicas(int partition) {
@@ -28,17 +67,36 @@ public record DirectoryAssignment(List<List<Integer>> partitions, int sealed, in
     return replicas(partition).stream().limit(ClusterMetadata.REPLICAS).toList();
   }
 
+  public DirectoryAssignment withPartitions(List<List<Integer>> all) {
+    return new DirectoryAssignment(all, sealed, retired, retiredEpoch, base, hasEras);
+  }
+
   public DirectoryAssignment withReplicas(int partition, List<Integer> replicas) {
     var all = new ArrayList<>(partitions);
     all.set(partition, List.copyOf(replicas));
-    return new DirectoryAssignment(List.copyOf(all), sealed, retired);
+    return withPartitions(List.copyOf(all));
+  }
+
+  /**
+   * A new generation gets {@link ForestBase#unbuilt} before it has partitions. The finished base
+   * replaces that, and the replicas then copy its files.
+   */
+  public DirectoryAssignment withBase(ForestBase next) {
+    return new DirectoryAssignment(partitions, next.isBuilt() ? 1 : 0, 0, 0, next, hasEras);
+  }
+
+  /** Only for a new generation, before it has partitions. */
+  public DirectoryAssignment withEras() {
+    return new DirectoryAssignment(partitions, sealed, retired, retiredEpoch, base, true);
   }
 
   public DirectoryAssignment withSealed(int stages) {
-    return new DirectoryAssignment(partitions, stages, retired);
+    return new DirectoryAssignment(partitions, stages, retired, retiredEpoch, base, hasEras);
   }
 
-  public DirectoryAssignment withRetired(int stages) {
-    return new DirectoryAssignment(partitions, sealed, stages);
+  /** {@code ringEpoch} is the generation's present one. */
+  public DirectoryAssignment withRetired(int stages, long ringEpoch) {
+    long epoch = stages > retired && layout().isProvisional(retired) ? ringEpoch : retiredEpoch;
+    return new DirectoryAssignment(partitions, sealed, stages, epoch, base, hasEras);
   }
 }

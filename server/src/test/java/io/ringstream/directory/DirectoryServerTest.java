@@ -41,6 +41,8 @@ class DirectoryServerTest {
   private LookUp lookUp(long timeoutMillis) {
     return new LookUp(
         metadata.serving().id(),
+        metadata.serving().directory().lastRetired(),
+        false,
         StageLookupRange.newestBefore(0),
         new byte[16],
         true,

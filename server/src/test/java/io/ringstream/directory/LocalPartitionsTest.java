@@ -9,6 +9,7 @@ import io.ringstream.forest.DirectoryRunMerger;
 import io.ringstream.forest.Forest;
 import io.ringstream.forest.SealedStageWriter;
 import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.forest.file.ForestLayout;
 import io.ringstream.forest.file.PagedFile;
 import io.ringstream.forest.file.PagedFileWriter;
 import io.ringstream.platform.disk.DurableFiles;
@@ -27,7 +28,7 @@ class LocalPartitionsTest {
   private final FileSystem disk = Jimfs.newFileSystem();
   private final Path exports = disk.getPath("exports");
   private final LocalPartitions store =
-      new LocalPartitions(1, TWO_PARTITIONS, disk.getPath("forest"), 0);
+      new LocalPartitions(1, new ForestLayout(2, false, false), disk.getPath("forest"), 0);
 
   @Test
   void partitionsTakeTurnsAtWideMerges() throws IOException {

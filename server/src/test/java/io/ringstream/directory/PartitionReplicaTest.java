@@ -9,6 +9,7 @@ import io.ringstream.forest.DirectoryPartitioner;
 import io.ringstream.forest.Forest;
 import io.ringstream.forest.SealedStageWriter;
 import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.forest.file.ForestLayout;
 import io.ringstream.forest.file.PagedFile;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 class PartitionReplicaTest {
   private static final int STAGES = 3;
   private static final DirectoryPartitioner ONE_PARTITION = new DirectoryPartitioner(1);
+  private static final ForestLayout LAYOUT = new ForestLayout(1, false, false);
 
   private final ManualEventLoop loop = new ManualEventLoop();
   private final ManualRpc peers = new ManualRpc();
@@ -48,7 +50,7 @@ class PartitionReplicaTest {
     ForestGeneration generation =
         metadata.serving().with(new DirectoryAssignment(List.of(List.of(0, 1)), 4, 4));
     export(generation.id(), 4);
-    var store = new LocalPartitions(generation.id(), ONE_PARTITION, folder.resolve("forest"), 0);
+    var store = new LocalPartitions(generation.id(), LAYOUT, folder.resolve("forest"), 0);
     unusedBytes = 0;
     PartitionReplica replica = open(metadata, generation, store);
     serveFetches();
@@ -73,13 +75,13 @@ class PartitionReplicaTest {
     var directory = new DirectoryAssignment(List.of(List.of(0, 1)), STAGES - 1, STAGES - 1);
     ForestGeneration generation = metadata.serving().with(directory);
     export(generation.id(), STAGES);
-    var store = new LocalPartitions(generation.id(), ONE_PARTITION, folder.resolve("forest"), 0);
+    var store = new LocalPartitions(generation.id(), LAYOUT, folder.resolve("forest"), 0);
     PartitionReplica replica = open(metadata, generation, store);
     serveFetches();
     assertThat(replica.report().stages()).isEqualTo(STAGES - 1);
 
     mayGrow = false;
-    replica.update(generation.with(directory.withSealed(STAGES).withRetired(STAGES)));
+    replica.update(generation.with(directory.withSealed(STAGES).withRetired(STAGES, 1)));
     Path file = store.get(0, files -> files.path(files.files().getLast()));
     byte[] bytes = Files.readAllBytes(file);
     bytes[40] ^= 1;
@@ -101,7 +103,7 @@ class PartitionReplicaTest {
         metadata.serving().with(new DirectoryAssignment(List.of(List.of(1, 0)), stages, stages));
     ForestGeneration busy = quiet.with(quiet.ring().with(1, quiet.ring().assignment(0)));
     export(quiet.id(), stages);
-    var store = new LocalPartitions(quiet.id(), ONE_PARTITION, folder.resolve("forest"), 0);
+    var store = new LocalPartitions(quiet.id(), LAYOUT, folder.resolve("forest"), 0);
     PartitionReplica replica = open(metadata, busy, store);
 
     serveFetches();
@@ -121,7 +123,7 @@ class PartitionReplicaTest {
     ClusterMetadata metadata = TestMetadata.laidOut(2, 1);
     ForestGeneration generation =
         metadata.serving().with(new DirectoryAssignment(List.of(List.of(0, 1)), 1, 1));
-    var store = new LocalPartitions(generation.id(), ONE_PARTITION, folder.resolve("forest"), 0);
+    var store = new LocalPartitions(generation.id(), LAYOUT, folder.resolve("forest"), 0);
     PartitionReplica replica = open(metadata, generation, store);
     loop.runFor(5_000);
     int first = peers.waiting(ReadPages.class).getFirst().maxPages();

@@ -15,6 +15,7 @@ import io.ringstream.forest.SealedStageWriter;
 import io.ringstream.forest.StageLookupRange;
 import io.ringstream.forest.file.CorruptPageException;
 import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.forest.file.ForestLayout;
 import io.ringstream.forest.file.PagedFile;
 import io.ringstream.forest.file.PagedFileWriter;
 import io.ringstream.model.Label;
@@ -140,7 +141,7 @@ class PartitionStoreTest {
   }
 
   private PartitionStore open() {
-    return new PartitionStore(GENERATION, 0, 1, folder, filters);
+    return new PartitionStore(GENERATION, 0, new ForestLayout(1, false, false), folder, filters);
   }
 
   private void fetchThrough(int stages) throws IOException {

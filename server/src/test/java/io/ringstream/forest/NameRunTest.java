@@ -4,7 +4,6 @@ import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.ImmutableList;
 import io.ringstream.forest.NameRecord.FirstSet;
 import io.ringstream.forest.file.CorruptPageException;
 import io.ringstream.forest.file.ForestFileId;
@@ -14,7 +13,6 @@ import io.ringstream.model.LinkAddress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
@@ -53,7 +51,7 @@ class NameRunTest {
                 });
 
     try (var run = new NameRun(write(names, expected), ID, cache)) {
-      assertThat(ImmutableList.copyOf(run.scan())).isEqualTo(names);
+
       assertThat(lookUp(run, names.stream().map(NameRecord::fingerprint))).isEqualTo(names);
       Stream<Label> nearMisses =
           names.stream().map(NameRecord::fingerprint).map(it -> new Label(it.high(), it.low() ^ 1));
@@ -67,7 +65,7 @@ class NameRunTest {
     var name =
         new NameRecord(
             new Label(-1, -1),
-            Integer.MAX_VALUE,
+            Integer.MAX_VALUE - 1,
             address,
             NameRecord.MAX_DEPTH,
             new FirstSet(label(), 64));
@@ -137,8 +135,15 @@ class NameRunTest {
 
   private static List<NameRecord> lookUp(NameRun run, Stream<Label> fingerprints) {
     long[] labels = Label.flatten(fingerprints.toList());
-    var found = new NameRecord[labels.length / 2];
-    run.lookUp(labels, IntStream.range(0, found.length).toArray(), found);
-    return Arrays.asList(found);
+    var found = new NameLookupResults(labels.length / 2);
+    int[] places = IntStream.range(0, labels.length / 2).toArray();
+    run.lookUp(labels, places, Integer.MAX_VALUE, found);
+    return IntStream.of(places)
+        .mapToObj(
+            i ->
+                found.isFound(i)
+                    ? found.record(i, new Label(labels[2 * i], labels[2 * i + 1]))
+                    : null)
+        .toList();
   }
 }

@@ -5,7 +5,6 @@ import static io.ringstream.simulation.World.SECOND;
 import io.ringstream.directory.ForestFolders;
 import io.ringstream.forest.file.CorruptPageException;
 import io.ringstream.forest.file.ForestFileId;
-import io.ringstream.forest.file.ForestFileId.Kind;
 import io.ringstream.forest.file.PagedFile;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
@@ -70,7 +69,6 @@ final class ForestInspector {
     }
   }
 
-  /** Each stage has a run in every partition, and a stage file in one. */
   private static Stream<ForestFileId> retiredFiles(ForestGeneration generation) {
     DirectoryAssignment directory = generation.directory();
     long id = generation.id();
@@ -78,13 +76,9 @@ final class ForestInspector {
         .boxed()
         .flatMap(
             stage ->
-                Stream.concat(
-                    IntStream.range(0, directory.partitions().size())
-                        .mapToObj(
-                            partition -> ForestFileId.ofStage(id, partition, Kind.RUN, stage)),
-                    Stream.of(
-                        ForestFileId.ofStage(
-                            id, directory.partitioning().ofStage(stage), Kind.STAGE, stage))));
+                IntStream.range(0, directory.partitions().size())
+                    .boxed()
+                    .flatMap(partition -> directory.layout().files(id, partition, stage).stream()));
   }
 
   /** A merged run counts as a copy of each run that it contains. */

@@ -2,6 +2,7 @@ package io.ringstream.controller.protocol;
 
 import io.ringstream.api.Status;
 import io.ringstream.forest.journal.JournalOffset;
+import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.raft.MemberElectionState;
 import io.ringstream.platform.raft.ReplicatedLog;
@@ -105,8 +106,33 @@ public record NodeReport(
    *
    * @param stages it has every file of this many stages, synced
    * @param paused it fetches no new stage because the disk is too full
+   * @param stagesInEpoch like {@code stages}, with the provisional files of that ring epoch
    */
-  public record Partition(long generation, int partition, int stages, long bytes, boolean paused) {}
+  public record Partition(
+      long generation,
+      int partition,
+      int stages,
+      long bytes,
+      boolean paused,
+      long ringEpoch,
+      int stagesInEpoch) {
+    /** A replica without provisional files. */
+    public Partition(long generation, int partition, int stages, long bytes, boolean paused) {
+      this(generation, partition, stages, bytes, paused, 0, stages);
+    }
+
+    /**
+     * How many stages it has of the generation as it is now, which the replica may not know yet.
+     */
+    public int stagesOf(ForestGeneration now) {
+      if (ringEpoch == now.ringEpoch()) {
+        return stagesInEpoch;
+      }
+      return ringEpoch == now.directory().retiredEpoch()
+          ? Math.max(stages, Math.min(stagesInEpoch, now.directory().retired()))
+          : stages;
+    }
+  }
 
   /**
    * The node's replica of a Raft group.

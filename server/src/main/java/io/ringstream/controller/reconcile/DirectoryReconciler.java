@@ -3,6 +3,7 @@ package io.ringstream.controller.reconcile;
 import com.google.common.base.Suppliers;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.DiskRoom;
+import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +44,35 @@ public final class DirectoryReconciler {
   }
 
   /**
+   * Places the partitions of a generation that has no ring yet, and looks after them until its base
+   * is stored. Only then does it return the generation, which the caller must commit together with
+   * its ring.
+   */
+  public Optional<ForestGeneration> prepare(
+      NextControllerState pendingState, ForestGeneration generation) {
+    ClusterMetadata metadata = pendingState.metadata();
+    ForestGeneration next;
+    if (!generation.directory().partitions().isEmpty()) {
+      next = generation.with(reconcile(metadata, generation));
+    } else if (liveness.hasHeardFromAll(metadata)
+        && metadata.workers().stream().anyMatch(liveness::isUp)) {
+      next =
+          generation
+              .begunAt(LongStream.of(pendingState.positions()).sum())
+              .with(generation.directory().withPartitions(initial(metadata).partitions()));
+    } else {
+      return Optional.empty();
+    }
+    if (!next.directory().awaitsBase()) {
+      return Optional.of(next);
+    }
+    if (!next.directory().equals(generation.directory())) {
+      pendingState.revise(metadata.with(next));
+    }
+    return Optional.empty();
+  }
+
+  /**
    * The directory of a new generation. Some worker must be up. If the running nodes have no room
    * for the shares of those that are down, it lies as the serving one does, for which each has a
    * reserve.
@@ -65,15 +96,18 @@ public final class DirectoryReconciler {
     return new DirectoryAssignment(partitions, 0, 0);
   }
 
-  DirectoryAssignment reconcile(ClusterMetadata metadata, ForestGeneration generation) {
-    DirectoryAssignment directory = generation.directory();
-    int retired = directory.sealed();
-    for (int partition = 0; partition < directory.partitions().size(); partition++) {
-      retired = Math.min(retired, storedStages(metadata, generation, partition));
-    }
+  /** Retires the stages that are stored, and repairs or moves replicas. */
+  public DirectoryAssignment reconcile(ClusterMetadata metadata, ForestGeneration generation) {
+    return reconcile(metadata, generation, storedStages(metadata, generation));
+  }
+
+  /** {@code retired} must not exceed {@link #storedStages}. */
+  public DirectoryAssignment reconcile(
+      ClusterMetadata metadata, ForestGeneration generation, int retired) {
     // A replica that is about to leave may be the only one with the stages that retire now.
-    DirectoryAssignment unmoved = directory.withRetired(retired);
-    directory = unmoved;
+    DirectoryAssignment unmoved =
+        generation.directory().withRetired(retired, generation.ringEpoch());
+    DirectoryAssignment directory = unmoved;
     Supplier<DiskRoom> room = Suppliers.memoize(() -> new DiskRoom(liveness, metadata));
     for (int partition = 0; partition < directory.partitions().size(); partition++) {
       List<Integer> replicas = repaired(metadata, generation.with(directory), partition, room);
@@ -87,6 +121,27 @@ public final class DirectoryReconciler {
       directory = balanced(metadata, generation.with(unmoved), room);
     }
     return directory;
+  }
+
+  /** How many of the sealed stages have enough copies in every partition to be retired. */
+  public int storedStages(ClusterMetadata metadata, ForestGeneration generation) {
+    return IntStream.range(0, generation.directory().partitions().size())
+        .map(partition -> storedStagesOf(metadata, generation, partition))
+        .reduce(generation.directory().sealed(), Math::min);
+  }
+
+  /**
+   * The partitions of which no running replica reports all files up to and including that stage.
+   */
+  public List<Integer> partitionsLacking(ForestGeneration generation, int stage) {
+    return IntStream.range(0, generation.directory().partitions().size())
+        .filter(
+            partition ->
+                generation.directory().replicas(partition).stream()
+                    .flatMap(node -> liveness.partition(node, generation.id(), partition).stream())
+                    .noneMatch(replica -> replica.stagesOf(generation) > stage))
+        .boxed()
+        .toList();
   }
 
   /** Whether every partition has a living replica with all retired stages. */
@@ -111,30 +166,39 @@ public final class DirectoryReconciler {
    * not for one that is down, slow or still copying old stages, unless there is no other.
    *
    * <p>A stage that stays in the ring keeps its three journals. So until the ring can grow no
-   * longer, it also waits for a replica that is out of room, and for a second copy of each stage.
+   * longer, it also waits for a replica that is out of room, and for a second copy of each stage. A
+   * provisional stage has no journal, so it waits for a second copy only if some replica can make
+   * one soon.
    */
-  private int storedStages(ClusterMetadata metadata, ForestGeneration generation, int partition) {
+  private int storedStagesOf(ClusterMetadata metadata, ForestGeneration generation, int partition) {
     int retired = generation.directory().retired();
-    boolean ringMayGrow = generation.ring().stages().size() < metadata.maxStages();
+    boolean isProvisional = generation.directory().layout().isProvisional(retired);
+    boolean ringMayGrow =
+        !isProvisional && generation.ring().stages().size() < metadata.maxStages();
     List<Integer> replicas = generation.directory().replicas(partition);
     int slowest = Integer.MAX_VALUE;
     int fastest = retired;
     int secondFastest = retired;
+    int copying = 0;
     for (int node : replicas) {
       NodeReport.Partition replica =
           liveness.partition(node, generation.id(), partition).orElse(null);
-      if (replica != null && replica.stages() >= retired) {
-        secondFastest = Math.clamp(replica.stages(), secondFastest, fastest);
-        fastest = Math.max(fastest, replica.stages());
+      if (replica != null && replica.stagesOf(generation) >= retired) {
+        int stages = replica.stagesOf(generation);
+        secondFastest = Math.clamp(stages, secondFastest, fastest);
+        fastest = Math.max(fastest, stages);
+        copying += replica.paused() && stages == retired ? 0 : 1;
         if ((ringMayGrow || !replica.paused()) && !metadata.isSlow(node)) {
-          slowest = Math.min(slowest, replica.stages());
+          slowest = Math.min(slowest, stages);
         }
-      } else if (replica == null && retired == 0 && !liveness.isDown(node)) {
-        // The replica has not heard of the generation yet, and has nothing to catch up with.
-        slowest = 0;
+      } else if (replica == null && !liveness.isDown(node)) {
+        // The replica has not heard of the generation yet, or has not reported to this controller.
+        copying++;
+        slowest = retired == 0 ? 0 : slowest;
       }
     }
-    return Math.min(slowest, ringMayGrow && replicas.size() > 1 ? secondFastest : fastest);
+    boolean needsTwo = isProvisional ? copying > 1 : ringMayGrow && replicas.size() > 1;
+    return Math.min(slowest, needsTwo ? secondFastest : fastest);
   }
 
   /** Changes at most one replica. One that must go stays until the others have everything. */

@@ -16,7 +16,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,13 +58,10 @@ public final class RingReconciler {
     for (ForestGeneration generation : pendingState.metadata().generations()) {
       ClusterMetadata metadata = pendingState.metadata();
       if (!generation.isLaidOut()) {
-        if (liveness.hasHeardFromAll(metadata)
-            && metadata.workers().stream().anyMatch(liveness::isUp)) {
-          RingCheckpoint nothing = RingCheckpoint.empty(metadata.shards().size());
-          ForestGeneration begun =
-              generation.begunAt(LongStream.of(pendingState.positions()).sum());
-          layOut(pendingState, begun.with(directory.initial(metadata)), nothing, null);
-        }
+        RingCheckpoint start = generation.directory().start(metadata.shards().size());
+        directory
+            .prepare(pendingState, generation)
+            .ifPresent(ready -> layOut(pendingState, ready, start, null));
       } else if (!generation.ring().assignments().stream()
           .allMatch(assignment -> isManned(metadata, assignment))) {
         layOut(

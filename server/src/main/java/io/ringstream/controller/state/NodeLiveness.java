@@ -339,7 +339,7 @@ public final class NodeLiveness {
     return retired == 0
         ? isUp(node)
         : partition(node, generation.id(), partition)
-            .filter(replica -> replica.stages() >= retired)
+            .filter(replica -> replica.stagesOf(generation) >= retired)
             .isPresent();
   }
 

@@ -1,5 +1,7 @@
 package io.ringstream.forest.file;
 
+import com.google.common.base.Joiner;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -13,7 +15,14 @@ import java.util.regex.Pattern;
  * @param to the stage after the last one that it covers
  */
 public record ForestFileId(long generation, int partition, Kind kind, int from, int to) {
-  private static final Pattern NAME = Pattern.compile("(\\d{1,9})-(\\d{1,9})\\.(run|stage|names)");
+  /** Every partition has one file of each of these kinds for a base, which is stage 0. */
+  public static final List<Kind> BASE_KINDS = List.of(Kind.NAMES);
+
+  private static final Pattern NAME =
+      Pattern.compile(
+          "(\\d{1,9})-(\\d{1,9})\\.("
+              + Joiner.on('|').join(Kind.values()).toLowerCase(Locale.ROOT)
+              + ")");
 
   /** What a file holds. */
   public enum Kind {
@@ -45,6 +54,10 @@ public record ForestFileId(long generation, int partition, Kind kind, int from, 
                 Integer.parseInt(parts.group(1)),
                 Integer.parseInt(parts.group(2))))
         : Optional.empty();
+  }
+
+  public int stages() {
+    return to - from;
   }
 
   public String name() {

@@ -2,6 +2,7 @@ package io.ringstream.node.check;
 
 import io.ringstream.directory.ForestFolders;
 import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.forest.file.ForestLayout;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.platform.raft.RaftLogVerifier;
@@ -51,9 +52,6 @@ record MissingFiles(Path data, int node, ClusterMetadata metadata) {
         .toList();
   }
 
-  /**
-   * Each retired stage has entries in a run of every partition, and its own file in one of them.
-   */
   private Optional<ForestFileId> firstMissing(Path folder, int partition) {
     ForestGeneration serving = metadata.serving();
     List<ForestFileId> present =
@@ -64,18 +62,10 @@ record MissingFiles(Path data, int node, ClusterMetadata metadata) {
                         ForestFileId.parse(serving.id(), partition, file.getFileName().toString())
                             .stream())
                 .toList();
-    int partitions = serving.directory().partitions().size();
+    ForestLayout layout = serving.directory().layout();
     return IntStream.range(0, serving.directory().retired())
         .boxed()
-        .<ForestFileId>mapMulti(
-            (stage, wanted) -> {
-              wanted.accept(
-                  ForestFileId.ofStage(serving.id(), partition, ForestFileId.Kind.RUN, stage));
-              if (stage % partitions == partition) {
-                wanted.accept(
-                    ForestFileId.ofStage(serving.id(), partition, ForestFileId.Kind.STAGE, stage));
-              }
-            })
+        .flatMap(stage -> layout.files(serving.id(), partition, stage).stream())
         .filter(wanted -> present.stream().noneMatch(file -> file.contains(wanted)))
         .findFirst();
   }
