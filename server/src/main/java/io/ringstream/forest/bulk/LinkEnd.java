@@ -1,0 +1,52 @@
+package io.ringstream.forest.bulk;
+
+import io.ringstream.model.LinkAddress;
+
+/**
+ * One end of a link, as a long that sorts older links first.
+ *
+ * <pre>
+ * 0 | position (50 bits) | shard (11) | is the destination (1) | mark (1)
+ * </pre>
+ *
+ * The mark's meaning depends on the channel.
+ */
+final class LinkEnd {
+  static final long MARK = 1;
+  static final long DST = 2;
+
+  private LinkEnd() {}
+
+  static long source(int shard, long position) {
+    return (position * LinkAddress.MAX_SHARDS + shard) << 2;
+  }
+
+  /** The same for both ends of a link. */
+  static long order(long end) {
+    return end >>> 2;
+  }
+
+  static long opposite(long end) {
+    return end ^ DST;
+  }
+
+  static boolean isDst(long end) {
+    return (end & DST) != 0;
+  }
+
+  static boolean isMarked(long end) {
+    return (end & MARK) != 0;
+  }
+
+  static long withMark(long end, boolean mark) {
+    return mark ? end | MARK : end & ~MARK;
+  }
+
+  /** As a {@link LinkAddress} with its end. */
+  static long address(long end) {
+    long order = order(end);
+    long link =
+        LinkAddress.of((int) (order % LinkAddress.MAX_SHARDS), order / LinkAddress.MAX_SHARDS);
+    return isDst(end) ? LinkAddress.dstOf(link) : link;
+  }
+}
