@@ -55,6 +55,20 @@ public final class Bundle {
     return labelCount;
   }
 
+  /** The labels, two longs each. This is the bundle's own array, and may be longer. */
+  public long[] labelWords() {
+    return labels;
+  }
+
+  /** The number of a label: at {@code 2 * link} that of the link's source, and then the other. */
+  public int end(int index) {
+    return ends[index];
+  }
+
+  public long address(int link) {
+    return firstAddress + offsets[link];
+  }
+
   /** Returns a copy with no spare capacity. */
   public Bundle copy() {
     var copy = new Bundle(labelCount, linkCount, firstAddress);

@@ -2,6 +2,7 @@ package io.ringstream.forest;
 
 import io.ringstream.forest.BucketedRun.Window;
 import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.forest.file.PagedFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 
@@ -10,21 +11,34 @@ import java.nio.file.Path;
  * have in that partition. It is a {@link BucketedRun} of these records:
  *
  * <pre>
+ * header's own field = 1 if every record has room for an entry with an id
  * record = label (16 bytes) | entry (see {@link LabelLookupResults})
  * </pre>
  */
 public final class DirectoryRun implements SortedRun {
-  static final int RECORD_BYTES = 16 + LabelLookupResults.ENTRY_BYTES;
 
   /** This many records around a label's estimated place include it in about 19 cases of 20. */
   private static final int WINDOW_RECORDS = 13;
 
   private final ForestFileId id;
+  private final int recordBytes;
   private final BucketedRun run;
 
   public DirectoryRun(Path path, ForestFileId id, BloomFilterCache cache) {
     this.id = id;
-    this.run = new BucketedRun(path, id, RECORD_BYTES, cache);
+    try (var file = new PagedFile(path, id)) {
+      this.recordBytes = recordBytes(hasIds(file));
+    }
+    this.run = new BucketedRun(path, id, recordBytes, cache);
+  }
+
+  static boolean hasIds(PagedFile run) {
+    return run.field(3) == 1;
+  }
+
+  static int recordBytes(boolean hasIds) {
+    return 2 * Long.BYTES
+        + (hasIds ? LabelLookupResults.MAX_ENTRY_BYTES : LabelLookupResults.ENTRY_BYTES);
   }
 
   @Override
@@ -84,7 +98,7 @@ public final class DirectoryRun implements SortedRun {
         return false;
       }
       ByteBuffer records = window.bytes();
-      for (int at = window.indexOf(first); at < window.indexOf(end); at += RECORD_BYTES) {
+      for (int at = window.indexOf(first); at < window.indexOf(end); at += recordBytes) {
         if (records.getLong(at) == labels[2 * place]
             && records.getLong(at + Long.BYTES) == labels[2 * place + 1]) {
           found.offer(place, records, at + 2 * Long.BYTES, range);

@@ -26,7 +26,8 @@ public final class DirectoryRunMerger implements RunMerger {
         new DirectoryRunWriter(
             file,
             new DirectoryPartitioner((int) runs.getFirst().field(2)),
-            runs.stream().mapToLong(run -> run.field(0)).sum());
+            runs.stream().mapToLong(run -> run.field(0)).sum(),
+            runs.stream().anyMatch(DirectoryRun::hasIds));
   }
 
   @Override
@@ -42,7 +43,7 @@ public final class DirectoryRunMerger implements RunMerger {
         return true;
       }
       output.add(next.buffer, next.at);
-      next.at += DirectoryRun.RECORD_BYTES;
+      next.at += next.recordBytes;
       next.load();
     }
     return false;
@@ -56,6 +57,7 @@ public final class DirectoryRunMerger implements RunMerger {
 
   private static final class Input {
     final PagedFile file;
+    final int recordBytes;
     final ByteBuffer buffer;
     long offset;
     long unread;
@@ -69,15 +71,18 @@ public final class DirectoryRunMerger implements RunMerger {
       this.file = file;
       this.unread = file.field(0);
       this.offset = BucketedRun.recordsOffset(file.field(1));
+      this.recordBytes = DirectoryRun.recordBytes(DirectoryRun.hasIds(file));
+      // The output's records may be longer, and it then takes what follows a record as padding.
       this.buffer =
-          ByteBuffer.allocate((int) Math.min(unread, BUFFER_RECORDS) * DirectoryRun.RECORD_BYTES);
+          ByteBuffer.allocate(
+              (int) Math.min(unread, BUFFER_RECORDS) * DirectoryRun.recordBytes(true));
     }
 
     void load() {
       if (at == end && unread > 0) {
         int records = (int) Math.min(unread, BUFFER_RECORDS);
         at = 0;
-        end = records * DirectoryRun.RECORD_BYTES;
+        end = records * recordBytes;
         file.read(offset, buffer.array(), end);
         offset += end;
         unread -= records;

@@ -38,6 +38,12 @@ public sealed interface GroupMemberRange {
 
   /**
    * The {@code size} members in a stage's list from {@code block} on. Later joins never split it.
+   *
+   * @param skipped if that block is a growth, how many of its names come before the run
    */
-  record Run(int stage, int block, long size) implements GroupMemberRange {}
+  record Run(int stage, int block, int skipped, long size) implements GroupMemberRange {
+    public Run(int stage, int block, long size) {
+      this(stage, block, 0, size);
+    }
+  }
 }

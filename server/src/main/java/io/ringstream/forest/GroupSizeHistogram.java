@@ -13,7 +13,7 @@ public record GroupSizeHistogram(long[] groups, int builder, SnapshotPoint momen
   static final int BUCKETS = UnionFind.SIZE_BITS;
 
   /** A point in a stage's life, to which it can look back, in memory and once it has retired. */
-  public record SnapshotPoint(int blocks, int joins, long changes) {}
+  public record SnapshotPoint(int blocks, int joins, int pieceZones, long changes) {}
 
   /** {@code totals} must cover all stages, the builder included. */
   public static GroupSizeHistogram of(ForestTotals totals, SnapshotPoint moment) {

@@ -10,16 +10,21 @@ import java.util.Arrays;
  * it to a set with another root. A label that has been joined appears in no later stage.
  *
  * <pre>
- * entry = stage i32 | root (1 bit) and block (31) | for a root: size i64, first block i64
- *                                                 | otherwise:  the root's label (16 bytes)
+ * entry = stage i32 | root (1 bit), has an id (1) and block (30)
+ *         | for a root whose label is its id: size i64, first block i64
+ *         | for another root:                 first block (27 bits) and size (37), id (16 bytes)
+ *         | otherwise:                        the root's label (16 bytes)
  * wire  = for each label that has an entry: its place in the list i32 | entry
  * </pre>
  */
 public final class LabelLookupResults {
   public static final int NONE = -1;
   static final int ENTRY_BYTES = 24;
+  static final int MAX_ENTRY_BYTES = 32;
 
   private static final int ROOT = Integer.MIN_VALUE;
+  private static final int HAS_ID = 1 << 30;
+  private static final int WORDS = 3;
 
   private final int[] stages;
   private final int[] blocks;
@@ -29,7 +34,7 @@ public final class LabelLookupResults {
   public LabelLookupResults(int labels) {
     this.stages = new int[labels];
     this.blocks = new int[labels];
-    this.values = new long[2 * labels];
+    this.values = new long[WORDS * labels];
     Arrays.fill(stages, NONE);
   }
 
@@ -42,7 +47,7 @@ public final class LabelLookupResults {
   }
 
   public int block(int label) {
-    return blocks[label] & ~ROOT;
+    return blocks[label] & ~(ROOT | HAS_ID);
   }
 
   public boolean isRoot(int label) {
@@ -51,29 +56,43 @@ public final class LabelLookupResults {
 
   /** The size of a root's set. */
   public long size(int label) {
-    return values[2 * label];
+    return values[WORDS * label] & ((1L << UnionFind.SIZE_BITS) - 1);
   }
 
   /** The block at which the list of a root's set begins. */
   public int first(int label) {
-    return (int) values[2 * label + 1];
+    return (int)
+        (hasId(label) ? values[WORDS * label] >>> UnionFind.SIZE_BITS : values[WORDS * label + 1]);
+  }
+
+  /** Whether a root's set has a smaller fingerprint than its label. */
+  public boolean hasId(int label) {
+    return (blocks[label] & HAS_ID) != 0;
+  }
+
+  /** The smallest fingerprint in the set of a root, whose label is {@code root}. */
+  public Label id(int label, Label root) {
+    return hasId(label) ? new Label(values[WORDS * label + 1], values[WORDS * label + 2]) : root;
   }
 
   /** The root of the set that the label was joined to. */
   public Label parent(int label) {
-    return new Label(values[2 * label], values[2 * label + 1]);
+    return new Label(values[WORDS * label], values[WORDS * label + 1]);
   }
 
   public byte[] encode() {
-    int found = 0;
-    for (int stage : stages) {
-      found += stage == NONE ? 0 : 1;
+    int bytes = 0;
+    for (int label = 0; label < stages.length; label++) {
+      bytes += isFound(label) ? Integer.BYTES + entryBytes(blocks[label]) : 0;
     }
-    var out = ByteBuffer.allocate(found * (Integer.BYTES + ENTRY_BYTES));
+    var out = ByteBuffer.allocate(bytes);
     for (int label = 0; label < stages.length; label++) {
       if (isFound(label)) {
         out.putInt(label).putInt(stages[label]).putInt(blocks[label]);
-        out.putLong(values[2 * label]).putLong(values[2 * label + 1]);
+        out.putLong(values[WORDS * label]).putLong(values[WORDS * label + 1]);
+        if (hasId(label)) {
+          out.putLong(values[WORDS * label + 2]);
+        }
       }
     }
     return out.array();
@@ -82,7 +101,7 @@ public final class LabelLookupResults {
   /** Merges the better answers from a reply about the labels at {@code places}. */
   public void merge(byte[] encoded, int[] places, StageLookupRange range) {
     var in = ByteBuffer.wrap(encoded);
-    for (int at = 0; at < encoded.length; at += Integer.BYTES + ENTRY_BYTES) {
+    for (int at = 0; at < encoded.length; at += Integer.BYTES + entryBytes(in.getInt(at + 8))) {
       offer(places[in.getInt(at)], in, at + Integer.BYTES, range);
     }
   }
@@ -92,8 +111,9 @@ public final class LabelLookupResults {
     if (range.prefers(in.getInt(at), stages[label])) {
       stages[label] = in.getInt(at);
       blocks[label] = in.getInt(at + 4);
-      values[2 * label] = in.getLong(at + 8);
-      values[2 * label + 1] = in.getLong(at + 16);
+      values[WORDS * label] = in.getLong(at + 8);
+      values[WORDS * label + 1] = in.getLong(at + 16);
+      values[WORDS * label + 2] = hasId(label) ? in.getLong(at + 24) : 0;
     }
   }
 
@@ -101,21 +121,29 @@ public final class LabelLookupResults {
   void putRoot(int label, int stage, long size) {
     stages[label] = stage;
     blocks[label] = ROOT;
-    values[2 * label] = size;
+    values[WORDS * label] = size;
   }
 
   /** Records that the label is a member of the base's group with another label. */
   void putParent(int label, int stage, long high, long low) {
     stages[label] = stage;
-    values[2 * label] = high;
-    values[2 * label + 1] = low;
+    values[WORDS * label] = high;
+    values[WORDS * label + 1] = low;
+  }
+
+  private static int entryBytes(int blockField) {
+    return (blockField & HAS_ID) == 0 ? ENTRY_BYTES : MAX_ENTRY_BYTES;
   }
 
   /** Writes the entry of a block of a stage that is in memory. */
-  static void write(ByteBuffer out, int stage, UnionFind blocks, int block) {
+  static void write(ByteBuffer out, int stage, UnionFind blocks, SetIds ids, int block) {
     int root = blocks.root(block);
     out.putInt(stage);
-    if (root == block) {
+    if (root == block && ids.differsFromLabel(root)) {
+      out.putInt(block | ROOT | HAS_ID);
+      out.putLong((long) blocks.first(root) << UnionFind.SIZE_BITS | blocks.size(root));
+      out.putLong(ids.high(root)).putLong(ids.low(root));
+    } else if (root == block) {
       out.putInt(block | ROOT).putLong(blocks.size(root)).putLong(blocks.first(root));
     } else {
       out.putInt(block).putLong(blocks.high(root)).putLong(blocks.low(root));

@@ -2,10 +2,14 @@ package io.ringstream.forest;
 
 import io.ringstream.forest.journal.JournalFrame;
 import io.ringstream.forest.journal.JournalIndex;
+import io.ringstream.model.Label;
+import io.ringstream.model.LinkAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Reads members and paths from a stage. Later joins only add to what it reads, so the result is the
@@ -21,6 +25,7 @@ public final class MemberAndPathReader {
   private final int stage;
   private final StageTreeView blocks;
   private final JournalIndex journalIndex;
+  private final AddressLists addressLists;
 
   /** A tree link on a path, which crosses it from source to destination if {@code forward}. */
   public record Hop(long address, boolean forward) {}
@@ -28,10 +33,12 @@ public final class MemberAndPathReader {
   /** A tree link from the block {@code near} to {@code far}, on the way to {@code goal}. */
   private record Crossing(Hop hop, int near, int far, int goal) {}
 
-  MemberAndPathReader(int stage, StageTreeView blocks, JournalIndex journalIndex) {
+  MemberAndPathReader(
+      int stage, StageTreeView blocks, JournalIndex journalIndex, AddressLists addressLists) {
     this.stage = stage;
     this.blocks = blocks;
     this.journalIndex = journalIndex;
+    this.addressLists = addressLists;
   }
 
   /**
@@ -42,7 +49,30 @@ public final class MemberAndPathReader {
     var listedMembers = new ArrayList<GroupMemberRange>();
     int block = run.block();
     long members = 0;
-    while (members < limit) {
+    for (int skipped = run.skipped(); members < limit; skipped = 0) {
+      if (journalIndex.isGrowth(block)) {
+        long size = -journalIndex.origin(block);
+        int end = (int) Math.min(size, skipped + limit - members);
+        JournalFrame.Join join = journalIndex.join(blocks.joinNumber(block));
+        long[] addresses =
+            addressLists.growth(
+                journalIndex.firstAddress(block, join.address()),
+                journalIndex.listOffset(block),
+                end);
+        for (int name = skipped; name < end; name++) {
+          listedMembers.add(new GroupMemberRange.Entity(addresses[name]));
+          if (withTreeLinks) {
+            listedMembers.add(new GroupMemberRange.TreeLink(LinkAddress.linkOf(addresses[name])));
+          }
+        }
+        members += end - skipped;
+        if (end < size) {
+          listedMembers.add(new GroupMemberRange.Run(stage, block, end, run.size() - members));
+          return listedMembers;
+        }
+        block = join.next();
+        continue;
+      }
       GroupMemberRange head = memberRangeOf(block);
       listedMembers.add(head);
       members += head.size();
@@ -57,6 +87,11 @@ public final class MemberAndPathReader {
     }
     listedMembers.add(new GroupMemberRange.Run(stage, block, run.size() - members));
     return listedMembers;
+  }
+
+  /** See {@link AddressLists#pieces}. */
+  public Map<Label, long[]> pieces(Set<Label> labels, long[] links) {
+    return addressLists.pieces(labels, links);
   }
 
   /**

@@ -10,12 +10,14 @@ import io.ringstream.model.Label;
  */
 final class ReplayedSets {
   private final JournalIndex journal;
+  private final int pieceZones;
 
   /** For a root, the size of its set. For another block, the complement of its parent. */
   private final long[] blocks;
 
   ReplayedSets(JournalIndex journal, GroupSizeHistogram.SnapshotPoint moment) {
     this.journal = journal;
+    this.pieceZones = moment.pieceZones();
     this.blocks = new long[moment.blocks()];
     for (int block = 0; block < blocks.length; block++) {
       long origin = journal.origin(block);
@@ -30,16 +32,16 @@ final class ReplayedSets {
     }
   }
 
-  StageSetPage find(StageSetScanner.Search search) {
+  StageSetPage find(StageSetScanner.Search search, RetiredStageFile file) {
     var found = new StageSetPage.Builder(search.limit());
     int block = search.fromBlock();
     for (; block < blocks.length && !found.isFull(); block++) {
       if (blocks[block] > 0 && search.admits(blocks[block])) {
         Label label = journal.label(block);
-        found.add(block, label.high(), label.low(), blocks[block]);
+        found.add(block, label, file.idAt(block, blocks[block], label), blocks[block]);
       }
     }
-    return found.build(block >= blocks.length ? StageSetPage.END : block);
+    return found.build(block >= blocks.length ? StageSetPage.afterBlocks(pieceZones) : block);
   }
 
   /** Roots are the smallest of random labels, so the trees are shallow. */

@@ -4,6 +4,7 @@ import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.forest.file.PagedFile;
 import io.ringstream.forest.journal.JournalIndex;
 import io.ringstream.forest.journal.StageJournal;
+import io.ringstream.model.Label;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,13 +16,16 @@ import org.jspecify.annotations.Nullable;
  * did in memory, and reads only the pages that a request touches. An instance serves one request.
  *
  * <pre>
- * header   = the offsets of: landmarks | blocks | sets | zones | the end of the zones
+ * header   = the offsets of: landmarks | blocks | sets | zones | ids | zones of pieces | address lists | their end
  * journal  = the stage's frames, from page 1
  * landmark = offset in the journal i64 | blocks before it i32 | joins before it i32
  * block    = join number i32 | neighbour i32
  * set      = root block i32 | size i64 | label (16 bytes); in the order of the blocks
  * zone     = for 128 sets: the last root block i32 | smallest size i64 | largest size i64
+ * id       = block i32 | the size from which it held i64 | id (16 bytes); by block, and then the newest first
  * </pre>
+ *
+ * {@link AddressLists} describes the last two parts. Files of version 0.2 end after the zones.
  */
 public final class RetiredStageFile implements AutoCloseable {
   static final long JOURNAL_OFFSET = PagedFile.PAYLOAD_BYTES;
@@ -31,6 +35,7 @@ public final class RetiredStageFile implements AutoCloseable {
   private static final int BLOCK_BYTES = 8;
   private static final int SET_BYTES = 28;
   private static final int ZONE_BYTES = 20;
+  private static final int ID_BYTES = 28;
   private static final int ROWS_PER_READ = 256;
   private static final int CACHED_READS = 256;
   private static final int MAX_ZONES_READ = 256;
@@ -41,6 +46,8 @@ public final class RetiredStageFile implements AutoCloseable {
   private final Rows blocks;
   private final Rows sets;
   private final Rows zones;
+  private final Rows ids;
+  private final AddressLists addressLists;
 
   public RetiredStageFile(Path path, ForestFileId id) {
     this.stage = id.from();
@@ -49,18 +56,41 @@ public final class RetiredStageFile implements AutoCloseable {
     this.blocks = new Rows(1, BLOCK_BYTES);
     this.sets = new Rows(2, SET_BYTES);
     this.zones = new Rows(3, ZONE_BYTES);
+    this.ids = new Rows(4, ID_BYTES);
+    this.addressLists = new AddressLists(Part.of(file, 5), Part.of(file, 6));
   }
 
   public MemberAndPathReader reader() {
-    return new MemberAndPathReader(stage, new StoredTree(), new StoredJournal());
+    return new MemberAndPathReader(stage, new StoredTree(), new StoredJournal(), addressLists);
   }
 
   /** Like {@link StageSetScanner#find}. Without a moment, for the stage as it was sealed. */
   public StageSetPage find(
       StageSetScanner.Search search, GroupSizeHistogram.@Nullable SnapshotPoint moment) {
+    if (search.isAmongPieces()) {
+      return addressLists.findPieces(
+          search, moment == null ? addressLists.zoneCount() : moment.pieceZones());
+    }
     return moment == null
         ? findSealed(search)
-        : new ReplayedSets(new StoredJournal(), moment).find(search);
+        : new ReplayedSets(new StoredJournal(), moment).find(search, this);
+  }
+
+  /** Like {@link SetIds#idAt}. */
+  Label idAt(int root, long size, Label label) {
+    int row = 0;
+    for (int end = ids.count; row < end; ) {
+      int middle = (row + end) >>> 1;
+      int block = ids.getInt(middle, 0);
+      if (block < root || (block == root && ids.getLong(middle, 4) > size)) {
+        row = middle + 1;
+      } else {
+        end = middle;
+      }
+    }
+    return row < ids.count && ids.getInt(row, 0) == root
+        ? new Label(ids.getLong(row, 12), ids.getLong(row, 20))
+        : label;
   }
 
   private StageSetPage findSealed(StageSetScanner.Search search) {
@@ -82,14 +112,15 @@ public final class RetiredStageFile implements AutoCloseable {
           if (found.isFull()) {
             return found.build(root);
           }
-          found.add(root, sets.getLong(set, 12), sets.getLong(set, 20), size);
+          var label = new Label(sets.getLong(set, 12), sets.getLong(set, 20));
+          found.add(root, label, idAt(root, size, label), size);
         }
       }
       if (++zonesRead == MAX_ZONES_READ) {
         return found.build(lastRoot + 1);
       }
     }
-    return found.build(StageSetPage.END);
+    return found.build(StageSetPage.afterBlocks(addressLists.zoneCount()));
   }
 
   @Override
@@ -97,7 +128,22 @@ public final class RetiredStageFile implements AutoCloseable {
     file.close();
   }
 
-  /** A table of fixed-size rows between two offsets of the header, with a small cache. */
+  /** The bytes between two offsets of the header. */
+  private record Part(PagedFile file, long start, long size) implements ByteRange {
+    static Part of(PagedFile file, int field) {
+      return new Part(
+          file, file.field(field), Math.max(0, file.field(field + 1) - file.field(field)));
+    }
+
+    @Override
+    public ByteBuffer read(long offset, int length) {
+      byte[] bytes = new byte[length];
+      file.read(start + offset, bytes, length);
+      return ByteBuffer.wrap(bytes);
+    }
+  }
+
+  /** A part that is a table of fixed-size rows, with a small cache. */
   private final class Rows {
     final int count;
     private final long offset;
@@ -108,7 +154,7 @@ public final class RetiredStageFile implements AutoCloseable {
     Rows(int field, int rowBytes) {
       this.offset = file.field(field);
       this.rowBytes = rowBytes;
-      this.count = (int) ((file.field(field + 1) - offset) / rowBytes);
+      this.count = (int) (Part.of(file, field).size() / rowBytes);
     }
 
     int getInt(int row, int at) {

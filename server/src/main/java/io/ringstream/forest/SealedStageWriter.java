@@ -28,6 +28,7 @@ public final class SealedStageWriter implements AutoCloseable {
   private final long generation;
   private final int stage;
   private final UnionFind blocks;
+  private final Contents contents;
   private final StageJournal journal;
   private final JournalContents journalContents;
   private final DirectoryPartitioner partitioning;
@@ -39,19 +40,27 @@ public final class SealedStageWriter implements AutoCloseable {
   private @Nullable PagedFileWriter file;
   private long earlierFilesBytes;
 
+  /** All that a stage holds. */
+  record Contents(
+      UnionFind blocks,
+      SetIds ids,
+      StageJournal journal,
+      JournalContents journalContents,
+      ByteRange pieceZones,
+      ByteRange lists) {}
+
   SealedStageWriter(
       long generation,
       int stage,
-      UnionFind blocks,
-      StageJournal journal,
-      JournalContents journalContents,
+      Contents contents,
       DirectoryPartitioner partitioning,
       Path folder) {
     this.generation = generation;
     this.stage = stage;
-    this.blocks = blocks;
-    this.journal = journal;
-    this.journalContents = journalContents;
+    this.contents = contents;
+    this.blocks = contents.blocks();
+    this.journal = contents.journal();
+    this.journalContents = contents.journalContents();
     this.partitioning = partitioning;
     this.folder = folder;
     steps.add(
@@ -93,9 +102,13 @@ public final class SealedStageWriter implements AutoCloseable {
   }
 
   private void startRun(int partition) {
-    int expected = blocks.count() / partitioning.partitions();
+    int expected = blocks.labelCount() / partitioning.partitions();
     var run =
-        new DirectoryRunWriter(open(partition, ForestFileId.Kind.RUN), partitioning, expected);
+        new DirectoryRunWriter(
+            open(partition, ForestFileId.Kind.RUN),
+            partitioning,
+            expected,
+            !contents.ids().isEmpty());
     long from = partitioning.firstKey(partition);
     long to = partitioning.firstKey(partition + 1);
     writeRecords(run, from, to, Math.ceilDiv(to - from, expected / STEP_BLOCKS + 1));
@@ -104,7 +117,7 @@ public final class SealedStageWriter implements AutoCloseable {
   private void writeRecords(DirectoryRunWriter run, long fromKey, long endKey, long keysPerStep) {
     long toKey = Math.min(endKey, fromKey + keysPerStep);
     int[] sorted = blocks.sortedByKey(fromKey, toKey);
-    var record = ByteBuffer.allocate(DirectoryRun.RECORD_BYTES);
+    var record = ByteBuffer.allocate(DirectoryRun.recordBytes(true));
     for (int from = 0; from < sorted.length; from += PREFETCH_BLOCKS) {
       int to = Math.min(sorted.length, from + PREFETCH_BLOCKS);
       for (int i = from; i < to; i++) {
@@ -112,7 +125,7 @@ public final class SealedStageWriter implements AutoCloseable {
       }
       for (int i = from; i < to; i++) {
         record.clear().putLong(blocks.high(sorted[i])).putLong(blocks.low(sorted[i]));
-        LabelLookupResults.write(record, stage, blocks, sorted[i]);
+        LabelLookupResults.write(record, stage, blocks, contents.ids(), sorted[i]);
         run.add(record, 0);
       }
     }
@@ -204,6 +217,43 @@ public final class SealedStageWriter implements AutoCloseable {
         out.putLong(zone.minSize());
         out.putLong(zone.maxSize());
       }
+      offsets.add(out.offset());
+      writeIds(contents.ids().isEmpty() ? blocks.count() : 0);
+    }
+
+    private void writeIds(int from) {
+      int to = Math.min(blocks.count(), from + STEP_ROWS);
+      IntStream.range(from, to).forEach(this::writeIdsOf);
+      steps.push(
+          to < blocks.count()
+              ? () -> writeIds(to)
+              : () ->
+                  copy(contents.pieceZones(), 0, () -> copy(contents.lists(), 0, this::commit)));
+    }
+
+    private void writeIdsOf(int block) {
+      contents
+          .ids()
+          .forEach(
+              block,
+              (id, size) -> {
+                out.putInt(block);
+                out.putLong(size);
+                out.putLong(id.high());
+                out.putLong(id.low());
+              });
+    }
+
+    private void copy(ByteRange part, long from, Runnable next) {
+      if (from == 0) {
+        offsets.add(out.offset());
+      }
+      int length = (int) Math.min(STEP_JOURNAL_BYTES, part.size() - from);
+      out.put(part.read(from, length).array(), 0, length);
+      steps.push(from + length < part.size() ? () -> copy(part, from + length, next) : next);
+    }
+
+    private void commit() {
       offsets.add(out.offset());
       out.finish();
       writer.commitWithHeader(offsets.build().toArray());

@@ -3,7 +3,6 @@ package io.ringstream.forest;
 import io.ringstream.forest.journal.JournalContents;
 import io.ringstream.forest.journal.JournalFrame;
 import io.ringstream.forest.journal.StageJournal;
-import io.ringstream.model.Label;
 import io.ringstream.model.LinkAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -15,6 +14,9 @@ import java.util.stream.LongStream;
  * One stage of the ring. As the builder it joins the links that reach it. Once it is full it is
  * sealed, never changes again, and only relabels what passes through to the next. Then it is
  * {@linkplain #export exported} to disk, and leaves the ring.
+ *
+ * <p>A stage takes either {@link Bundle}s of links, or the {@link WindowBundle}s of a forest whose
+ * names have homes. A growth is a block without a label, which is joined to its set at once.
  */
 public final class Stage implements AutoCloseable {
   private static final int MAX_CHANGES = 1 << 19;
@@ -30,6 +32,10 @@ public final class Stage implements AutoCloseable {
   private final StageJournal journal;
   private final JournalContents journalContents;
   private final SizeUndoLog changes;
+  private final SetIds ids;
+  private final GrowingMemory pieceZones = new GrowingMemory();
+  private final GrowingMemory lists = new GrowingMemory();
+  private final AddressLists addressLists = new AddressLists(pieceZones, lists);
 
   /** What this stage adds to the number of groups in each of a histogram's buckets. */
   private final long[] groups = new long[GroupSizeHistogram.BUCKETS];
@@ -38,12 +44,14 @@ public final class Stage implements AutoCloseable {
   private long linksTaken;
   private long entities;
   private int joins;
+  private long treeLinks;
   private long largest;
 
   /** An empty stage. If the journal is not empty, {@link #replay} must be given all of it. */
   public Stage(int index, int capacity, StageJournal journal) {
     this.index = index;
     this.blocks = new UnionFind(capacity);
+    this.ids = new SetIds(blocks);
     this.journal = journal;
     this.journalContents = new JournalContents(journal);
     this.changes = new SizeUndoLog(Math.min(2 * capacity, MAX_CHANGES));
@@ -81,6 +89,11 @@ public final class Stage implements AutoCloseable {
     linksTaken = 0;
   }
 
+  /** A stage that takes windows never seals by itself. */
+  public void seal() {
+    sealed = true;
+  }
+
   public boolean isSealed() {
     return sealed;
   }
@@ -108,6 +121,20 @@ public final class Stage implements AutoCloseable {
     }
   }
 
+  /**
+   * Passes a {@linkplain WindowBundleBuilder window} through this stage. A sealed stage relabels
+   * the bytes in place. A builder takes all of the window, and must have room for a block for each
+   * of the window's distinct names.
+   */
+  public void passWindow(byte[] window) {
+    var pass = new WindowPass(this, blocks, ids, new WindowBundle(window));
+    if (sealed) {
+      pass.relabel();
+    } else {
+      pass.build(pieceZones, lists);
+    }
+  }
+
   /** An entity lookup that the directory resolved through a later stage passes unchanged. */
   public EntityLookup pass(EntityLookup entityLookup) {
     int block = blocks.find(entityLookup.label().high(), entityLookup.label().low());
@@ -115,8 +142,9 @@ public final class Stage implements AutoCloseable {
       return entityLookup;
     }
     int root = blocks.root(block);
-    var label = new Label(blocks.high(root), blocks.low(root));
-    return new EntityLookup(label, blocks.size(root), index, block, blocks.first(root));
+    long size = blocks.size(root);
+    return new EntityLookup(
+        blocks.label(root), ids.idAt(root, size), size, index, block, blocks.first(root));
   }
 
   /**
@@ -126,17 +154,20 @@ public final class Stage implements AutoCloseable {
   public GroupSizeHistogram.SnapshotPoint mark() {
     if (!sealed) {
       changes.watch(blocks.count());
+      ids.keep();
     }
-    return new GroupSizeHistogram.SnapshotPoint(blocks.count(), joins, changes.written());
+    return new GroupSizeHistogram.SnapshotPoint(
+        blocks.count(), joins, addressLists.zoneCount(), changes.written());
   }
 
   /** Returns the encoded {@link LabelLookupResults} that this stage has for those labels. */
   public byte[] lookUp(long[] labels) {
     int[] found = blocks.findAll(labels, labels.length / 2);
-    var out = ByteBuffer.allocate(found.length * (Integer.BYTES + LabelLookupResults.ENTRY_BYTES));
+    var out =
+        ByteBuffer.allocate(found.length * (Integer.BYTES + LabelLookupResults.MAX_ENTRY_BYTES));
     for (int label = 0; label < found.length; label++) {
       if (found[label] != UnionFind.NONE) {
-        LabelLookupResults.write(out.putInt(label), index, blocks, found[label]);
+        LabelLookupResults.write(out.putInt(label), index, blocks, ids, found[label]);
       }
     }
     return Arrays.copyOf(out.array(), out.position());
@@ -146,7 +177,11 @@ public final class Stage implements AutoCloseable {
   public SealedStageWriter export(long generation, DirectoryPartitioner partitioning, Path folder) {
     journalContents.closeFrame();
     return new SealedStageWriter(
-        generation, index, blocks, journal, journalContents, partitioning, folder);
+        generation,
+        index,
+        new SealedStageWriter.Contents(blocks, ids, journal, journalContents, pieceZones, lists),
+        partitioning,
+        folder);
   }
 
   /**
@@ -157,23 +192,69 @@ public final class Stage implements AutoCloseable {
     journalContents.closeFrame();
     List<Long> buckets =
         LongStream.of(groups).limit(GroupSizeHistogram.bucket(largest) + 1).boxed().toList();
+    long room = blocks.count() + (ids.bytes() + pieceZones.size() + lists.size()) / bytesOf(1);
     return new StageStats(
-        journal.end(), blocks.count(), blocks.capacity(), entities, joins, largest, buckets);
+        journal.end(), room, blocks.capacity(), entities, treeLinks, largest, buckets);
   }
 
   public MemberAndPathReader reader() {
     journalContents.closeFrame();
-    return new MemberAndPathReader(index, blocks, journalContents);
+    return new MemberAndPathReader(index, blocks, journalContents, addressLists);
   }
 
   /** The snapshot point must come from {@link #mark} on this same object. */
   public StageSetScanner setsAt(GroupSizeHistogram.SnapshotPoint moment) {
-    return new StageSetScanner(blocks, changes, moment);
+    return new StageSetScanner(blocks, ids, addressLists, changes, moment);
   }
 
   @Override
   public void close() {
     blocks.close();
+    ids.close();
+    pieceZones.close();
+    lists.close();
+  }
+
+  /** See {@link JournalFrame#origin} and {@link UnionFind#append}. */
+  int addBlock(long high, long low, long origin) {
+    journalContents.addBlock(high, low, origin);
+    return blocks.append(high, low, count(origin));
+  }
+
+  void join(int src, int dst, long link) {
+    int srcRoot = blocks.root(src);
+    int dstRoot = blocks.root(dst);
+    if (srcRoot != dstRoot) {
+      int root = blocks.smaller(srcRoot, dstRoot);
+      journalContents.addJoin(src, dst, root, blocks.first(root), link);
+      joinSets(src, srcRoot, dst, dstRoot);
+    }
+  }
+
+  /** Adds new names to a block's set, and returns its root. */
+  int grow(int block, long names, long firstAddress, long listOffset) {
+    int root = blocks.root(block);
+    int growth = blocks.append(0, 0, names);
+    journalContents.addGrowth(names, firstAddress, listOffset);
+    journalContents.addJoin(
+        block, growth, root, blocks.first(root), LinkAddress.linkOf(firstAddress));
+    countSet(uncount(root) + names);
+    entities += names;
+    treeLinks += names;
+    blocks.join(root, block, growth, growth, joins++);
+    return root;
+  }
+
+  void countNamesOfPieces(long names, long largestPiece) {
+    entities += names;
+    treeLinks += names;
+    largest = Math.max(largest, largestPiece);
+  }
+
+  /** A piece's root has no tree link. */
+  void countPieces(int bucket, long pieces) {
+    groups[bucket] += pieces;
+    treeLinks -= pieces;
   }
 
   private void replay(JournalFrame records) {
@@ -204,24 +285,14 @@ public final class Stage implements AutoCloseable {
       admit(bundle, srcLabel, address, found);
       admit(bundle, dstLabel, LinkAddress.dstOf(address), found);
     }
-    int src = found[srcLabel];
-    int dst = found[dstLabel];
-    int srcRoot = blocks.root(src);
-    int dstRoot = blocks.root(dst);
-    if (srcRoot != dstRoot) {
-      int root = blocks.smaller(srcRoot, dstRoot);
-      journalContents.addJoin(src, dst, root, blocks.first(root), address);
-      joinSets(src, srcRoot, dst, dstRoot);
-    }
+    join(found[srcLabel], found[dstLabel], address);
     return true;
   }
 
   private void admit(Bundle bundle, int label, long address, int[] found) {
     if (found[label] == UnionFind.NONE) {
       long origin = bundle.sizes[label] == 0 ? address : -bundle.sizes[label];
-      found[label] =
-          blocks.append(bundle.labels[2 * label], bundle.labels[2 * label + 1], count(origin));
-      journalContents.addBlock(bundle.labels[2 * label], bundle.labels[2 * label + 1], origin);
+      found[label] = addBlock(bundle.labels[2 * label], bundle.labels[2 * label + 1], origin);
     }
   }
 
@@ -236,14 +307,25 @@ public final class Stage implements AutoCloseable {
   }
 
   private void joinSets(int src, int srcRoot, int dst, int dstRoot) {
-    long size = uncount(srcRoot) + uncount(dstRoot);
+    countSet(uncount(srcRoot) + uncount(dstRoot));
+    treeLinks++;
+    if (blocks.smaller(srcRoot, dstRoot) == srcRoot) {
+      absorb(srcRoot, src, dstRoot, dst);
+    } else {
+      absorb(dstRoot, dst, srcRoot, src);
+    }
+  }
+
+  private void absorb(int root, int outer, int absorbed, int inner) {
+    blocks.join(root, outer, absorbed, inner, joins++);
+    if (ids.differsFromLabel(absorbed)) {
+      ids.include(root, ids.high(absorbed), ids.low(absorbed));
+    }
+  }
+
+  private void countSet(long size) {
     groups[GroupSizeHistogram.bucket(size)]++;
     largest = Math.max(largest, size);
-    if (blocks.smaller(srcRoot, dstRoot) == srcRoot) {
-      blocks.join(srcRoot, src, dstRoot, dst, joins++);
-    } else {
-      blocks.join(dstRoot, dst, srcRoot, src, joins++);
-    }
   }
 
   /** Takes a set that is about to be joined out of the counts, and returns its size. */

@@ -10,18 +10,31 @@ public final class StageSetScanner {
   private static final int SLICE_BLOCKS = 1 << 19;
 
   private final UnionFind blocks;
+  private final SetIds ids;
+  private final AddressLists addressLists;
   private final SizeUndoLog changes;
   private final GroupSizeHistogram.SnapshotPoint moment;
 
   /** The first {@code limit} sets of those sizes, whose roots are {@code fromBlock} or after. */
   public record Search(int fromBlock, long minSize, long maxSize, int limit) {
+    public boolean isAmongPieces() {
+      return fromBlock >= StageSetPage.FIRST_PIECE;
+    }
+
     boolean admits(long size) {
       return size >= minSize && size <= maxSize;
     }
   }
 
-  StageSetScanner(UnionFind blocks, SizeUndoLog changes, GroupSizeHistogram.SnapshotPoint moment) {
+  StageSetScanner(
+      UnionFind blocks,
+      SetIds ids,
+      AddressLists addressLists,
+      SizeUndoLog changes,
+      GroupSizeHistogram.SnapshotPoint moment) {
     this.blocks = blocks;
+    this.ids = ids;
+    this.addressLists = addressLists;
     this.changes = changes;
     this.moment = moment;
   }
@@ -31,6 +44,9 @@ public final class StageSetScanner {
    * the undo log no longer reaches back to the snapshot point.
    */
   public Optional<StageSetPage> find(Search search) {
+    if (search.isAmongPieces()) {
+      return Optional.of(addressLists.findPieces(search, moment.pieceZones()));
+    }
     if (!changes.reachesBackTo(moment.changes())) {
       return Optional.empty();
     }
@@ -44,9 +60,11 @@ public final class StageSetScanner {
               ? SizeUndoLog.size(notes[note++])
               : blocks.isRoot(block) ? blocks.size(block) : 0;
       if (search.admits(size)) {
-        found.add(block, blocks.high(block), blocks.low(block), size);
+        found.add(block, blocks.label(block), ids.idAt(block, size), size);
       }
     }
-    return Optional.of(found.build(block >= moment.blocks() ? StageSetPage.END : block));
+    return Optional.of(
+        found.build(
+            block >= moment.blocks() ? StageSetPage.afterBlocks(moment.pieceZones()) : block));
   }
 }

@@ -8,6 +8,8 @@ import java.util.List;
 /**
  * What a stage holds, and what it adds to the totals of the graph.
  *
+ * @param blocks its blocks, and as many more as would fill the memory of its ids and address lists
+ * @param joins its tree links
  * @param groups what it adds to the number of groups in each bucket of a {@link
  *     GroupSizeHistogram}: it adds the sets that it made and takes away those that it joined
  */

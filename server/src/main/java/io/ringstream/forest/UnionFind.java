@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
+import io.ringstream.model.Label;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -50,6 +51,7 @@ public final class UnionFind implements StageTreeView, AutoCloseable {
   private final MemorySegment index;
   private final MemorySegment blocks;
   private int count;
+  private int labelCount;
 
   // This field only keeps the compiler from removing the reads that prefetch.
   @SuppressWarnings("UnusedVariable")
@@ -78,6 +80,11 @@ public final class UnionFind implements StageTreeView, AutoCloseable {
 
   int count() {
     return count;
+  }
+
+  /** The blocks that can be found by their labels, which growths cannot. */
+  int labelCount() {
+    return labelCount;
   }
 
   int find(long high, long low) {
@@ -151,6 +158,7 @@ public final class UnionFind implements StageTreeView, AutoCloseable {
    * Puts appended blocks into the index, a run at a time, for the reason {@link #findAll} gives.
    */
   void enterFrom(int first) {
+    labelCount += count - first;
     for (int from = first; from < count; from += WARM_AHEAD) {
       int to = Math.min(count, from + WARM_AHEAD);
       long sum = 0;
@@ -248,6 +256,10 @@ public final class UnionFind implements StageTreeView, AutoCloseable {
 
   long low(int block) {
     return blocks.get(JAVA_LONG_UNALIGNED, (long) block * BLOCK_BYTES + 8);
+  }
+
+  Label label(int block) {
+    return new Label(high(block), low(block));
   }
 
   long size(int root) {

@@ -16,6 +16,11 @@ public record Label(long high, long low) {
     return flat;
   }
 
+  /** The order in which the smallest of a group's fingerprints is its id. */
+  public static boolean isSmaller(long high, long low, long otherHigh, long otherLow) {
+    return high != otherHigh ? high < otherHigh : low < otherLow;
+  }
+
   /** Formats the label as a group's id. */
   public String text() {
     return HexFormat.of().toHexDigits(high) + HexFormat.of().toHexDigits(low);

@@ -115,7 +115,11 @@ class ForestTest {
             }
           };
 
-      new MemberAndPathReader(0, counting, (JournalIndex) field(stage, "journalContents"))
+      new MemberAndPathReader(
+              0,
+              counting,
+              (JournalIndex) field(stage, "journalContents"),
+              (AddressLists) field(stage, "addressLists"))
           .path(0, length, 1);
 
       KnownBug.showsIn(() -> assertThat(steps).hasValueLessThan(length / 10));

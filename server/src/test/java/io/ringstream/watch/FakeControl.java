@@ -186,7 +186,7 @@ final class FakeControl implements WatchLog, GroupLookup {
             .map(
                 it ->
                     forest.containsKey(it)
-                        ? new EntityLookup(forest.get(it), 1, 0, 0, 0)
+                        ? new EntityLookup(forest.get(it), forest.get(it), 1, 0, 0, 0)
                         : EntityLookup.of(it))
             .toList();
     var answer = new Groups(watermark, found);

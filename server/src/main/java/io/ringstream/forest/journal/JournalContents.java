@@ -1,5 +1,6 @@
 package io.ringstream.forest.journal;
 
+import io.ringstream.model.LinkAddress;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -31,6 +32,14 @@ public final class JournalContents extends JournalIndex {
 
   public void addBlock(long high, long low, long origin) {
     unframed.addBlock(high, low, origin);
+    if (unframed.isFull()) {
+      closeFrame();
+    }
+  }
+
+  /** The join that follows it must have the link of {@code firstAddress}. */
+  public void addGrowth(long size, long firstAddress, long listOffset) {
+    unframed.addGrowth(size, 2 * listOffset + (LinkAddress.isDst(firstAddress) ? 1 : 0));
     if (unframed.isFull()) {
       closeFrame();
     }

@@ -10,7 +10,8 @@ import java.nio.ByteOrder;
  * The blocks and joins of one frame of a journal, and their bytes.
  *
  * <pre>
- * frame contents = blocks u8 | joins u8 | the blocks | the joins
+ * frame contents = blocks u8 | joins u8, plus 128 if a mask follows | mask i64: the blocks that are growths | the blocks | the joins
+ * growth         = varint size | varint step of: 2 * the offset of its list of addresses + the end of its join's link that is its first name
  * block          = label (16 bytes) | varint: 2 * size + 1 of an earlier stage's set, or 2 * step of the entity's address
  * join           = a varint each: steps of src, dst, root, next, and the link's address
  * step           = the difference from that field's last value in the frame, zigzag encoded
@@ -22,6 +23,7 @@ import java.nio.ByteOrder;
 public final class JournalFrame {
   private static final int MAX_RECORDS = 64;
   private static final int HEADER_BYTES = 2;
+  private static final int HAS_GROWTHS = 128;
   private static final int JOIN_FIELDS = 5;
   private static final int SRC = 0;
   private static final int DST = 1;
@@ -34,6 +36,7 @@ public final class JournalFrame {
   private final long[] labels = new long[2 * MAX_RECORDS];
   private final long[] origins = new long[MAX_RECORDS];
   private final long[] joinFields = new long[JOIN_FIELDS * MAX_RECORDS];
+  private long growths;
   private int blocks;
   private int joins;
 
@@ -54,7 +57,7 @@ public final class JournalFrame {
   }
 
   static int joinsIn(ByteBuffer contents) {
-    return contents.get(1);
+    return contents.get(1) & (HAS_GROWTHS - 1);
   }
 
   public int blocks() {
@@ -80,6 +83,10 @@ public final class JournalFrame {
   /** The address of the block's entity, or minus the size of an earlier stage's set. */
   public long origin(int block) {
     return origins[block];
+  }
+
+  boolean isGrowth(int block) {
+    return (growths >>> block & 1) != 0;
   }
 
   public int src(int join) {
@@ -110,6 +117,12 @@ public final class JournalFrame {
     origins[blocks++] = origin;
   }
 
+  /** A growth has no label, and keeps its list in the place of a label's low half. */
+  void addGrowth(long size, long list) {
+    growths |= 1L << blocks;
+    addBlock(0, list, -size);
+  }
+
   void addJoin(int src, int dst, int root, int next, long address) {
     int first = JOIN_FIELDS * joins++;
     joinFields[first + SRC] = src;
@@ -123,10 +136,21 @@ public final class JournalFrame {
   ByteBuffer drainTo(byte[] scratch) {
     bytes = scratch;
     bytes[0] = (byte) blocks;
-    bytes[1] = (byte) joins;
+    bytes[1] = (byte) (growths == 0 ? joins : joins + HAS_GROWTHS);
     at = HEADER_BYTES;
+    if (growths != 0) {
+      WORDS.set(bytes, at, growths);
+      at += Long.BYTES;
+    }
     long lastEntity = 0;
+    long lastList = 0;
     for (int block = 0; block < blocks; block++) {
+      if (isGrowth(block)) {
+        putVarint(-origins[block]);
+        putVarint(zigzag(low(block) - lastList));
+        lastList = low(block);
+        continue;
+      }
       WORDS.set(bytes, at, high(block));
       WORDS.set(bytes, at + Long.BYTES, low(block));
       at += 2 * Long.BYTES;
@@ -141,6 +165,7 @@ public final class JournalFrame {
     for (int field = 0; field < JOIN_FIELDS * joins; field++) {
       putVarint(zigzag(joinFields[field] - fieldBefore(field)));
     }
+    growths = 0;
     blocks = 0;
     joins = 0;
     return ByteBuffer.wrap(bytes, 0, at);
@@ -152,8 +177,20 @@ public final class JournalFrame {
     joins = joinsIn(contents);
     bytes = contents.array();
     at = contents.arrayOffset() + HEADER_BYTES;
+    growths = 0;
+    if ((contents.get(1) & HAS_GROWTHS) != 0) {
+      growths = (long) WORDS.get(bytes, at);
+      at += Long.BYTES;
+    }
     long lastEntity = 0;
+    long lastList = 0;
     for (int block = 0; block < blocks; block++) {
+      if (isGrowth(block)) {
+        origins[block] = -getVarint();
+        lastList += unzigzag(getVarint());
+        labels[2 * block + 1] = lastList;
+        continue;
+      }
       labels[2 * block] = (long) WORDS.get(bytes, at);
       labels[2 * block + 1] = (long) WORDS.get(bytes, at + Long.BYTES);
       at += 2 * Long.BYTES;

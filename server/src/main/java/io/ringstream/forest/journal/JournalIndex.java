@@ -1,6 +1,7 @@
 package io.ringstream.forest.journal;
 
 import io.ringstream.model.Label;
+import io.ringstream.model.LinkAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -24,7 +25,7 @@ public abstract class JournalIndex {
   /** The contents of the frames from that landmark to the next. */
   public abstract List<ByteBuffer> framesAt(int landmark);
 
-  /** The address of the block's entity, or minus the size of an earlier stage's set. */
+  /** The address of the block's entity, or minus the size of its set or growth. */
   public final long origin(int block) {
     return frame.origin(seekBlock(block));
   }
@@ -32,6 +33,20 @@ public abstract class JournalIndex {
   public final Label label(int block) {
     int place = seekBlock(block);
     return new Label(frame.high(place), frame.low(place));
+  }
+
+  public final boolean isGrowth(int block) {
+    return frame.isGrowth(seekBlock(block));
+  }
+
+  /** Where the addresses of a growth's later names begin in the stage's lists. */
+  public final long listOffset(int growth) {
+    return frame.low(seekBlock(growth)) / 2;
+  }
+
+  /** The address of a growth's first name, given the link of the growth's join. */
+  public final long firstAddress(int growth, long link) {
+    return frame.low(seekBlock(growth)) % 2 == 1 ? LinkAddress.dstOf(link) : link;
   }
 
   public final JournalFrame.Join join(int number) {

@@ -1,6 +1,7 @@
 package io.ringstream.query.stages;
 
 import io.ringstream.forest.GroupMemberRange;
+import io.ringstream.forest.UnionFind;
 import io.ringstream.model.Label;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -11,7 +12,7 @@ import java.util.List;
  * page, and no node keeps anything for it.
  *
  * <pre>
- * snapshot | group (16) | size i64 | for each run: stage i32, block i32, size i64
+ * snapshot | group (16) | size i64 | for each run: stage i32, block i32, skipped (27 bits) and size (37)
  *                                 | for each tree link: -1 i32, 0 i32, address i64
  * </pre>
  */
@@ -31,7 +32,9 @@ record GroupMemberCursor(
     for (GroupMemberRange memberRange : rest) {
       switch (memberRange) {
         case GroupMemberRange.Run run ->
-            out.putInt(run.stage()).putInt(run.block()).putLong(run.size());
+            out.putInt(run.stage())
+                .putInt(run.block())
+                .putLong((long) run.skipped() << UnionFind.SIZE_BITS | run.size());
         case GroupMemberRange.TreeLink treeLink ->
             out.putInt(TREE_LINK).putInt(0).putLong(treeLink.address());
         case GroupMemberRange.Entity _, GroupMemberRange.Inherited _ ->
@@ -57,7 +60,11 @@ record GroupMemberCursor(
           .add(
               stage == TREE_LINK
                   ? new GroupMemberRange.TreeLink(number)
-                  : new GroupMemberRange.Run(stage, block, number));
+                  : new GroupMemberRange.Run(
+                      stage,
+                      block,
+                      (int) (number >>> UnionFind.SIZE_BITS),
+                      number & ((1L << UnionFind.SIZE_BITS) - 1)));
     }
     return cursor;
   }

@@ -46,7 +46,7 @@ final class GroupMemberLister {
     }
     List<GroupMemberRange> all =
         List.of(new GroupMemberRange.Run(seen.stage(), seen.first(), seen.size()));
-    return page(new GroupMemberCursor(ListingSnapshot.of(at), seen.label(), seen.size(), all));
+    return page(new GroupMemberCursor(ListingSnapshot.of(at), seen.id(), seen.size(), all));
   }
 
   CompletableFuture<Answer.Tree> next(String text, Freshness freshness) {

@@ -30,7 +30,7 @@ final class SmallGroupsQuery {
    *
    * <pre>
    * snapshot | stage i32 | block i32 | left i64 | builder i32 | its blocks i32 | its joins i32
-   * | its changes i64
+   * | its zones of pieces i32 | its changes i64
    * </pre>
    *
    * @param left by the histogram, no more groups than this are still to come
@@ -53,9 +53,10 @@ final class SmallGroupsQuery {
     }
 
     byte[] encode() {
-      var out = ByteBuffer.allocate(ListingSnapshot.BYTES + 36);
+      var out = ByteBuffer.allocate(ListingSnapshot.BYTES + 40);
       listingSnapshot.write(out).putInt(stage).putInt(block).putLong(left).putInt(builder);
-      return out.putInt(moment.blocks()).putInt(moment.joins()).putLong(moment.changes()).array();
+      out.putInt(moment.blocks()).putInt(moment.joins()).putInt(moment.pieceZones());
+      return out.putLong(moment.changes()).array();
     }
 
     static Place decode(ByteBuffer in) {
@@ -65,7 +66,8 @@ final class SmallGroupsQuery {
           in.getInt(),
           in.getLong(),
           in.getInt(),
-          new GroupSizeHistogram.SnapshotPoint(in.getInt(), in.getInt(), in.getLong()));
+          new GroupSizeHistogram.SnapshotPoint(
+              in.getInt(), in.getInt(), in.getInt(), in.getLong()));
     }
   }
 

@@ -118,7 +118,7 @@ public record StagedForestReader(LoopRpc endpoint, MetadataCache metadataCache, 
   }
 
   private static Answer.Entity entity(String name, EntityLookup seen) {
-    return new Answer.Entity(name, seen.isKnown() ? seen.label().text() : null, seen.size());
+    return new Answer.Entity(name, seen.isKnown() ? seen.id().text() : null, seen.size());
   }
 
   private static Answer.Summary summaryOf(LookupResponse seen) {

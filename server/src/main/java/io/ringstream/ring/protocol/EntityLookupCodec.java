@@ -26,7 +26,7 @@ import java.util.List;
  *
  * <pre>
  * label 2 x i64 | 0                                                  no stage has seen it yet
- * label 2 x i64 | 1 | size i64 | stage i32 | block i32 | first i32
+ * label 2 x i64 | 1 | id 2 x i64 | size i64 | stage i32 | block i32 | first i32
  * </pre>
  */
 @Retention(RetentionPolicy.RUNTIME)
@@ -36,7 +36,7 @@ import java.util.List;
 @interface EntityLookupCodec {
   /** Writes the format above. */
   final class Packer extends JsonSerializer<List<EntityLookup>> {
-    private static final int MAX_BYTES_EACH = 3 * Long.BYTES + 1 + 3 * Integer.BYTES;
+    private static final int MAX_BYTES_EACH = 5 * Long.BYTES + 1 + 3 * Integer.BYTES;
 
     @Override
     public void serialize(
@@ -48,7 +48,7 @@ import java.util.List;
         if (one.equals(EntityLookup.of(one.label()))) {
           bytes.put((byte) 0);
         } else {
-          bytes.put((byte) 1).putLong(one.size());
+          bytes.put((byte) 1).putLong(one.id().high()).putLong(one.id().low()).putLong(one.size());
           bytes.putInt(one.stage()).putInt(one.block()).putInt(one.first());
         }
       }
@@ -70,7 +70,12 @@ import java.util.List;
               bytes.get() == 0
                   ? EntityLookup.of(label)
                   : new EntityLookup(
-                      label, bytes.getLong(), bytes.getInt(), bytes.getInt(), bytes.getInt()));
+                      label,
+                      new Label(bytes.getLong(), bytes.getLong()),
+                      bytes.getLong(),
+                      bytes.getInt(),
+                      bytes.getInt(),
+                      bytes.getInt()));
         }
       } catch (BufferUnderflowException cutShort) {
         throw new IOException("the sightings are cut short", cutShort);

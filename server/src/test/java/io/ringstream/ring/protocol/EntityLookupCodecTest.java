@@ -16,7 +16,8 @@ class EntityLookupCodecTest {
   void entityLookupsArriveAsTheyLeftAndAnUnknownOneTakesSeventeenBytes() {
     var label = new Label(Long.MIN_VALUE, -7);
     var entityLookups = new ArrayList<>(Collections.nCopies(1_000, EntityLookup.of(label)));
-    entityLookups.add(500, new EntityLookup(label, 5_000_000_000L, 3, EntityLookup.NONE, 9));
+    entityLookups.add(
+        500, new EntityLookup(label, new Label(-7, 8), 5_000_000_000L, 3, EntityLookup.NONE, 9));
     var ask = new LookupRequest(entityLookups, false, Freshness.FRESH, 100);
 
     byte[] bytes = CborCodec.encode(ask);
