@@ -56,7 +56,28 @@ An independent check then found cases that 0.2.1 had handled, and whose tests th
 At first, times of modification decided whether numbers count up. That failed twice: `--resume-at` sent the lower numbers, and
 old rotations that had all been touched were sent again. Now `--newest-number` states the order, and without it the command stops
 where the files contradict logrotate's (`NumberingTest`). A plain switch would not do, since a user of logrotate who has edited
-an old file needs an answer too. If the order is not stated and every older file was touched, nothing contradicts it.
+an old file needs an answer too.
+
+If every older file was touched, nothing contradicts logrotate's order, and those files were sent again. So the order now needs
+evidence before a changed file is sent or skipped: the file with the next higher number must be known to be older, or there
+was no rotation before. The first version took a time of 0 to mean the latter. The model found needless stops at seeds 65 and 151,
+where a copy was under way before the first batch. The place now records the highest name before its file, which also shows
+that the last number of a cycle is a reused one.
+
+## Weekdays and months
+
+The alphabet ordered these names, and times of modification did where it was contradicted. That sent a changed file again, and
+could skip a missed `Tue` after `Mon`. Now names give an order only by a date in digits or by their last number. Any other
+changed file with content stops the command, unless it follows the log's first file, when nothing can be repeated.
+
+Keeping a hash of every old rotation was not built. It would spare the stop after a `touch`, but not after an edit, and
+the first start would read the whole archive. It would also tell a touched `log.1` from a new one in a cycle of unstated direction.
+
+## Copies made between runs
+
+A copy and a renamed log have the same bytes, but only the renamed log can have a late writer. Comparing the added lines with the
+log was rejected, since a late writer may write the same lines. The place now has the log's inode. If the log still has it, the
+rotation is another file, and so a copy. The inode never identifies a file, and is ignored if compression may have freed it.
 
 ## What it costs
 
@@ -75,3 +96,7 @@ of late lines in a closed file, and of the gap that a writer's hole showed after
 | An edited log or a touched rotation was sent again | `LostPlaceTest.logThatIsEditedIsNotSentAgain`, `MissedFilesTest.theOldestOfThousandsOfRotationsIsNotSentWhenItGetsANewTime` |
 | A dump was sent twice under `copytruncate` | `AlikeFilesTest.dumpIsSentOnceThoughTheLogIsCopiedAgainWhileItsCopyIsSought` |
 | A changed rotation was sent again | `AlikeFilesTest.dumpThatWasEditedIsNotSentAgain` and `dumpThatWasCompressedBeforeItsLastLineIsNotSentAgain` |
+| So was one named by a weekday or a month | `UnorderedNamesTest.changedRotationIsNotSentAgain` |
+| So were numbers that count up, if all were changed | `NumberingTest.changingEveryOldRotationDoesNotPassForLogrotatesOrder` and `changingTheLastNumberOfACycleStopsTheCommand` |
+| Lines added to a copy made between runs were sent twice | `CopiedFilesTest.whatIsAddedToACopyMadeBetweenRunsIsNoLateLine` and `whatIsAddedToAMissedCopyIsNoLateLine` |
+| Adding `--rotated` at the first stop sent the whole archive | `LostPlaceTest.namingTheRotationsLateDoesNotSendThoseFromBeforeTheFirstStart` |

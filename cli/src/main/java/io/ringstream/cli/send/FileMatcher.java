@@ -82,7 +82,20 @@ final class FileMatcher {
         only(last, findAll(last, listing.all())).orElseThrow(LostPlace::noFile);
     add(0, anchor.getKey(), anchor.getValue());
     reopenEarlier(saved.subList(0, saved.size() - 1));
-    addLater(missedAfter(anchor.getKey(), last.sinceMillis()));
+    List<Listed> missed = missedAfter(anchor.getKey(), last);
+    addLater(missed);
+    // Compression frees the inode, and a new log may have been given it.
+    if (!listing.isLog(anchor.getKey()) && !anchor.getKey().isCompressed()) {
+      markIfCopies(List.of(anchor.getKey()), last);
+      markIfCopies(missed, last);
+    }
+  }
+
+  /** If the log is still the file of that place, these rotations were not made by renaming it. */
+  private void markIfCopies(List<Listed> names, Place original) {
+    if (listing.log().filter(it -> it.inode().equals(original.inode())).isPresent()) {
+      names.forEach(it -> Objects.requireNonNull(matched.get(it)).markAsCopyOf(original));
+    }
   }
 
   /** Goes on where the user has said. */
@@ -96,9 +109,25 @@ final class FileMatcher {
     }
     files.clear();
     matched.clear();
-    List<Listed> all = listing.rotations();
-    addLater(all.subList(listing.all().indexOf(first), all.size()));
+    addLater(listing.isLog(first) ? List.of() : rotationsFrom(first, saved.getLast()));
     point.moveTo(files.getFirst(), saved.getLast());
+  }
+
+  private List<Listed> rotationsFrom(Listed first, Place last) throws LostPlace {
+    List<Listed> doubtful =
+        outsideSeriesOf(
+            first, unmatchedSince(Math.min(first.modifiedMillis(), last.sinceMillis())));
+    if (!doubtful.isEmpty()) {
+      throw LostPlace.unknownSuccessors(first.path(), doubtful.stream().map(Listed::path).toList());
+    }
+    var found = new ArrayList<>(namedAfter(first));
+    found.removeIf(it -> !rotations.isSameSeries(first, it));
+    found.addFirst(first);
+    return found;
+  }
+
+  private List<Listed> outsideSeriesOf(Listed rotation, List<Listed> names) {
+    return names.stream().filter(it -> !rotations.isSameSeries(rotation, it)).toList();
   }
 
   private List<Listed> modifiedOutOfOrderWith(Listed rotation) {
@@ -128,11 +157,15 @@ final class FileMatcher {
     }
     add(0, name, anchor.get());
     reopenEarlier(saved.subList(0, saved.size() - 1));
-    if (olderButNamedAfter(name, last.sinceMillis()).isEmpty()) {
+    List<Listed> doubtful = ofUnknownAge(name, last);
+    if (doubtful.isEmpty() && olderButNamedAfter(name, last.sinceMillis()).isEmpty()) {
       return false;
     }
     var missed = new ArrayList<>(unmatchedSince(last.sinceMillis()));
-    missed.removeAll(ofUnknownAge(name, last.sinceMillis()));
+    missed.removeAll(doubtful);
+    for (Listed skipped : outsideSeriesOf(name, doubtful)) {
+      warnings.add(skipped.path() + " is skipped. If it is new, send it without --follow.");
+    }
     missed.sort(BY_TIME);
     addLater(missed);
     return true;
@@ -160,7 +193,7 @@ final class FileMatcher {
     }
     List<Listed> missed;
     if (found.isPresent()) {
-      missed = missedAfter(found.get(), sinceMillis);
+      missed = missedAfter(found.get(), last.place());
     } else {
       missed = unmatchedSince(sinceMillis);
       // With no known file after it, the anchor may be among these, as someone has edited it.
@@ -175,13 +208,15 @@ final class FileMatcher {
     if (anchor == null) {
       keepStart(held.getFirst().place());
     }
+    markIfCopies(missed, last.place());
   }
 
   /** Until there is an anchor, only the first start's time tells old rotations from new ones. */
   private void keepStart(Place start) throws IOException {
     if (!files.isEmpty() && files.getFirst().offset() == 0) {
       long sinceMillis = Math.min(start.sinceMillis(), System.currentTimeMillis());
-      files.getFirst().resumeAt(Place.atStart(sinceMillis));
+      LogFile first = files.getFirst();
+      first.resumeAt(Place.atStart(sinceMillis, first.place().highestName()));
     }
   }
 
@@ -246,7 +281,7 @@ final class FileMatcher {
       add(at, name, copy);
       copy.standInFor(anchor);
       if (!listing.isLog(name) && !anchor.isIntact()) {
-        copy.markAsCopy();
+        copy.markAsCopyOf(place);
       }
     }
     return Optional.of(name);
@@ -309,45 +344,46 @@ final class FileMatcher {
     return Objects.requireNonNull(matched.inverse().get(file));
   }
 
-  /**
-   * The rotations after the anchor, by their names. If one of those is known to be older, the names
-   * do not give the order, as with weekdays. The times of modification do then.
-   */
-  private List<Listed> missedAfter(Listed anchor, long sinceMillis) throws LostPlace {
+  /** The rotations that are newer than the anchor. It throws unless the files show which. */
+  private List<Listed> missedAfter(Listed anchor, Place last) throws IOException, LostPlace {
+    long sinceMillis = last.sinceMillis();
     if (listing.isLog(anchor)) {
       return List.of();
     }
     List<Listed> all = listing.rotations();
     List<Listed> before = all.subList(0, all.indexOf(anchor));
-    List<Listed> after = namedAfter(anchor);
     var missed = new ArrayList<>(unmatchedSince(sinceMillis));
     List<Listed> older = olderButNamedAfter(anchor, sinceMillis);
     requireStatedOrder(anchor, older);
-    var doubtful = new ArrayList<>(ofUnknownAge(anchor, sinceMillis));
+    var doubtful = new ArrayList<>(ofUnknownAge(anchor, last));
     missed.removeAll(doubtful);
     doubtful.removeAll(lastMatched);
     if (!doubtful.isEmpty()) {
       throw LostPlace.unknownAge(doubtful.stream().map(Listed::path).toList(), anchor.path());
     }
-    boolean isInOrder = older.isEmpty();
-    // A time of 0 says that there was no rotation before this file, so none can be older.
-    if (!isInOrder || sinceMillis == 0) {
+    List<Listed> higher = rotations.numberedLike(anchor, before);
+    if (Objects.requireNonNull(matched.get(anchor)).place().highestName().isEmpty()) {
+      // There was no rotation before this file, so the lower numbers cannot be older.
       requireStatedOrder(anchor, missed.stream().filter(before::contains).toList());
-      if (!after.containsAll(missed) || !isInOrder) {
-        missed.sort(BY_TIME);
+    } else if (higher.isEmpty() || !isOlder(higher.getLast(), anchor, sinceMillis)) {
+      // Only an older file with the next number bears out logrotate's order.
+      requireStatedOrder(anchor, missed);
+    }
+    if (older.stream().noneMatch(it -> rotations.isSameSeries(anchor, it))) {
+      if (namedAfter(anchor).isEmpty()
+          && !before.isEmpty()
+          && missed.containsAll(before)
+          && rotations.isSameSeries(anchor, before.getLast())
+          && before.getLast().modifiedMillis() > anchor.modifiedMillis()) {
+        warnings.add(
+            "%s has changed, but is not sent, because its name makes it older than %s. If it is newer, send it and any like it without --follow."
+                .formatted(before.getLast().path(), anchor.path()));
       }
-      return missed;
+      missed.removeIf(it -> before.contains(it) && rotations.isSameSeries(anchor, it));
     }
-    if (after.isEmpty()
-        && !before.isEmpty()
-        && missed.containsAll(before)
-        && before.getLast().modifiedMillis() > anchor.modifiedMillis()) {
-      requireStatedOrder(anchor, before);
-      warnings.add(
-          "%s has changed, but is not sent, because its name makes it older than %s. If it is newer, send it and any like it without --follow."
-              .formatted(before.getLast().path(), anchor.path()));
+    if (!older.isEmpty() || !outsideSeriesOf(anchor, missed).isEmpty()) {
+      missed.sort(BY_TIME);
     }
-    missed.retainAll(after);
     return missed;
   }
 
@@ -357,29 +393,45 @@ final class FileMatcher {
   }
 
   private List<Listed> olderButNamedAfter(Listed anchor, long sinceMillis) {
-    int anchorAt = files.indexOf(matched.get(anchor));
-    return namedAfter(anchor).stream()
-        .filter(
-            it ->
-                matched.containsKey(it)
-                    ? files.indexOf(matched.get(it)) < anchorAt
-                    : it.modifiedMillis() < sinceMillis)
-        .toList();
+    return namedAfter(anchor).stream().filter(it -> isOlder(it, anchor, sinceMillis)).toList();
+  }
+
+  private boolean isOlder(Listed name, Listed anchor, long sinceMillis) {
+    return matched.containsKey(name)
+        ? files.indexOf(matched.get(name)) < files.indexOf(matched.get(anchor))
+        : name.modifiedMillis() < sinceMillis;
   }
 
   /** Changed files among the old ones. Each was edited, or is new and has taken an old name. */
-  private List<Listed> ofUnknownAge(Listed anchor, long sinceMillis) {
-    List<String> oldSeries =
-        olderButNamedAfter(anchor, sinceMillis).stream().map(Listed::series).distinct().toList();
-    List<Listed> changed = unmatchedSince(sinceMillis);
+  private List<Listed> ofUnknownAge(Listed anchor, Place last) throws IOException {
+    boolean isCycle =
+        olderButNamedAfter(anchor, last.sinceMillis()).stream()
+            .anyMatch(it -> rotations.isSameSeries(anchor, it));
+    List<Listed> changed = unmatchedSince(last.sinceMillis());
     List<Listed> after = namedAfter(anchor);
     List<Listed> reusable =
         rotations.numbering() == Numbering.HIGHEST_IS_NEWEST
             ? rotations.numberedLike(anchor, changed)
             : List.of();
-    return changed.stream()
-        .filter(it -> after.contains(it) ? oldSeries.contains(it.series()) : reusable.contains(it))
-        .toList();
+    var found = new ArrayList<Listed>();
+    for (Listed name : changed) {
+      boolean mayBeOld;
+      if (!rotations.isSameSeries(anchor, name)) {
+        // Nothing was sent before a log's first file, and an empty file has nothing to repeat.
+        mayBeOld =
+            (last.sinceMillis() > 0 || BY_TIME.compare(name, anchor) < 0)
+                && openIf(name, it -> it.peek(1).length == 0).isEmpty();
+      } else if (after.contains(name)) {
+        boolean wasTaken = rotations.highestName(List.of(name)).compareTo(last.highestName()) <= 0;
+        mayBeOld = isCycle || (wasTaken && reusable.contains(name));
+      } else {
+        mayBeOld = reusable.contains(name);
+      }
+      if (mayBeOld) {
+        found.add(name);
+      }
+    }
+    return found;
   }
 
   /** Adds those rotations and the log. */
@@ -390,11 +442,15 @@ final class FileMatcher {
     var later = new ArrayList<>(missed);
     listing.log().ifPresent(later::add);
     int end = files.size();
+    var earlier = new ArrayList<>(listing.rotations());
     long sinceMillis = System.currentTimeMillis();
     if (listing.endsWithCopyOfLog() && missed.contains(listing.rotations().getLast())) {
       // The log may have grown since it was copied.
-      sinceMillis = Math.min(sinceMillis, listing.rotations().getLast().modifiedMillis());
+      sinceMillis = Math.min(sinceMillis, earlier.removeLast().modifiedMillis());
     }
+    String highestBeforeLog = rotations.highestName(earlier);
+    earlier.removeAll(missed);
+    String highestEarlier = rotations.highestName(earlier);
     for (Listed name : later.reversed()) {
       sinceMillis = Math.min(sinceMillis, name.modifiedMillis());
       LogFile file = matched.get(name);
@@ -406,7 +462,8 @@ final class FileMatcher {
       try {
         file = rotations.open(name);
         opened.add(file);
-        file.resumeAt(Place.atStart(sinceMillis));
+        file.resumeAt(
+            Place.atStart(sinceMillis, listing.isLog(name) ? highestBeforeLog : highestEarlier));
       } catch (IOException failure) {
         throw LostPlace.unreadable(name.path(), failure);
       }

@@ -133,7 +133,7 @@ final class LogFile implements AutoCloseable {
       return false;
     }
     taken = hash;
-    place = saved.movedTo(found, saved.line(), saved.context());
+    place = saved.movedTo(found, saved.line(), saved.context()).inFile(listed.inode());
     return true;
   }
 
@@ -179,8 +179,8 @@ final class LogFile implements AutoCloseable {
     resumeInCopy(original.place.withCopy(hash(Long.MAX_VALUE).fingerprint()));
   }
 
-  void markAsCopy() {
-    place = place.inCopy();
+  void markAsCopyOf(Place original) {
+    place = place.inCopyOf(original.inode());
   }
 
   /** A later file is being sent. What is added to a copy from now on was copied from that one. */

@@ -44,6 +44,14 @@ final class LostPlace extends Exception {
             .formatted(named(changed), anchor));
   }
 
+  static LostPlace unknownSuccessors(Path first, List<Path> others) {
+    return new LostPlace(
+        """
+        the names of the rotations do not show whether these files are newer than %s: %s. \
+        Send what is missing from the rotations without --follow. Then start once with --resume-at and the log itself."""
+            .formatted(first, named(others)));
+  }
+
   static LostPlace unknownOrder(Path one, Path other) {
     return new LostPlace(
         """

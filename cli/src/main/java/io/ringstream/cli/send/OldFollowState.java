@@ -23,6 +23,9 @@ record OldFollowState(
   static final int VERSION = 1;
   private static final int TAIL_BYTES = 1024;
 
+  /** 0.2.1 did not record the names of the older rotations, but there may have been some. */
+  private static final String LOWEST_NAME = " ";
+
   /**
    * @param bornMillis no file that was still to be sent was last modified before this
    * @param ends where the files ended that had been finished and closed
@@ -74,6 +77,6 @@ record OldFollowState(
 
   private Place placeAt(Samples sent, long sinceMillis) {
     var context = new Place.Context(layout, header, mayBeginMidLine);
-    return Place.atStart(sinceMillis).movedTo(sent.convert(), line, context);
+    return Place.atStart(sinceMillis, LOWEST_NAME).movedTo(sent.convert(), line, context);
   }
 }

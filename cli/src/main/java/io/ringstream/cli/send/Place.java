@@ -1,5 +1,7 @@
 package io.ringstream.cli.send;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.ringstream.ingest.format.BodyFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param sinceMillis every later file of the log was last modified at this time or after it
  * @param line the number of the next line
  * @param isCopy whether this is known to be the copy of an emptied log, which no writer has open
+ * @param inode of the file that the writer had open, which for a copy is the log; or empty
+ * @param highestName see {@link Rotations#highestName}, of the rotations before this file
  */
 record Place(
     Fingerprint sent,
@@ -18,7 +22,9 @@ record Place(
     long sinceMillis,
     long line,
     Context context,
-    boolean isCopy) {
+    boolean isCopy,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) String inode,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) String highestName) {
   /** A log keeps its format through rotations. Each of Zeek's files may be JSON or not. */
   record Layout(BodyFormat format, boolean json) {}
 
@@ -34,8 +40,19 @@ record Place(
   }
 
   static Place atStart(long sinceMillis) {
+    return atStart(sinceMillis, "");
+  }
+
+  static Place atStart(long sinceMillis, String highestName) {
     return new Place(
-        Fingerprint.NOTHING, Fingerprint.NOTHING, sinceMillis, 1, Context.UNKNOWN, false);
+        Fingerprint.NOTHING,
+        Fingerprint.NOTHING,
+        sinceMillis,
+        1,
+        Context.UNKNOWN,
+        false,
+        "",
+        highestName);
   }
 
   boolean hasSentAny() {
@@ -43,14 +60,20 @@ record Place(
   }
 
   Place movedTo(Fingerprint nowSent, long nextLine, Context nowContext) {
-    return new Place(nowSent, copy, sinceMillis, nextLine, nowContext, isCopy);
+    return new Place(nowSent, copy, sinceMillis, nextLine, nowContext, isCopy, inode, highestName);
   }
 
   Place withCopy(Fingerprint whole) {
-    return new Place(sent, whole, sinceMillis, line, context, isCopy);
+    return new Place(sent, whole, sinceMillis, line, context, isCopy, inode, highestName);
   }
 
-  Place inCopy() {
-    return new Place(sent, copy, sinceMillis, line, context, true);
+  Place inCopyOf(String logInode) {
+    return new Place(sent, copy, sinceMillis, line, context, true, logInode, highestName);
+  }
+
+  Place inFile(String ownInode) {
+    return isCopy
+        ? this
+        : new Place(sent, copy, sinceMillis, line, context, false, ownInode, highestName);
   }
 }

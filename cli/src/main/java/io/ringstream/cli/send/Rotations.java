@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
@@ -47,11 +48,6 @@ class Rotations {
     boolean isSameFile(Listed other) {
       return path.equals(other.path) && inode.equals(other.inode);
     }
-
-    /** The name without its numbers, which the files of one series share. */
-    String series() {
-      return NUMBER.matcher(withoutCompression(path).toString()).replaceAll("0");
-    }
   }
 
   Rotations(Path log, @Nullable Path glob) {
@@ -77,10 +73,36 @@ class Rotations {
    * Those of the files whose names differ from that rotation's only in a number that is no date.
    */
   List<Listed> numberedLike(Listed rotation, List<Listed> files) {
-    String series = rotation.series();
     return isDated(rotation.path())
         ? List.of()
-        : files.stream().filter(it -> it.series().equals(series) && !isDated(it.path())).toList();
+        : files.stream().filter(it -> isSameSeries(rotation, it) && !isDated(it.path())).toList();
+  }
+
+  /** Names give an order only within a series. Weekdays and the names of months give none. */
+  boolean isSameSeries(Listed one, Listed other) {
+    return series(one).equals(series(other));
+  }
+
+  /** The name up to its date, or else without its last number. */
+  String series(Listed rotation) {
+    String name = plainName(rotation);
+    Matcher date = DATED.matcher(name);
+    String rest =
+        date.find() ? name.substring(0, date.start()) : name.replaceFirst("\\d+(?=\\D*$)", "");
+    return rest.replaceAll("[._-]", "");
+  }
+
+  /** The highest of these names, in a form that can be compared with another such result. */
+  String highestName(List<Listed> files) {
+    return files.stream()
+        .filter(it -> !isDated(it.path()))
+        .map(it -> sortKey(plainName(it)))
+        .max(Comparator.naturalOrder())
+        .orElse("");
+  }
+
+  private String plainName(Listed rotation) {
+    return nameBelow(root(), withoutCompression(rotation.path()));
   }
 
   /** The file that has the log's name now, if any. */

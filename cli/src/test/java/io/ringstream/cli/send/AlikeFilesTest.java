@@ -2,6 +2,7 @@ package io.ringstream.cli.send;
 
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import java.io.IOException;
@@ -70,7 +71,10 @@ class AlikeFilesTest extends FollowedLogFixture {
     compress(dir.resolve("dump.3"));
     stamp(dir.resolve("dump.3.gz"));
     stamp(dir.resolve("dump.4.gz"));
+    restart();
+    assertThatThrownBy(this::read).hasMessageContaining("--newest-number");
 
+    numbering = Numbering.LOWEST_IS_NEWEST;
     restart();
 
     assertThat(read()).hasSize(2001).contains("c d");

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lines that are both in the log and in a copy of it are sent once. */
 class CopiedFilesTest extends FollowedLogFixture {
@@ -42,6 +44,54 @@ class CopiedFilesTest extends FollowedLogFixture {
     assertThat(read()).isEmpty();
     restart();
     assertThat(read()).isEmpty();
+  }
+
+  @Test
+  void whatIsAddedToACopyMadeBetweenRunsIsNoLateLine() throws IOException {
+    write("a b\n");
+    read();
+    copyAndEmpty("log.1");
+    write("c d\n");
+    restart();
+    read();
+    append("log.1", "c d\n");
+
+    assertThat(read()).isEmpty();
+    restart();
+    assertThat(read()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatIsAddedToAMissedCopyIsNoLateLine(boolean restarts) throws IOException {
+    write("a b\n");
+    read();
+    copyAndEmpty("log.2");
+    write("c d\n");
+    copyAndEmpty("log.1");
+    write("e f\n");
+    if (restarts) {
+      restart();
+    }
+    assertThat(read()).containsExactly("c d", "e f");
+
+    append("log.1", "e f\n");
+
+    assertThat(read()).isEmpty();
+  }
+
+  @Test
+  void lateLineInAFileRenamedBetweenRunsIsSentThoughTheLogHasTheSame() throws IOException {
+    write("a b\n");
+    read();
+    rename("log.1");
+    write("c d\n");
+    restart();
+    read();
+
+    append("log.1", "c d\n");
+
+    assertThat(read()).containsExactly("c d");
   }
 
   @Test

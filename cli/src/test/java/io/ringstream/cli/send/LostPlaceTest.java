@@ -61,6 +61,22 @@ class LostPlaceTest extends FollowedLogFixture {
   }
 
   @Test
+  void namingTheRotationsLateDoesNotSendThoseFromBeforeTheFirstStart() throws IOException {
+    append("old-20251231", "before start\n");
+    follow("log");
+    write("a b\n");
+    read();
+    rename("old-20260101");
+    write("c d\n");
+    assertStops("--rotated");
+
+    glob = dir.resolve("old-*");
+    restart();
+
+    assertThat(read()).containsExactly("c d");
+  }
+
+  @Test
   void deletedLogIsSentToItsEndBeforeTheCommandStops() throws IOException {
     write("a b\n");
     read();

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NumberingTest extends FollowedLogFixture {
   @ParameterizedTest
@@ -50,6 +52,58 @@ class NumberingTest extends FollowedLogFixture {
     restart();
 
     assertThat(read()).containsExactly("c d");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changingEveryOldRotationDoesNotPassForLogrotatesOrder(boolean missesOne) throws IOException {
+    rotateUpwards();
+    write("c d\n");
+    if (missesOne) {
+      rename("up.3");
+    }
+    stamp(dir.resolve("up.1"));
+    assertThatThrownBy(this::read).hasMessageContaining("--newest-number");
+    restart();
+    assertThatThrownBy(this::read).hasMessageContaining("--newest-number");
+
+    numbering = Numbering.HIGHEST_IS_NEWEST;
+    restartAt("up.2");
+
+    assertThat(read()).containsExactly("c d");
+  }
+
+  @Test
+  void changingTheLastNumberOfACycleStopsTheCommand() throws IOException {
+    numbering = Numbering.HIGHEST_IS_NEWEST;
+    append("up.3", "last cycle\n");
+    rotateUpwards();
+    stamp(dir.resolve("up.3"));
+    write("c d\n");
+    restart();
+    assertThatThrownBy(this::read).hasMessageContainingAll("up.3", "--resume-at");
+
+    restartAt("up.2");
+
+    assertThat(read()).containsExactly("c d");
+  }
+
+  @Test
+  void missedFileInACycleIsNotTakenForAnOldOneOfLogrotate() throws IOException {
+    for (int number = 1; number <= 3; number++) {
+      append("up." + number, "before " + number + "\n");
+    }
+    follow("up");
+    write("a b\n");
+    read();
+    Files.delete(dir.resolve("up.1"));
+    rename("up.1");
+    write("c d\n");
+    Files.delete(dir.resolve("up.2"));
+    rename("up.2");
+    restart();
+
+    assertThatThrownBy(this::read).hasMessageContaining("--newest-number");
   }
 
   private void rotateUpwards() throws IOException {
