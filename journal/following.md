@@ -62,7 +62,8 @@ If every older file was touched, nothing contradicts logrotate's order, and thos
 evidence before a changed file is sent or skipped: the file with the next higher number must be known to be older, or there
 was no rotation before. The first version took a time of 0 to mean the latter. The model found needless stops at seeds 65 and 151,
 where a copy was under way before the first batch. The place now records the highest name before its file, which also shows
-that the last number of a cycle is a reused one.
+that the last number of a cycle is a reused one. It also records the time of the previous rotation, since in a cycle that counts up
+the next higher number is old too, but older than that.
 
 ## Weekdays and months
 
@@ -71,7 +72,7 @@ could skip a missed `Tue` after `Mon`. Now names give an order only by a date in
 changed file with content stops the command, unless it follows the log's first file, when nothing can be repeated.
 
 Keeping a hash of every old rotation was not built. It would spare the stop after a `touch`, but not after an edit, and
-the first start would read the whole archive. It would also tell a touched `log.1` from a new one in a cycle of unstated direction.
+the first start would read the whole archive.
 
 ## Copies made between runs
 

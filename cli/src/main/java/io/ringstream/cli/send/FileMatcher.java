@@ -216,7 +216,8 @@ final class FileMatcher {
     if (!files.isEmpty() && files.getFirst().offset() == 0) {
       long sinceMillis = Math.min(start.sinceMillis(), System.currentTimeMillis());
       LogFile first = files.getFirst();
-      first.resumeAt(Place.atStart(sinceMillis, first.place().highestName()));
+      first.resumeAt(
+          Place.atStart(sinceMillis, first.place().highestName(), first.place().previousMillis()));
     }
   }
 
@@ -362,11 +363,14 @@ final class FileMatcher {
       throw LostPlace.unknownAge(doubtful.stream().map(Listed::path).toList(), anchor.path());
     }
     List<Listed> higher = rotations.numberedLike(anchor, before);
-    if (Objects.requireNonNull(matched.get(anchor)).place().highestName().isEmpty()) {
+    Place own = Objects.requireNonNull(matched.get(anchor)).place();
+    if (own.highestName().isEmpty()) {
       // There was no rotation before this file, so the lower numbers cannot be older.
       requireStatedOrder(anchor, missed.stream().filter(before::contains).toList());
-    } else if (higher.isEmpty() || !isOlder(higher.getLast(), anchor, sinceMillis)) {
-      // Only an older file with the next number bears out logrotate's order.
+    } else if (higher.isEmpty()
+        || higher.getLast().modifiedMillis() < own.previousMillis()
+        || !isOlder(higher.getLast(), anchor, sinceMillis)) {
+      // Only the previous file under the next number bears out logrotate's order.
       requireStatedOrder(anchor, missed);
     }
     if (older.stream().noneMatch(it -> rotations.isSameSeries(anchor, it))) {
@@ -463,12 +467,25 @@ final class FileMatcher {
         file = rotations.open(name);
         opened.add(file);
         file.resumeAt(
-            Place.atStart(sinceMillis, listing.isLog(name) ? highestBeforeLog : highestEarlier));
+            Place.atStart(
+                sinceMillis,
+                listing.isLog(name) ? highestBeforeLog : highestEarlier,
+                previousMillis(name)));
       } catch (IOException failure) {
         throw LostPlace.unreadable(name.path(), failure);
       }
       add(end, name, file);
     }
+  }
+
+  /** In whole seconds, since compression may keep no more of a file's time. */
+  private long previousMillis(Listed name) {
+    int at = listing.all().indexOf(name);
+    int count = listing.isLog(name) && listing.endsWithCopyOfLog() ? 2 : 1;
+    return listing.all().subList(Math.max(0, at - count), at).stream()
+        .mapToLong(it -> it.modifiedMillis() / 1000 * 1000)
+        .min()
+        .orElse(0);
   }
 
   private void add(int at, Listed name, LogFile file) throws LostPlace {

@@ -77,6 +77,6 @@ record OldFollowState(
 
   private Place placeAt(Samples sent, long sinceMillis) {
     var context = new Place.Context(layout, header, mayBeginMidLine);
-    return Place.atStart(sinceMillis, LOWEST_NAME).movedTo(sent.convert(), line, context);
+    return Place.atStart(sinceMillis, LOWEST_NAME, 0).movedTo(sent.convert(), line, context);
   }
 }

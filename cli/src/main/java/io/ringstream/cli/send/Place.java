@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param isCopy whether this is known to be the copy of an emptied log, which no writer has open
  * @param inode of the file that the writer had open, which for a copy is the log; or empty
  * @param highestName see {@link Rotations#highestName}, of the rotations before this file
+ * @param previousMillis the rotation just before this file was last modified then or later
  */
 record Place(
     Fingerprint sent,
@@ -24,7 +25,8 @@ record Place(
     Context context,
     boolean isCopy,
     @JsonSetter(nulls = Nulls.AS_EMPTY) String inode,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) String highestName) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) String highestName,
+    long previousMillis) {
   /** A log keeps its format through rotations. Each of Zeek's files may be JSON or not. */
   record Layout(BodyFormat format, boolean json) {}
 
@@ -40,10 +42,10 @@ record Place(
   }
 
   static Place atStart(long sinceMillis) {
-    return atStart(sinceMillis, "");
+    return atStart(sinceMillis, "", 0);
   }
 
-  static Place atStart(long sinceMillis, String highestName) {
+  static Place atStart(long sinceMillis, String highestName, long previousMillis) {
     return new Place(
         Fingerprint.NOTHING,
         Fingerprint.NOTHING,
@@ -52,7 +54,8 @@ record Place(
         Context.UNKNOWN,
         false,
         "",
-        highestName);
+        highestName,
+        previousMillis);
   }
 
   boolean hasSentAny() {
@@ -60,20 +63,32 @@ record Place(
   }
 
   Place movedTo(Fingerprint nowSent, long nextLine, Context nowContext) {
-    return new Place(nowSent, copy, sinceMillis, nextLine, nowContext, isCopy, inode, highestName);
+    return new Place(
+        nowSent,
+        copy,
+        sinceMillis,
+        nextLine,
+        nowContext,
+        isCopy,
+        inode,
+        highestName,
+        previousMillis);
   }
 
   Place withCopy(Fingerprint whole) {
-    return new Place(sent, whole, sinceMillis, line, context, isCopy, inode, highestName);
+    return new Place(
+        sent, whole, sinceMillis, line, context, isCopy, inode, highestName, previousMillis);
   }
 
   Place inCopyOf(String logInode) {
-    return new Place(sent, copy, sinceMillis, line, context, true, logInode, highestName);
+    return new Place(
+        sent, copy, sinceMillis, line, context, true, logInode, highestName, previousMillis);
   }
 
   Place inFile(String ownInode) {
     return isCopy
         ? this
-        : new Place(sent, copy, sinceMillis, line, context, false, ownInode, highestName);
+        : new Place(
+            sent, copy, sinceMillis, line, context, false, ownInode, highestName, previousMillis);
   }
 }

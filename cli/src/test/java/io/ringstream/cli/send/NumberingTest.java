@@ -89,6 +89,31 @@ class NumberingTest extends FollowedLogFixture {
   }
 
   @Test
+  void changingTheLowerNumbersOfACycleDoesNotPassForLogrotatesOrder() throws IOException {
+    append("up.3", "last cycle\n");
+    rotateUpwards();
+    stamp(dir.resolve("up.1"));
+    restart();
+
+    assertThatThrownBy(this::read).hasMessageContaining("--newest-number");
+  }
+
+  @Test
+  void filesMissedAmongOldOnesOfLogrotateNeedNoOption() throws IOException {
+    append("down.1", "before start\n");
+    follow("down");
+    write("a b\n");
+    read();
+    Files.move(dir.resolve("down.1"), dir.resolve("down.3"));
+    rename("down.2");
+    write("c d\n");
+    rename("down.1");
+    restart();
+
+    assertThat(read()).containsExactly("c d");
+  }
+
+  @Test
   void missedFileInACycleIsNotTakenForAnOldOneOfLogrotate() throws IOException {
     for (int number = 1; number <= 3; number++) {
       append("up." + number, "before " + number + "\n");
