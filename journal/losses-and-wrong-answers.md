@@ -78,7 +78,7 @@ These came later, and the check above did not cover them.
 
 - The four cases of `send --follow` have tests again, with their old workloads. Two now expect the command to stop and ask, where 0.2.1 went on or warned. `FollowModelTest` has the stricter rule.
 - `--newest-number` states which way rotations count, and files that contradict logrotate's order stop the command (`NumberingTest`). Ten tests now state their order.
-  Without the option, numbers that count up are still repeated if every older rotation was changed. The README lists that.
+  Without the option, numbers that count up were still repeated if every older rotation was changed. [That now stops the command too](following.md#the-order-of-numbers).
 - A missed rotation that alone went to an unknown name is listed as a limit. Its argument was read by a model other than its author: nothing records that the file ever had the log's name.
 - Links with the same time and arrival are no longer listed among the cases that no system can tell apart.
 - A cancel that gets 404 [now stops a held order](revisions.md#the-details), and a cut that states no time [is refused after a gap](confirming-the-time.md#cuts-that-state-no-time).
