@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * forest/G/P/epoch-L.F-T.KIND     its provisional files, which ring epoch L wrote
  * stages/G-S.journal              the journal of stage S, while the stage is in the ring
  * stages/G-L-S.export/            the files that the host of stage S wrote in ring epoch L
+ * build/G/                        the outputs of the tasks that build the base of generation G
  * </pre>
  */
 public record ForestFolders(Path data) {
@@ -28,6 +29,10 @@ public record ForestFolders(Path data) {
 
   public Path generation(long generation) {
     return forest().resolve(Long.toString(generation));
+  }
+
+  public Path build() {
+    return data.resolve("build");
   }
 
   public Path stages() {

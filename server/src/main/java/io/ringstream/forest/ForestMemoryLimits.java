@@ -7,4 +7,9 @@ package io.ringstream.forest;
  * @param feedLabels how many labels a shard reads and resolves for one request
  */
 public record ForestMemoryLimits(
-    int stageCapacity, long filterCacheBytes, long labelCacheBytes, int feedLabels) {}
+    int stageCapacity, long filterCacheBytes, long labelCacheBytes, int feedLabels) {
+  /** A bulk build borrows the caches of its generation, which are empty until the base is ready. */
+  public long buildBytes() {
+    return filterCacheBytes + labelCacheBytes;
+  }
+}

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 
@@ -29,10 +30,23 @@ public final class ChecksummedFile {
 
   /** Replaces the file durably and all at once. {@code magic} says what kind of file it is. */
   public static void write(Path file, int magic, byte[] payload) {
+    DurableFiles.write(file, framed(magic, payload));
+  }
+
+  /** For a file that can be made again: a crash may leave it damaged. */
+  public static void writeUnsynced(Path file, int magic, byte[] payload) {
+    try {
+      Files.write(file, framed(magic, payload));
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot write " + file, e);
+    }
+  }
+
+  private static byte[] framed(int magic, byte[] payload) {
     ByteBuffer bytes = ByteBuffer.allocate(OVERHEAD_BYTES + payload.length);
     bytes.putInt(magic).putInt(VERSION).put(payload);
     bytes.putInt(FileIo.checksum(bytes, 0, bytes.position()));
-    DurableFiles.write(file, bytes.array());
+    return bytes.array();
   }
 
   /**

@@ -9,12 +9,13 @@ import java.util.function.Function;
  * @param main decisions and bookkeeping, none of it long
  * @param ring this node's stages, and the head if it has it
  * @param feed reading fresh links for the ring, and links for answers
- * @param scan reading history, for rebuilds and dry runs
+ * @param scan reading history, for a ring that catches up, a build's shuffle and dry runs
  * @param directory fetching, merging and scrubbing the files of the forest
  * @param maintenance whatever waits for the disk
  * @param query questions about the stored links
  * @param index building the index of the links
  * @param compiler checking the predicates that clients send
+ * @param build the tasks of a bulk build
  */
 public record EventLoops(
     EventLoop main,
@@ -25,7 +26,8 @@ public record EventLoops(
     EventLoop maintenance,
     EventLoop query,
     EventLoop index,
-    EventLoop compiler) {
+    EventLoop compiler,
+    EventLoop build) {
   static final String RING = "ring";
   static final String FEED = "feed";
   static final String SCAN = "scan";
@@ -33,6 +35,7 @@ public record EventLoops(
   static final String QUERY = "query";
   static final String INDEX = "index";
   static final String COMPILER = "compiler";
+  static final String BUILD = "build";
 
   public static EventLoops named(Function<String, EventLoop> newLoop) {
     return new EventLoops(
@@ -44,10 +47,11 @@ public record EventLoops(
         newLoop.apply("upkeep"),
         newLoop.apply(QUERY),
         newLoop.apply(INDEX),
-        newLoop.apply(COMPILER));
+        newLoop.apply(COMPILER),
+        newLoop.apply(BUILD));
   }
 
   public List<EventLoop> besidesMain() {
-    return List.of(ring, feed, scan, directory, maintenance, query, index, compiler);
+    return List.of(ring, feed, scan, directory, maintenance, query, index, compiler, build);
   }
 }

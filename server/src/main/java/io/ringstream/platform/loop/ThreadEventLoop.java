@@ -29,7 +29,8 @@ public final class ThreadEventLoop implements EventLoop {
     return EventLoops.named(
         name ->
             switch (name) {
-              case EventLoops.SCAN, EventLoops.QUERY, EventLoops.COMPILER -> deferring(name);
+              case EventLoops.SCAN, EventLoops.QUERY, EventLoops.COMPILER, EventLoops.BUILD ->
+                  deferring(name);
               case EventLoops.INDEX -> new BackgroundEventLoop(deferring(name));
               case EventLoops.RING, EventLoops.FEED, EventLoops.DIRECTORY -> preferred(name);
               default -> new ThreadEventLoop(name);
