@@ -3,6 +3,7 @@
 from bisect import bisect_right
 from collections import Counter, defaultdict
 from math import inf
+from typing import Any
 
 from predicates import evaluator
 
@@ -57,8 +58,9 @@ def apply(events, last, history, findings):
         intent, scope, watermark = intents[path], job["scope"], job.get("watermark")
         states[kind][job["state"]] += 1
         if job["state"] == "done":
-            findings.require("JOBS", watermark >= max(scope, latest), "a job took effect out of turn", job)
-            latest = watermark
+            is_in_turn = watermark >= scope and (watermark >= latest or _may_pass(job, last))
+            findings.require("JOBS", is_in_turn, "a job took effect out of turn", job)
+            latest = max(latest, watermark)
         elif job["state"] == "failed" and kind != "cut":
             findings.remarks.append(f"A job failed, which only cuts promise not to: {job}")
         if kind == "cut" and job["state"] == "failed" and path in too_large_for_0_1:
@@ -66,7 +68,7 @@ def apply(events, last, history, findings):
         elif kind == "cut" and job["state"] in ("done", "failed"):
             _cut(intent, job, history, findings)
         elif kind in ("tagging", "mute") and job["state"] == "done":
-            selected = history.select(intent["tree"], scope)
+            selected = history.select(intent["tree"], scope, watermark)
             matched = len(selected) * history.copies
             if not intent["legacy"]:
                 findings.require("COUNTS", job["matched"] == matched, f"{matched} matched", job)
@@ -76,6 +78,18 @@ def apply(events, last, history, findings):
                 lifted_at = last.get(("unmute", path), {}).get("watermark") or inf
                 history.mute(job["id"], intent["tree"], watermark, lifted_at)
     findings.remarks.append(f"Jobs: { {kind: dict(counts) for kind, counts in states.items()} }")
+
+
+def _may_pass(job: dict[str, Any], last: dict[tuple[str, str], dict[str, Any]]) -> bool:
+    """Only a tagging may take effect before an earlier job: not before a tagging, nor while a mute reads tags."""
+    for (kind, path), earlier in last.items():
+        if earlier["state"] == "done" and earlier["scope"] < job["scope"]:
+            lifted_at = last.get(("unmute", path), {}).get("watermark") or inf
+            if kind == "tagging" and earlier["watermark"] > job["watermark"]:
+                return False
+            if kind == "mute" and "tags" in earlier["predicate"] and lifted_at > job["watermark"]:
+                return False
+    return bool(job["kind"] == "tagging")
 
 
 def _failed_for_memory_in_0_1(event):

@@ -40,11 +40,14 @@ class History:
         added = tuple(tag for ordered, done, tag in self.added_tags[index] if done <= watermark or ordered < scope)
         return link._replace(tags=link.tags + added)
 
-    def select(self, tree, scope):
-        """The links in a job's scope that are true of a predicate. Earlier jobs must have been applied."""
+    def select(self, tree, scope, watermark=inf):
+        """The links in a job's scope that are true of a predicate. Earlier jobs must have been applied.
+
+        With a watermark, it includes those that a cut dropped only after that.
+        """
         test = evaluator(tree)
         return [index for index in range(bisect_right(self.saved_at, scope))
-                if self.dropped_at[index] == inf and test(self.tagged(index, scope=scope))]
+                if self.dropped_at[index] >= watermark + 1 and test(self.tagged(index, scope=scope))]
 
     def unheld(self, indexes, holds, scope):
         tests = [evaluator(hold) for hold in holds]

@@ -2510,9 +2510,22 @@ components:
           description: For a tagging or a mute that is done, the links in its scope that it was true of.
         kept: {type: [integer, "null"], description: "About how many links were left: counted a moment before it took effect."}
         purged: {type: boolean, description: "No member's disk holds the dropped links any more."}
-        progress: {type: [number, "null"], description: "From 0 to 1, while running."}
-        seconds_left: {type: [integer, "null"]}
+        step:
+          type: [string, "null"]
+          description: |
+            What it is doing, while running. A tagging that needs no forest is `counting`. A build goes through some of `reading`,
+            `settling`, `joining`, `writing`, `copying`, `catching_up` and `checking_watches`. It is `waiting_for_forest` while
+            a lost forest is replaced first. Later releases may add steps.
+        progress: {type: [number, "null"], description: "From 0 to 1 over all steps, while running. It goes back if the work has to start again."}
+        seconds_left: {type: [integer, "null"], description: "An estimate from its speed so far, while running."}
         reason: {type: [string, "null"], description: "Why it failed."}
+        earlier_cuts:
+          type: array
+          items: {type: string}
+          description: |
+            For a tagging, the ids of the cuts that were ordered before it and have not ended. They do not see its tag,
+            even if the tagging takes effect first. Only setting a hold or cancelling such a cut stops it.
+        warning: {type: [string, "null"], description: "The same as a sentence, if there are such cuts."}
     Cuts:
       type: object
       required: [cuts]

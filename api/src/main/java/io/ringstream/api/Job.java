@@ -1,6 +1,7 @@
 package io.ringstream.api;
 
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +15,11 @@ import org.jspecify.annotations.Nullable;
  * @param held the links that a cut spared only because of a hold, once done
  * @param matched the links in the scope of a tagging or a mute that it was true of, once done
  * @param kept about how many links were left, counted a moment before it took effect
- * @param progress the share of the stored links gone through, while running
+ * @param step what it is doing while it runs, such as {@code reading}; releases may add steps
+ * @param progress the share of its work that is done, while running
  * @param reason why it failed
+ * @param earlierCuts for a tagging, the ids of the unfinished cuts that do not see its tag
+ * @param warning what those cuts mean for the tagging's links, and what stops them
  */
 public record Job(
     Kind kind,
@@ -33,9 +37,16 @@ public record Job(
     @Nullable Long matched,
     @Nullable Long kept,
     boolean purged,
+    @Nullable String step,
     @Nullable Double progress,
     @Nullable Long secondsLeft,
-    @Nullable String reason) {
+    @Nullable String reason,
+    List<String> earlierCuts,
+    @Nullable String warning) {
+
+  public Job {
+    earlierCuts = earlierCuts == null ? List.of() : earlierCuts;
+  }
 
   public enum Kind {
     CUT,

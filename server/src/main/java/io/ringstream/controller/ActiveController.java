@@ -37,6 +37,7 @@ import io.ringstream.controller.protocol.ControllerMessages.RecordAudit;
 import io.ringstream.controller.protocol.ControllerMessages.ReportJournalLost;
 import io.ringstream.controller.protocol.ControllerMessages.ReportRingFailure;
 import io.ringstream.controller.protocol.ControllerMessages.ReportShardProgress;
+import io.ringstream.controller.protocol.ControllerMessages.ReportTaggingCount;
 import io.ringstream.controller.protocol.ControllerMessages.RevokeToken;
 import io.ringstream.controller.protocol.ControllerMessages.Role;
 import io.ringstream.controller.protocol.ControllerMessages.ShardProgressResponse;
@@ -329,6 +330,11 @@ final class ActiveController implements CommitBatcher.Listener {
         .readThawed(state -> find(state, request.kind(), request.id(), request.earlier()));
   }
 
+  CompletableFuture<Done> counted(ReportTaggingCount report) {
+    return rounds.pendingRequest(
+        pendingState -> jobs.counted(pendingState, report), _ -> Done.DONE);
+  }
+
   CompletableFuture<Usage> usage() {
     return rounds.read(jobs::usage);
   }
@@ -570,16 +576,6 @@ final class ActiveController implements CommitBatcher.Listener {
                     .orElseThrow(() -> JobScheduler.unknown(kind, id)));
     int retired =
         found.size() < JobScheduler.list(metadata, kind).size() ? 0 : metadata.retiredJobs();
-    ForestGeneration building = metadata.building();
-    if (building == null || metadata.isReplacingForest()) {
-      return new Jobs(found, retired, 0, null);
-    }
-    long saved = state.ledger().saved();
-    long fed = ringProgress.progress(building).orElse(state.checkpoint(building)).fed();
-    return new Jobs(
-        found,
-        retired,
-        Math.min(1, fed / (double) Math.max(1, saved)),
-        ringProgress.secondsLeft(building, saved));
+    return jobs.reply(state, found, retired);
   }
 }

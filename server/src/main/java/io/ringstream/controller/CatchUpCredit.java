@@ -4,6 +4,9 @@ import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestProgress;
+import io.ringstream.metadata.JobQueue;
+import io.ringstream.metadata.JobRecord;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -42,16 +45,12 @@ final class CatchUpCredit {
   /** Notes each committed state. */
   void committed(ControllerState state, HeadReportTracker rings, long nowMillis) {
     ClusterMetadata metadata = state.metadata();
+    List<JobRecord> jobs = new JobQueue(metadata).nextToBuild();
     Optional<? extends ForestProgress> building =
         Optional.ofNullable(metadata.building())
             .filter(_ -> !metadata.isReplacingForest())
             .flatMap(rings::progress)
-            .filter(
-                ring ->
-                    metadata
-                        .currentJob()
-                        .filter(job -> ring.hasReached(job.positions()))
-                        .isPresent());
+            .filter(ring -> jobs.stream().allMatch(job -> ring.hasReached(job.positions())));
     if (building.isEmpty()) {
       reset();
     } else {

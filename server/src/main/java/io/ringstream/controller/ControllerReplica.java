@@ -41,6 +41,7 @@ import io.ringstream.controller.protocol.ControllerMessages.RemovePolicy;
 import io.ringstream.controller.protocol.ControllerMessages.ReportJournalLost;
 import io.ringstream.controller.protocol.ControllerMessages.ReportRingFailure;
 import io.ringstream.controller.protocol.ControllerMessages.ReportShardProgress;
+import io.ringstream.controller.protocol.ControllerMessages.ReportTaggingCount;
 import io.ringstream.controller.protocol.ControllerMessages.RevokeToken;
 import io.ringstream.controller.protocol.ControllerMessages.SetHold;
 import io.ringstream.controller.protocol.ControllerMessages.SetPolicy;
@@ -164,6 +165,7 @@ public final class ControllerReplica {
     endpoint.serve(SubmitJob.class, request -> activeController().place(request));
     endpoint.serve(CancelJob.class, request -> activeController().withdraw(request));
     endpoint.serve(ReadUsage.class, _ -> activeController().usage());
+    endpoint.serve(ReportTaggingCount.class, request -> activeController().counted(request));
     endpoint.serve(GetJobs.class, request -> activeController().find(request));
     endpoint.serve(
         SetPolicy.class,

@@ -27,8 +27,6 @@ import io.ringstream.controller.protocol.ControllerMessages.SetHold;
 import io.ringstream.controller.protocol.ControllerMessages.SetPolicy;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
 import io.ringstream.metadata.JobAndAuditArchive;
-import io.ringstream.metadata.JobMatchCounts;
-import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.StoredHold;
@@ -44,7 +42,6 @@ import io.ringstream.service.ClusterApi;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -280,7 +277,11 @@ public final class JobService implements ClusterApi.Jobs {
                                 ? JobArchiveReader.withOlderMutesInForce(
                                     all, metadataCache.metadata())
                                 : all)
-                    .thenApply(all -> all.stream().map(job -> describe(job, reply)).toList()));
+                    .thenApply(
+                        all ->
+                            all.stream()
+                                .map(job -> JobDescriptions.describe(job, reply))
+                                .toList()));
   }
 
   @Override
@@ -340,7 +341,7 @@ public final class JobService implements ClusterApi.Jobs {
     return archive
         .lookUp(kind, id)
         .thenCompose(earlier -> controller.call(request.apply(earlier), TIMEOUT_MILLIS))
-        .thenApply(reply -> describe(reply.jobs().getFirst(), reply));
+        .thenApply(reply -> JobDescriptions.describe(reply.jobs().getFirst(), reply));
   }
 
   private static Holds describe(HoldList list, List<String> cancelled) {
@@ -353,41 +354,5 @@ public final class JobService implements ClusterApi.Jobs {
                     new Holds.Hold(
                         hold.keep(), hold.by(), Instant.ofEpochMilli(hold.sinceMillis()))));
     return new Holds(holds, cancelled);
-  }
-
-  private static Job describe(JobRecord job, Jobs running) {
-    JobSpec spec = job.spec();
-    Job.State state =
-        switch (job.state()) {
-          case JobRecord.Queued _ -> Job.State.QUEUED;
-          case JobRecord.Running _ -> Job.State.RUNNING;
-          case JobRecord.Done _ -> Job.State.DONE;
-          case JobRecord.Cancelled _ -> Job.State.CANCELLED;
-          case JobRecord.Failed _ -> Job.State.FAILED;
-        };
-    JobRecord.Done done = job.state() instanceof JobRecord.Done it ? it : null;
-    JobRecord.Done cut = spec.kind() == Job.Kind.CUT ? done : null;
-    JobMatchCounts counts = done == null ? null : done.counts();
-    boolean selects = spec.kind() == Job.Kind.TAGGING || spec.kind() == Job.Kind.MUTE;
-    boolean runs = state == Job.State.RUNNING;
-    return new Job(
-        spec.kind(),
-        spec.id(),
-        state,
-        spec.predicate(),
-        spec.tag(),
-        spec.maxDropped(),
-        spec.by(),
-        Instant.ofEpochMilli(spec.atMillis()),
-        job.scope(),
-        done == null ? null : done.watermark(),
-        cut == null ? null : cut.dropped(),
-        cut == null ? null : Objects.requireNonNullElse(counts, JobMatchCounts.NONE).held(),
-        selects && counts != null ? counts.matched() : null,
-        cut == null ? null : cut.kept(),
-        cut != null && cut.purged(),
-        runs ? running.progress() : null,
-        runs ? running.secondsLeft() : null,
-        job.state() instanceof JobRecord.Failed failed ? failed.reason() : null);
   }
 }

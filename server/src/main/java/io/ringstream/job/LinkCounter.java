@@ -34,8 +34,8 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the stored links that a predicate matches, for dry runs and for aging. It works in turns,
- * in each of which every shard reads for two seconds at most. Any thread may call.
+ * Counts the stored links that a predicate matches, for dry runs, taggings and aging. It works in
+ * turns, in each of which every shard reads for two seconds at most. Any thread may call.
  */
 final class LinkCounter {
   private static final long TIMEOUT_MILLIS = 3_000;
@@ -165,7 +165,15 @@ final class LinkCounter {
             });
   }
 
-  private CompletableFuture<ReadResponse> readPresent() {
+  /** Counts on for one turn, in the links as they are at that watermark. */
+  CompletableFuture<List<MatchTally>> takeTurn(
+      Formula formula, Formula held, List<MatchTally> shards, ReadResponse at) {
+    var question = new Question(formula, Optional.of(held), 0);
+    return takeTurn(question, shards, at.watermark(), at.metadataVersion())
+        .thenApply(LinkCounter::tallies);
+  }
+
+  CompletableFuture<ReadResponse> readPresent() {
     return controller.call(new ReadFinalWatermark(), TIMEOUT_MILLIS);
   }
 

@@ -12,7 +12,6 @@ import io.ringstream.platform.config.MemoryBudget;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.predicate.ZoneOffsets;
-import io.ringstream.predicate.eval.LinkPredicate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -269,7 +268,7 @@ public record ClusterMetadata(
     return jobs.stream().filter(job -> job.number() > after && job.number() <= through).toList();
   }
 
-  /** The job that is running, or is the next to run. */
+  /** The oldest job that has not ended. */
   public Optional<JobRecord> currentJob() {
     return jobs.stream().filter(job -> !job.hasEnded()).findFirst();
   }
@@ -281,6 +280,7 @@ public record ClusterMetadata(
 
   /**
    * How many of the first jobs had ended by that watermark, which this metadata must have seen.
+   * Later taggings may be in effect too; see {@link AppliedJobs}.
    *
    * @throws RpcException if a retired job took effect after that watermark; see {@link #cutAfter}
    */
@@ -355,14 +355,20 @@ public record ClusterMetadata(
 
   /**
    * Returns this metadata without the first {@code through} jobs, except those that are still
-   * needed: the mutes in force, the failed taggings, the last job that took effect, the last purged
-   * cut, and each policy's latest cuts.
+   * needed: the mutes in force, the failed taggings, the last job that took effect (by number, and
+   * by watermark), the last purged cut, and each policy's latest cuts.
    */
   public ClusterMetadata retiring(int through) {
     var needed = new HashSet<Integer>(Set.of(lastPurgedCut()));
     needed.addAll(failedTaggings);
     mutes(through).forEach(mute -> needed.add(mute.number()));
     lastDone(through).ifPresent(job -> needed.add(job.number()));
+    jobs(0, through).stream()
+        .filter(JobRecord::counts)
+        .max(
+            Comparator.comparingLong(
+                job -> job.state() instanceof JobRecord.Done done ? done.watermark() : 0))
+        .ifPresent(job -> needed.add(job.number()));
     for (String name : policies.keySet()) {
       cutsOfPolicy(name).reversed().stream()
           .limit(StoredPolicy.REMEMBERED_CUTS)
@@ -377,13 +383,6 @@ public record ClusterMetadata(
 
   private Optional<JobRecord> lastDone(int through) {
     return jobs(0, through).reversed().stream().filter(JobRecord::counts).findFirst();
-  }
-
-  /** Whether the job leaves the groups as they are: a tagging, unless a mute depends on tags. */
-  public boolean leavesGroupsAlone(JobRecord job) {
-    return job.kind() == Job.Kind.TAGGING
-        && mutes(job.number() - 1).stream()
-            .noneMatch(mute -> LinkPredicate.of(mute.spec().formula()).readsTags());
   }
 
   /**

@@ -8,7 +8,7 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A job as the controller keeps it. Jobs run one at a time, by their numbers.
+ * A job as the controller keeps it. {@link JobQueue} says when it runs.
  *
  * @param positions how far each shard had got at its scope; it touches only links before them
  */

@@ -26,6 +26,7 @@ import io.ringstream.directory.DirectoryServer;
 import io.ringstream.ingest.BatchRouter;
 import io.ringstream.job.JobService;
 import io.ringstream.job.PolicyRunner;
+import io.ringstream.job.TaggingCounter;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.Forest;
 import io.ringstream.metadata.MetadataCache;
@@ -167,6 +168,8 @@ public final class Node implements ClusterApi {
                 config.budget().queryBytes()),
             loops.main());
     this.service = new JobService(main, loops.compiler(), metadataCache, controller, clock);
+    new TaggingCounter(loops.main(), metadataCache, service, controller, replicaHandle::isActive)
+        .start();
     var policies =
         new PolicyRunner(
             loops.main(),

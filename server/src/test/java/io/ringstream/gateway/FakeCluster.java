@@ -355,6 +355,9 @@ public final class FakeCluster
             false,
             null,
             null,
+            null,
+            null,
+            List.of(),
             null);
     return answer(queued, "place", kind, id, predicate, tag, author.name());
   }
@@ -540,8 +543,11 @@ public final class FakeCluster
         6L,
         4L,
         true,
+        "reading",
         1.0,
         0L,
+        null,
+        List.of(),
         null);
   }
 

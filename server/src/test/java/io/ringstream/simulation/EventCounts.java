@@ -80,6 +80,8 @@ final class EventCounts {
     JOB_FAILED,
     JOB_CANCELLED,
     TAGGING_DONE,
+    TAGGING_PASSED,
+    JOBS_TOOK_EFFECT_TOGETHER,
     MUTE_DONE,
     MUTE_LIFTED
   }

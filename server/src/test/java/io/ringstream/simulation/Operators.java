@@ -52,6 +52,7 @@ final class Operators {
         world.oneOf(List.of(2, 5, 5, 30)) * SECOND,
         fleet::isStormy,
         () -> place(world.chance(0.4) ? Job.Kind.CUT : world.oneOf(KINDS), Criterion.draw(world)));
+    world.repeat(15 * SECOND, fleet::isStormy, this::placeSeveral);
     world.repeat(300 * MILLI, fleet::isStormy, this::watchOne);
     world.repeat(4 * SECOND, fleet::isStormy, this::withdrawOne);
   }
@@ -82,15 +83,8 @@ final class Operators {
 
   /** Call it once all jobs have ended, and the fate of every batch is known. */
   void judge(Set<String> overtaken) {
-    long previous = 0;
+    JobOrder.judge(List.copyOf(byScope.values()), world);
     for (Job job : byScope.values()) {
-      if (job.state() == Job.State.DONE) {
-        assertThat(job.watermark())
-            .as("the watermark of %s", job)
-            .isGreaterThan(previous)
-            .isGreaterThanOrEqualTo(job.scope());
-        previous = job.watermark();
-      }
       if (job.state() == Job.State.DONE && job.kind() != Job.Kind.UNMUTE) {
         judgeCounts(job);
       }
@@ -190,6 +184,9 @@ final class Operators {
           unconfirmed--;
           assertThat(job.scope()).as("the scope of %s", job).isGreaterThan(seenBefore);
           hear(job, null);
+          if (kind == Job.Kind.TAGGING && job.state() == Job.State.QUEUED) {
+            oracle.judgeLater(() -> JobOrder.judgeEarlierCuts(job, byScope.values()));
+          }
           if (kind == Job.Kind.TAGGING && fleet.isStormy() && world.chance(0.2)) {
             place(Job.Kind.CUT, Criterion.draw(world).sparing(tag));
             world.after(world.around(100 * MILLI), () -> withdraw(job));
@@ -212,6 +209,13 @@ final class Operators {
           }
           world.after(world.around(300 * MILLI), () -> place(kind, id, tag, seenBefore));
         });
+  }
+
+  /** Jobs share a build, or pass each other, only if some have to wait. */
+  private void placeSeveral() {
+    for (int left = world.between(3, 5); left > 0; left--) {
+      place(world.oneOf(KINDS), Criterion.draw(world));
+    }
   }
 
   private void watchOne() {

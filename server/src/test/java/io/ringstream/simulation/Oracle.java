@@ -95,9 +95,14 @@ final class Oracle {
     graphs.clear();
   }
 
-  /** What a job finds in its scope, among the links that earlier jobs have left. */
+  /**
+   * What a job finds in its scope, among the links that earlier jobs had left when it took effect.
+   */
   JobMatchCounts countsOf(Job job, Criterion criterion) {
-    List<Effect> earlier = List.copyOf(effectsByScope.headMap(job.scope(), false).values());
+    List<Effect> earlier =
+        effectsByScope.headMap(job.scope(), false).values().stream()
+            .filter(effect -> job.watermark() == null || effect.job().watermark() < job.watermark())
+            .toList();
     List<Link> matched =
         survivors(job.scope(), earlier).stream().filter(criterion.matches()).toList();
     return new JobMatchCounts(
@@ -111,7 +116,10 @@ final class Oracle {
 
   /** Where each job took effect. */
   List<Long> jobWatermarks() {
-    return effectsByScope.values().stream().map(effect -> effect.job().watermark()).toList();
+    return effectsByScope.values().stream()
+        .map(effect -> effect.job().watermark())
+        .sorted()
+        .toList();
   }
 
   Graph at(long watermark) {

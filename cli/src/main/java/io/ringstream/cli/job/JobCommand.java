@@ -51,6 +51,7 @@ public abstract class JobCommand implements Callable<Integer> {
             terminal.print(JobText.sentence(job));
             terminal.table(JobText.details(job));
           });
+      warnOfEarlierCuts(job);
     }
   }
 
@@ -79,6 +80,8 @@ public abstract class JobCommand implements Callable<Integer> {
               JobText.name(placed)
                   + " has already ended, so nothing new is ordered. For that, choose another id.");
     }
+    // This cannot wait for the tagging: by then it may be too late to stop those cuts.
+    warnOfEarlierCuts(placed);
     Job last = placing.noWait ? placed : follow(cluster, placed);
     report(last);
     return Exit.yesIf(last.state() != Job.State.FAILED && last.state() != Job.State.CANCELLED);
@@ -119,6 +122,12 @@ public abstract class JobCommand implements Callable<Integer> {
       return jobs(cluster).await(job.id(), now -> terminal.progress(JobText.progress(now)));
     } finally {
       terminal.endProgress();
+    }
+  }
+
+  private void warnOfEarlierCuts(Job job) {
+    if (job.warning() != null) {
+      remote.terminal().note("Warning: " + job.warning());
     }
   }
 

@@ -42,6 +42,7 @@ final class JobText {
 
   static String progress(Job job) {
     return Formatting.bar(requireNonNullElse(job.progress(), 0.0))
+        + step(job)
         + (job.secondsLeft() == null
             ? ""
             : ", " + Formatting.number(job.secondsLeft()) + " s left");
@@ -75,7 +76,7 @@ final class JobText {
   private static String state(Job job) {
     String state = (job.kind() == Job.Kind.UNMUTE ? "lifting " : "") + Formatting.word(job.state());
     if (job.state() == Job.State.RUNNING && job.progress() != null) {
-      return state + ", " + Formatting.percent(job.progress());
+      return state + ", " + Formatting.percent(job.progress()) + step(job);
     }
     if (job.matched() != null) {
       return state + ", matched " + Formatting.number(job.matched());
@@ -83,6 +84,10 @@ final class JobText {
     return job.kind() == Job.Kind.CUT && job.dropped() != null
         ? state + ", dropped " + Formatting.number(job.dropped())
         : state;
+  }
+
+  private static String step(Job job) {
+    return job.step() == null ? "" : ", " + job.step().replace('_', ' ');
   }
 
   private static String links(Job job) {

@@ -53,9 +53,15 @@ record CountChecker(Workload workload, Acks acks, List<Effect> effects, Verdict 
     long[] counts = new long[2 * jobs.size()];
     for (int row = 0; row < batch.size(); row++) {
       int tags = batch.tags()[row];
+      long droppedAt = Long.MAX_VALUE;
       for (int i = 0; i < jobs.size(); i++) {
         Effect job = jobs.get(i);
-        if (job.scope() < watermark || !job.instruction().rule().test().matches(batch, row, tags)) {
+        // Only a tagging that has passed a cut still finds that cut's links.
+        boolean isStored =
+            droppedAt == Long.MAX_VALUE || (job.is(Kind.TAGGING) && job.watermark() < droppedAt);
+        if (!isStored
+            || job.scope() < watermark
+            || !job.instruction().rule().test().matches(batch, row, tags)) {
           continue;
         }
         counts[2 * i]++;
@@ -64,7 +70,7 @@ record CountChecker(Workload workload, Acks acks, List<Effect> effects, Verdict 
         } else if (job.is(Kind.CUT) && job.spares(batch, row, tags)) {
           counts[2 * i + 1]++;
         } else if (job.is(Kind.CUT) && isDone(job)) {
-          break;
+          droppedAt = job.watermark();
         }
       }
     }

@@ -1,13 +1,12 @@
 package io.ringstream.controller.job;
 
 import io.ringstream.api.Code;
-import io.ringstream.api.Job;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.protocol.ControllerMessages.SetHold;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobQueue;
 import io.ringstream.metadata.JobRecord;
-import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.StoredHold;
 import java.util.List;
 import java.util.TreeMap;
@@ -30,11 +29,7 @@ public final class HoldUpdater {
     if (known != null && known.keep().equals(request.keep())) {
       return;
     }
-    List<JobRecord> cuts =
-        metadata.jobs().stream()
-            .filter(job -> job.kind() == Job.Kind.CUT && !job.hasEnded())
-            .filter(cut -> !cut.spec().by().equals(JobSpec.UPGRADE_AUTHOR))
-            .toList();
+    List<JobRecord> cuts = new JobQueue(metadata).unfinishedCuts();
     List<String> ids = cuts.stream().map(cut -> cut.spec().id()).toList();
     var holds = new TreeMap<>(metadata.holds());
     holds.put(

@@ -2,21 +2,20 @@ package io.ringstream.controller.job;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Job;
-import io.ringstream.api.Link;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
 import io.ringstream.controller.protocol.ControllerMessages;
+import io.ringstream.controller.protocol.ControllerMessages.Jobs;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
-import io.ringstream.controller.state.PausedForests;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
-import io.ringstream.metadata.ForestProgress;
 import io.ringstream.metadata.JobAndAuditArchive;
-import io.ringstream.metadata.JobMatchCounts;
+import io.ringstream.metadata.JobProgress;
+import io.ringstream.metadata.JobQueue;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobRecord.Cancelled;
 import io.ringstream.metadata.JobRecord.Done;
@@ -31,12 +30,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
- * Admits jobs and runs them one at a time. A new generation is built beside the serving one, and a
- * single commit switches to it atomically. Until that commit the job has no visible effect.
+ * Admits, cancels and ends jobs. {@link JobBuilds} and {@link CountingTaggings} run them, in the
+ * order that {@link JobQueue} allows.
  */
 public final class JobScheduler {
   private static final int MAX_WAITING = 64;
@@ -46,11 +46,9 @@ public final class JobScheduler {
 
   private static final long MAX_LIST_BYTES = 4 << 20;
 
-  private static final String NO_CAPACITY =
-      "It would make the forest too large for the disks. Nothing was changed: order a cut or free some space, and try again.";
-
   private final NodeLiveness liveness;
-  private final HeadReportTracker ringProgress;
+  private final JobBuilds builds;
+  private final CountingTaggings taggings;
   private final JobSubmissionLimiter quotas;
   private final FreedSpace freedSpace;
   private final JobSizeCache weights = new JobSizeCache();
@@ -61,7 +59,8 @@ public final class JobScheduler {
     this.freedSpace = new FreedSpace(liveness, nowMillis);
     this.quotas = new JobSubmissionLimiter(nowMillis);
     this.liveness = liveness;
-    this.ringProgress = ringProgress;
+    this.builds = new JobBuilds(liveness, ringProgress);
+    this.taggings = new CountingTaggings(nowMillis);
   }
 
   /**
@@ -176,43 +175,44 @@ public final class JobScheduler {
   }
 
   /**
-   * Starts and finishes jobs. {@code prepareSwitch} is given a job that is ready. If it returns
-   * true, the job takes effect in this round, and otherwise it waits.
+   * Starts and finishes jobs. {@code prepareSwitch} is given a generation that is ready. If it
+   * returns true, its jobs take effect in this round, and otherwise they wait.
    */
-  public void reconcile(NextControllerState pendingState, Predicate<JobRecord> prepareSwitch) {
+  public void reconcile(
+      NextControllerState pendingState, Predicate<ForestGeneration> prepareSwitch) {
     markPurged(pendingState);
     ClusterMetadata metadata = pendingState.metadata();
     freedSpace.observe(metadata);
-    JobRecord next = metadata.currentJob().orElse(null);
-    if (next != null && metadata.migration().areLinksFinal()) {
-      ForestGeneration building = metadata.building();
-      Optional<Integer> nodeWithoutRoom =
-          Optional.ofNullable(building).flatMap(new PausedForests(liveness)::blockingNode);
-      if (building == null) {
-        start(pendingState, next);
-      } else if (metadata.isReplacingForest()) {
-        // A job's own forest is as good a replacement, but a generation that only counts is not.
-        // Watches need the graph from before the job, for the matches that the job will end.
-        if (!metadata.leavesGroupsAlone(next) && pendingState.watches().watches().isEmpty()) {
-          start(pendingState, next);
-        }
-      } else if (outgrowsTheDisks(pendingState, next, building)) {
-        end(pendingState, next, new Failed(NO_CAPACITY));
-      } else if (nodeWithoutRoom.isPresent()) {
-        end(pendingState, next, noRoomOn(nodeWithoutRoom.get()));
-      } else if (exceedsItsLimit(next, pendingState.savedProgress(building).counts())) {
-        failOverLimit(pendingState, next);
-      } else if (metadata.leavesGroupsAlone(next)) {
-        finishCounting(pendingState, next, pendingState.savedProgress(building));
-      } else if (pendingState.savedProgress(building).hasReached(next.positions())
-          && ringProgress.mayTakeOver(building, metadata.serving(), pendingState.ringWatermark())
-          && prepareSwitch.test(next)) {
-        ForestProgress saved = pendingState.savedProgress(building);
-        long kept =
-            ringProgress.progress(building).map(ForestProgress::links).orElse(saved.links());
-        takeEffect(pendingState, saved.counts(), kept);
+    if (metadata.currentJob().isPresent() && metadata.migration().areLinksFinal()) {
+      builds.reconcile(pendingState, prepareSwitch);
+      taggings.startNext(pendingState);
+    }
+  }
+
+  public void counted(
+      NextControllerState pendingState, ControllerMessages.ReportTaggingCount report) {
+    taggings.counted(pendingState, report);
+  }
+
+  /** Adds what users are told of the unfinished jobs. */
+  public Jobs reply(ControllerState state, List<JobRecord> found, int retired) {
+    var queue = new JobQueue(state.metadata());
+    int counting = queue.nextToCount().map(JobRecord::number).orElse(0);
+    var progress = new TreeMap<Integer, JobProgress>();
+    for (JobRecord job : found) {
+      if (job.state() instanceof Running) {
+        progress.put(
+            job.number(),
+            job.number() == counting ? taggings.progress(job) : builds.progress(state));
       }
     }
+    return new Jobs(
+        found,
+        retired,
+        progress,
+        queue.unfinishedCuts().stream()
+            .map(cut -> new Jobs.UnfinishedCut(cut.number(), cut.spec().id()))
+            .toList());
   }
 
   /**
@@ -273,95 +273,12 @@ public final class JobScheduler {
     pendingState.nextWatermark();
   }
 
-  /** Even a tagging that changes no group gets a generation, which only counts what it matches. */
-  private static void start(NextControllerState pendingState, JobRecord job) {
-    ClusterMetadata metadata = pendingState.metadata();
-    pendingState.revise(metadata.with(job.in(new Running())).building(job.number()));
-  }
-
-  private static JobRecord running(NextControllerState pendingState) {
-    return pendingState.metadata().currentJob().orElseThrow();
-  }
-
-  private static void takeEffect(
-      NextControllerState pendingState, JobMatchCounts counts, long kept) {
-    JobRecord job = running(pendingState);
-    ForestGeneration building = Objects.requireNonNull(pendingState.metadata().building());
-    long watermark = pendingState.switchWatermark(building);
-    long dropped = job.kind() == Job.Kind.CUT ? counts.dropped() : 0;
-    ClusterMetadata metadata = pendingState.metadata();
-    pendingState.revise(
-        metadata
-            .with(job.in(new Done(watermark, dropped, kept, false, counts)))
-            .withGenerations(building.withFloor(watermark), null));
-    if (FreedSpace.makesRoom(
-        pendingState.metadata().jobs(job.number() - 1, job.number()).getFirst())) {
-      PolicyUpdater.cancelAging(pendingState);
-    }
-  }
-
-  /**
-   * Finishes a tagging that only counted. Its generation has no links, and is dropped. Tags are
-   * added as links are read.
-   */
-  private static void finishCounting(
-      NextControllerState pendingState, JobRecord tagging, ForestProgress counted) {
-    if (counted.hasReached(tagging.positions())) {
-      end(
-          pendingState,
-          tagging,
-          new Done(pendingState.nextWatermark(), 0, 0, false, counted.counts()));
-    }
-  }
-
-  /**
-   * The disks keep room for a second forest as large as the first. A job that brings muted links
-   * back can need far more, and would fill every disk and so stop every node.
-   */
-  private boolean outgrowsTheDisks(
-      NextControllerState pendingState, JobRecord job, ForestGeneration building) {
-    return (job.kind() == Job.Kind.UNMUTE || job.kind() == Job.Kind.TAGGING)
-        && pendingState.savedProgress(building).blocks()
-            > pendingState.savedProgress(pendingState.metadata().serving()).blocks()
-        && pendingState.metadata().workers().stream()
-            .flatMap(node -> liveness.nodeReport(node).stream())
-            .anyMatch(nodeReport -> nodeReport.disk().hasOnlyItsReserve());
-  }
-
-  /** Names the room that would restore the node's reserve and margin, which hold any cut. */
-  private Failed noRoomOn(int node) {
-    NodeReport.Disk disk = liveness.lastNodeReport(node).orElseThrow().disk();
-    long mebibytes = Math.max(1, Math.ceilDiv(disk.marginBytes() - disk.freeBytes(), 1 << 20));
-    return new Failed(
-        String.format(
-            Locale.ROOT,
-            "The disk of node %d has no room for this job's forest. Nothing was changed: free at least %,d MiB there, or order a cut that keeps far fewer entities.",
-            node,
-            mebibytes));
-  }
-
-  private static boolean exceedsItsLimit(JobRecord job, JobMatchCounts counts) {
-    Long limit = job.spec().maxDropped();
-    return counts.untaggable() > 0 || (limit != null && counts.dropped() > limit);
-  }
-
-  private static void failOverLimit(NextControllerState pendingState, JobRecord job) {
-    String reason =
-        job.kind() == Job.Kind.TAGGING
-            ? "It would give a link more than "
-                + Link.MAX_TAGS_AFTER_TAGGINGS
-                + " tags. Nothing was changed."
-            : String.format(
-                Locale.ROOT,
-                "It would drop more than its max_dropped of %,d links. Nothing was changed.",
-                job.spec().maxDropped());
-    end(pendingState, job, new Failed(reason));
-  }
-
+  /** A generation that was being built for the job is dropped. Its other jobs start again. */
   public static void end(NextControllerState pendingState, JobRecord job, JobRecord.State outcome) {
     ClusterMetadata metadata = pendingState.metadata().with(job.in(outcome));
+    ForestGeneration building = metadata.building();
     pendingState.revise(
-        job.state() instanceof Running
+        building != null && job.number() <= building.jobsThrough()
             ? metadata.withGenerations(metadata.serving(), null)
             : metadata);
     if (job.kind() == Job.Kind.TAGGING && !(outcome instanceof Done)) {

@@ -11,6 +11,8 @@ import io.ringstream.controller.protocol.WitnessMessages.Testimony;
 import io.ringstream.metadata.AccessTokens;
 import io.ringstream.metadata.ArchiveLog;
 import io.ringstream.metadata.JobAndAuditArchive;
+import io.ringstream.metadata.JobMatchCounts;
+import io.ringstream.metadata.JobProgress;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.MetadataUpdate;
@@ -322,12 +324,23 @@ public final class ControllerMessages {
       implements RpcRequest<Jobs> {}
 
   /**
-   * Jobs, with how far the running one has got.
+   * Jobs, with how far the running ones have got.
    *
    * @param retired how many retired jobs come directly before a list; 0 if the list leaves some out
+   * @param running by the job's number
    */
   public record Jobs(
-      List<JobRecord> jobs, int retired, double progress, @Nullable Long secondsLeft) {}
+      List<JobRecord> jobs,
+      int retired,
+      Map<Integer, JobProgress> running,
+      List<UnfinishedCut> unfinishedCuts) {
+    public record UnfinishedCut(int number, String id) {}
+  }
+
+  /** Reports what the tagging with that number has found so far in the links at that watermark. */
+  public record ReportTaggingCount(
+      int tagging, long watermark, JobMatchCounts counts, long positionsRead, long positionsLeft)
+      implements RpcRequest<Done> {}
 
   public record SetPolicy(String id, Policy policy, Author author, long atMillis)
       implements Change<Policies> {}

@@ -7,6 +7,7 @@ import io.ringstream.controller.state.ControllerHistory.Tenure;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.ForestProgress;
+import io.ringstream.metadata.JobQueue;
 import io.ringstream.metadata.MetadataChanges;
 import io.ringstream.metadata.MetadataUpdate;
 import io.ringstream.metadata.RingCheckpoint;
@@ -178,27 +179,36 @@ public final class NextControllerState {
     return freeze == null ? watermark : freeze.watermark();
   }
 
-  /** Stops the rings at the newest watermark, and reserves the next for that generation. */
+  /** Stops the rings at the newest watermark, and reserves the next for that generation's jobs. */
   public void freezeRings(ForestGeneration building) {
     freeze = new RingFreeze(building.id(), watermark, positions());
-    nextWatermark();
+    watermark += watermarksOf(building);
+    changed = true;
   }
 
-  /** Lets the rings go on. The reserved watermark stays empty. */
+  /** Lets the rings go on. The reserved watermarks stay empty. */
   public void thawRings() {
     freeze = null;
     changed = true;
   }
 
   /**
-   * The watermark from which that generation serves: the one reserved for it, or else a new one.
+   * The watermark from which that generation serves: the last of those reserved for it, or else of
+   * as many new ones.
    */
   public long switchWatermark(ForestGeneration building) {
     RingFreeze reserved = freeze;
     thawRings();
-    return reserved != null && reserved.generation() == building.id()
-        ? reserved.watermark() + 1
-        : nextWatermark();
+    if (reserved != null && reserved.generation() == building.id()) {
+      return reserved.watermark() + watermarksOf(building);
+    }
+    watermark += watermarksOf(building);
+    return watermark;
+  }
+
+  /** Each job that shares a generation takes effect at a watermark of its own. */
+  private int watermarksOf(ForestGeneration building) {
+    return Math.max(1, new JobQueue(metadata).waitingFor(building).size());
   }
 
   /** Gives one new watermark to all that the shards have saved since the last. */

@@ -7,6 +7,7 @@ import io.ringstream.api.Answer;
 import io.ringstream.api.Code;
 import io.ringstream.api.Link;
 import io.ringstream.api.Refusal;
+import io.ringstream.metadata.AppliedJobs;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.platform.loop.LoopRpc;
@@ -140,8 +141,8 @@ final class LinkQueryContext {
   boolean hasJobTakenEffectBy(QuerySnapshot later) {
     ClusterMetadata metadata = metadataCache.metadata();
     return metadata.version() < later.metadataVersion()
-        || metadata.jobsInEffectAt(snapshot.watermark())
-            != metadata.jobsInEffectAt(later.watermark());
+        || !AppliedJobs.at(metadata, snapshot.watermark())
+            .equals(AppliedJobs.at(metadata, later.watermark()));
   }
 
   /** Starts something for every shard, and yields the results in the order of the shards. */

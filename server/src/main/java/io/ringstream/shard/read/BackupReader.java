@@ -3,6 +3,7 @@ package io.ringstream.shard.read;
 import io.ringstream.api.Code;
 import io.ringstream.api.Job;
 import io.ringstream.api.Refusal;
+import io.ringstream.metadata.AppliedJobs;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.MetadataCache;
@@ -29,7 +30,7 @@ record BackupReader(
         new ReadFilter(
             metadata,
             request.shard(),
-            metadata.jobsInEffectAt(request.watermark()),
+            AppliedJobs.at(metadata, request.watermark()),
             replica.purgedThrough());
     var span = new PositionRange(request.from(), request.to());
     List<StoredChunk> chunks = ShardReadService.read(replica.store(), span, PAGE_LINKS);

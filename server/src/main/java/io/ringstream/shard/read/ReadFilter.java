@@ -3,6 +3,7 @@ package io.ringstream.shard.read;
 import com.google.common.collect.Streams;
 import io.ringstream.api.Job;
 import io.ringstream.api.Link;
+import io.ringstream.metadata.AppliedJobs;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.JobMatchCounts;
@@ -49,9 +50,9 @@ public final class ReadFilter {
   private final List<Rule> rules = new ArrayList<>();
   private final List<LinkPredicate> mutes = new ArrayList<>();
 
-  private final int last;
+  private final AppliedJobs applied;
+  private final int endedJobs;
   private final long unreadableEnd;
-  private final boolean countsOnly;
   private final long upgradedMillis;
 
   /** {@code held} is what a cut spares. A mute is a rule only while its matches are counted. */
@@ -86,7 +87,7 @@ public final class ReadFilter {
    *
    * @param chunk all its links, with the tags that were added
    * @param rows those that are in the span that was asked for, and survive
-   * @param counts what the last job found in the span
+   * @param counts what the last job, and the unfinished ones before it, found in the span
    * @param end where the span ends
    */
   record Filtered(Chunk chunk, long[] positions, BitSet rows, JobMatchCounts counts, long end) {}
@@ -96,30 +97,36 @@ public final class ReadFilter {
    * first {@code purgedThrough}.
    */
   ReadFilter(ClusterMetadata metadata, int shard, int jobsThrough, int purgedThrough) {
+    this(metadata, shard, AppliedJobs.first(jobsThrough), purgedThrough);
+  }
+
+  ReadFilter(ClusterMetadata metadata, int shard, AppliedJobs applied, int purgedThrough) {
     this(
-        metadata.jobs(Math.max(purgedThrough, metadata.retiredJobs()), jobsThrough),
+        metadata.jobs(Math.max(purgedThrough, metadata.retiredJobs()), applied.taggingsThrough()),
         metadata,
         shard,
-        jobsThrough,
+        applied,
         Math.max(
             purgedThrough < metadata.retiredJobs() ? metadata.retiredEnd(shard) : 0,
             purgedThrough < metadata.migratedJobs() ? metadata.migratedEnd(shard) : 0));
-    metadata.mutes(jobsThrough).forEach(mute -> mutes.add(LinkPredicate.of(mute.spec().formula())));
+    metadata
+        .mutes(applied.through())
+        .forEach(mute -> mutes.add(LinkPredicate.of(mute.spec().formula())));
   }
 
   private ReadFilter(
-      List<JobRecord> jobs, ClusterMetadata metadata, int shard, int last, long unreadableEnd) {
-    this.last = last;
+      List<JobRecord> jobs,
+      ClusterMetadata metadata,
+      int shard,
+      AppliedJobs applied,
+      long unreadableEnd) {
+    this.applied = applied;
+    this.endedJobs = metadata.endedJobs();
     this.unreadableEnd = unreadableEnd;
-    this.countsOnly =
-        metadata
-            .currentJob()
-            .filter(job -> job.number() == last && metadata.leavesGroupsAlone(job))
-            .isPresent();
     this.upgradedMillis = metadata.upgradedMillis();
     int migrated = metadata.migratedJobs();
     jobs.stream()
-        .filter(job -> job.number() > migrated && applies(job))
+        .filter(job -> job.number() > migrated && applied.contains(job) && applies(job))
         .forEach(job -> rules.add(Rule.of(job, shard)));
   }
 
@@ -141,7 +148,8 @@ public final class ReadFilter {
               .toList();
       return page.isEmpty()
           ? Optional.empty()
-          : Optional.of(new ReadFilter(page, metadata, shard, page.getLast().number(), 0));
+          : Optional.of(
+              new ReadFilter(page, metadata, shard, AppliedJobs.first(page.getLast().number()), 0));
     } catch (RpcException damaged) {
       return Optional.empty();
     }
@@ -161,7 +169,7 @@ public final class ReadFilter {
   }
 
   public int jobsThrough() {
-    return last;
+    return applied.through();
   }
 
   /** The position up to which there may be something to drop. */
@@ -312,7 +320,8 @@ public final class ReadFilter {
       Consumer<Addition> additions) {
     PackedChunk packed = stored.chunk();
     var storedTags = new MaterializedTags(links);
-    Chunk chunk = storedTags.visibleAfter(last).receivedByDefaultAt(upgradedMillis);
+    Chunk chunk =
+        storedTags.visibleAfter(applied.taggingsThrough()).receivedByDefaultAt(upgradedMillis);
     long[] positions = stored.positions();
     JobMatchCounts counts = JobMatchCounts.NONE;
     for (Rule rule : rules) {
@@ -342,16 +351,19 @@ public final class ReadFilter {
           additions.accept(new Addition(rule.number(), tag, matching));
         }
       }
-      if (rule.number() == last) {
-        counts = new JobMatchCounts(matched, held, untaggable);
+      var found = new JobMatchCounts(matched, held, untaggable);
+      if (rule.number() == applied.through()) {
+        counts = counts.plus(found);
+      } else if (rule.number() > endedJobs && rule.number() < applied.through()) {
+        counts = counts.plus(found.asEarlier(rule.number()));
       }
     }
     return new Filtered(chunk, positions, rows, counts, Math.min(span.to(), stored.to()));
   }
 
-  /** The surviving rows that are part of the graph. A generation that only counts has no graph. */
+  /** The surviving rows that are part of the graph. */
   BitSet unmuted(Filtered filtered) {
-    var rows = countsOnly ? new BitSet() : (BitSet) filtered.rows().clone();
+    var rows = (BitSet) filtered.rows().clone();
     mutes.forEach(mute -> rows.andNot(mute.matchesAmong(filtered.chunk(), rows)));
     return rows;
   }

@@ -3,6 +3,7 @@ package io.ringstream.shard.read;
 import io.ringstream.api.Link;
 import io.ringstream.forest.BundleBuilder;
 import io.ringstream.forest.ForestMemoryLimits;
+import io.ringstream.metadata.AppliedJobs;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobMatchCounts;
@@ -52,7 +53,7 @@ public final class ShardReadService {
   private final IntFunction<ShardStateMachine> replicas;
   private final Map<RulesKey, ReadFilter> rulesCache = new ConcurrentHashMap<>();
 
-  private record RulesKey(long metadataVersion, int shard, int jobsThrough, int purgedThrough) {}
+  private record RulesKey(long metadataVersion, int shard, AppliedJobs jobs, int purgedThrough) {}
 
   /**
    * Live feeds and questions have the feed loop; whatever goes through history has the scan loop.
@@ -92,7 +93,11 @@ public final class ShardReadService {
     ClusterMetadata metadata = metadataCache.inEpoch(request.shard(), request.epoch());
     ShardStateMachine replica = replicas.apply(request.shard());
     ReadFilter rules =
-        rules(metadata, request.shard(), generation(metadata, generation).jobsThrough(), replica);
+        rules(
+            metadata,
+            request.shard(),
+            AppliedJobs.first(generation(metadata, generation).jobsThrough()),
+            replica);
     // Addresses in a bundle are counted from its first, in 31 bits.
     var span =
         new PositionRange(
@@ -130,8 +135,8 @@ public final class ShardReadService {
   private Fetched fetch(Fetch request) {
     ClusterMetadata metadata = metadataCache.atLeast(request.metadataVersion());
     ShardStateMachine replica = replicas.apply(request.shard());
-    int jobsThrough = metadata.jobsInEffectAt(request.watermark());
-    ReadFilter rules = rules(metadata, request.shard(), jobsThrough, replica);
+    AppliedJobs jobs = AppliedJobs.at(metadata, request.watermark());
+    ReadFilter rules = rules(metadata, request.shard(), jobs, replica);
     var links = new ArrayList<Link>();
     long bytes = 0;
     ReadFilter.Filtered filtered = null;
@@ -160,7 +165,7 @@ public final class ShardReadService {
     ClusterMetadata metadata = metadataCache.atLeast(request.metadataVersion());
     ShardStateMachine replica = replicas.apply(request.shard());
     ReadFilter rules =
-        rules(metadata, request.shard(), metadata.jobsInEffectAt(request.watermark()), replica);
+        rules(metadata, request.shard(), AppliedJobs.at(metadata, request.watermark()), replica);
     var surveyor = new MatchCounter(request);
     return new LinkSampler(loop, replica.store(), rules, request.earlier(), request.budgetMillis())
         .feed(surveyor)
@@ -188,10 +193,10 @@ public final class ShardReadService {
   }
 
   private ReadFilter rules(
-      ClusterMetadata metadata, int shard, int jobsThrough, ShardStateMachine replica) {
+      ClusterMetadata metadata, int shard, AppliedJobs jobs, ShardStateMachine replica) {
     return rulesCache.computeIfAbsent(
-        new RulesKey(metadata.version(), shard, jobsThrough, replica.purgedThrough()),
-        key -> new ReadFilter(metadata, shard, jobsThrough, key.purgedThrough()));
+        new RulesKey(metadata.version(), shard, jobs, replica.purgedThrough()),
+        key -> new ReadFilter(metadata, shard, jobs, key.purgedThrough()));
   }
 
   private static ForestGeneration generation(ClusterMetadata metadata, long id) {

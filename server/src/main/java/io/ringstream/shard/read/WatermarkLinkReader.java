@@ -3,6 +3,7 @@ package io.ringstream.shard.read;
 import io.ringstream.api.Code;
 import io.ringstream.api.Job;
 import io.ringstream.api.Refusal;
+import io.ringstream.metadata.AppliedJobs;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.MetadataCache;
@@ -72,7 +73,7 @@ public final class WatermarkLinkReader {
         new ReadFilter(
             metadata,
             shard,
-            Math.max(leastJobs, metadata.jobsInEffectAt(watermark)),
+            AppliedJobs.at(metadata, watermark).andFirst(leastJobs),
             replica.purgedThrough());
     store = replica.store();
     index = replica.index();

@@ -1,0 +1,180 @@
+package io.ringstream.controller.job;
+
+import io.ringstream.api.Job;
+import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.state.ControllerState;
+import io.ringstream.controller.state.HeadReportTracker;
+import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.controller.state.PausedForests;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.ForestProgress;
+import io.ringstream.metadata.JobMatchCounts;
+import io.ringstream.metadata.JobProgress;
+import io.ringstream.metadata.JobQueue;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.JobRecord.Done;
+import io.ringstream.metadata.JobRecord.Failed;
+import io.ringstream.metadata.JobStep;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * Runs the jobs that change the groups. A new generation is built beside the serving one, for one
+ * job or several, and a single commit switches to it. Until then they have no visible effect.
+ */
+final class JobBuilds {
+  private static final String NO_CAPACITY =
+      "It would make the forest too large for the disks. Nothing was changed: order a cut or free some space, and try again.";
+
+  private final NodeLiveness liveness;
+  private final HeadReportTracker ringProgress;
+
+  /** The last generation that was ready, and had to wait for the watches. */
+  private long readyGeneration;
+
+  JobBuilds(NodeLiveness liveness, HeadReportTracker ringProgress) {
+    this.liveness = liveness;
+    this.ringProgress = ringProgress;
+  }
+
+  /** See {@link JobScheduler#reconcile}. */
+  void reconcile(NextControllerState pendingState, Predicate<ForestGeneration> prepareSwitch) {
+    ClusterMetadata metadata = pendingState.metadata();
+    ForestGeneration building = metadata.building();
+    if (building != null && !metadata.isReplacingForest()) {
+      advance(pendingState, building, prepareSwitch);
+    } else if (building == null || pendingState.watches().watches().isEmpty()) {
+      // A job's own forest replaces a lost one too. But watches need the graph from before the
+      // job, for the matches that the job will end.
+      start(pendingState, new JobQueue(metadata).nextToBuild());
+    }
+  }
+
+  JobProgress progress(ControllerState state) {
+    ClusterMetadata metadata = state.metadata();
+    ForestGeneration building = metadata.building();
+    if (building == null || metadata.isReplacingForest()) {
+      return new JobProgress(
+          building == null ? JobStep.READING : JobStep.WAITING_FOR_FOREST, 0, null);
+    }
+    long saved = state.ledger().saved();
+    ForestProgress reached = latest(building, state.savedProgress(building));
+    JobStep step =
+        building.id() == readyGeneration
+            ? JobStep.CHECKING_WATCHES
+            : hasPassedTheScopes(metadata, building, reached)
+                ? JobStep.CATCHING_UP
+                : JobStep.READING;
+    return new JobProgress(
+        step,
+        Math.min(1, reached.fed() / (double) Math.max(1, saved)),
+        ringProgress.secondsLeft(building, saved));
+  }
+
+  private static void start(NextControllerState pendingState, List<JobRecord> jobs) {
+    if (!jobs.isEmpty()) {
+      ClusterMetadata metadata = pendingState.metadata();
+      for (JobRecord job : jobs) {
+        metadata = metadata.with(job.in(new JobRecord.Running()));
+      }
+      pendingState.revise(metadata.building(jobs.getLast().number()));
+    }
+  }
+
+  private void advance(
+      NextControllerState pendingState,
+      ForestGeneration building,
+      Predicate<ForestGeneration> prepareSwitch) {
+    ClusterMetadata metadata = pendingState.metadata();
+    List<JobRecord> jobs = new JobQueue(metadata).waitingFor(building);
+    ForestProgress saved = pendingState.savedProgress(building);
+    // Without an earlier job of the build, a cut would drop no fewer links. So its failure stands
+    // whatever becomes of the others.
+    for (JobRecord job : jobs) {
+      Optional<Failed> failure =
+          lackOfRoom(pendingState, job, building)
+              .or(() -> CountLimits.failure(job, saved.counts().of(job, building)));
+      if (failure.isPresent()) {
+        JobScheduler.end(pendingState, job, failure.get());
+        return;
+      }
+    }
+    if (hasPassedTheScopes(metadata, building, saved)
+        && ringProgress.mayTakeOver(building, metadata.serving(), pendingState.ringWatermark())) {
+      readyGeneration = building.id();
+      if (prepareSwitch.test(building)) {
+        takeEffect(pendingState, building, jobs);
+      }
+    }
+  }
+
+  private static boolean hasPassedTheScopes(
+      ClusterMetadata metadata, ForestGeneration building, ForestProgress progress) {
+    return new JobQueue(metadata)
+        .waitingFor(building).stream().allMatch(job -> progress.hasReached(job.positions()));
+  }
+
+  private ForestProgress latest(ForestGeneration building, ForestProgress saved) {
+    return ringProgress.progress(building).map(ForestProgress.class::cast).orElse(saved);
+  }
+
+  /** The jobs get consecutive watermarks, and the generation answers from the last of them. */
+  private void takeEffect(
+      NextControllerState pendingState, ForestGeneration building, List<JobRecord> jobs) {
+    ForestProgress saved = pendingState.savedProgress(building);
+    long floor = pendingState.switchWatermark(building);
+    long watermark = floor;
+    long kept = latest(building, saved).links();
+    boolean makesRoom = false;
+    ClusterMetadata metadata = pendingState.metadata();
+    for (JobRecord job : jobs.reversed()) {
+      JobMatchCounts counts = saved.counts().of(job, building);
+      long dropped = job.kind() == Job.Kind.CUT ? counts.dropped() : 0;
+      JobRecord done = job.in(new Done(watermark--, dropped, kept, false, counts));
+      metadata = metadata.with(done);
+      makesRoom |= FreedSpace.makesRoom(done);
+      kept += dropped;
+    }
+    pendingState.revise(metadata.withGenerations(building.withFloor(floor), null));
+    if (makesRoom) {
+      PolicyUpdater.cancelAging(pendingState);
+    }
+  }
+
+  private Optional<Failed> lackOfRoom(
+      NextControllerState pendingState, JobRecord job, ForestGeneration building) {
+    return outgrowsTheDisks(pendingState, job, building)
+        ? Optional.of(new Failed(NO_CAPACITY))
+        : new PausedForests(liveness).blockingNode(building).map(this::noRoomOn);
+  }
+
+  /**
+   * The disks keep room for a second forest as large as the first. A job that brings muted links
+   * back can need far more, and would fill every disk and so stop every node.
+   */
+  private boolean outgrowsTheDisks(
+      NextControllerState pendingState, JobRecord job, ForestGeneration building) {
+    return (job.kind() == Job.Kind.UNMUTE || job.kind() == Job.Kind.TAGGING)
+        && pendingState.savedProgress(building).blocks()
+            > pendingState.savedProgress(pendingState.metadata().serving()).blocks()
+        && pendingState.metadata().workers().stream()
+            .flatMap(node -> liveness.nodeReport(node).stream())
+            .anyMatch(nodeReport -> nodeReport.disk().hasOnlyItsReserve());
+  }
+
+  /** Names the room that would restore the node's reserve and margin, which hold any cut. */
+  private Failed noRoomOn(int node) {
+    NodeReport.Disk disk = liveness.lastNodeReport(node).orElseThrow().disk();
+    long mebibytes = Math.max(1, Math.ceilDiv(disk.marginBytes() - disk.freeBytes(), 1 << 20));
+    return new Failed(
+        String.format(
+            Locale.ROOT,
+            "The disk of node %d has no room for this job's forest. Nothing was changed: free at least %,d MiB there, or order a cut that keeps far fewer entities.",
+            node,
+            mebibytes));
+  }
+}

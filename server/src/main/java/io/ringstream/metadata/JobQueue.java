@@ -1,0 +1,91 @@
+package io.ringstream.metadata;
+
+import io.ringstream.api.Job;
+import io.ringstream.api.Policy;
+import io.ringstream.predicate.eval.LinkPredicate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Which of the unfinished jobs may run now, and which may share a build.
+ *
+ * <p>Jobs are always applied to a link in the order of their numbers. They take effect in that
+ * order too, except that a tagging that needs no forest does not wait for earlier cuts and mutes.
+ */
+public record JobQueue(ClusterMetadata metadata) {
+  /** The oldest unfinished tagging, if it only has to count its links. */
+  public Optional<JobRecord> nextToCount() {
+    return unfinished()
+        .filter(job -> job.kind() == Job.Kind.TAGGING)
+        .findFirst()
+        .filter(tagging -> !needsForest(tagging));
+  }
+
+  /**
+   * The jobs that the next generation is to be built for, oldest first. A build that starts again
+   * takes on no new job, or a series of failing jobs could keep its first job from ever ending.
+   */
+  public List<JobRecord> nextToBuild() {
+    var shared = new ArrayList<JobRecord>();
+    for (JobRecord job : unfinished().toList()) {
+      if (shared.isEmpty() ? !needsForest(job) : !mayJoin(shared, job)) {
+        break;
+      }
+      shared.add(job);
+    }
+    return shared;
+  }
+
+  /** The jobs that take effect when that generation does, oldest first. */
+  public List<JobRecord> waitingFor(ForestGeneration generation) {
+    return unfinished().filter(job -> job.number() <= generation.jobsThrough()).toList();
+  }
+
+  /** The unfinished cuts, other than the upgrade's, which drops nothing. */
+  public List<JobRecord> unfinishedCuts() {
+    return unfinished()
+        .filter(job -> job.kind() == Job.Kind.CUT)
+        .filter(cut -> !cut.spec().by().equals(JobSpec.UPGRADE_AUTHOR))
+        .toList();
+  }
+
+  /** A tagging changes the groups only through a mute that reads tags. */
+  private boolean needsForest(JobRecord job) {
+    Stream<JobRecord> mutesAhead =
+        unfinished().filter(it -> it.kind() == Job.Kind.MUTE && it.number() < job.number());
+    return job.kind() != Job.Kind.TAGGING
+        || Stream.concat(metadata.mutes(metadata.endedJobs()).stream(), mutesAhead)
+            .anyMatch(mute -> LinkPredicate.of(mute.spec().formula()).readsTags());
+  }
+
+  private boolean mayJoin(List<JobRecord> shared, JobRecord job) {
+    JobRecord first = shared.getFirst();
+    // An earlier cut that makes room cancels aging's cut, so that one waits for the count.
+    boolean mayBecomeNeedless =
+        isAging(job) && shared.stream().anyMatch(earlier -> earlier.kind() == Job.Kind.CUT);
+    return onlyRemovesLinks(first)
+        && onlyRemovesLinks(job)
+        && job.state().equals(first.state())
+        && !mayBecomeNeedless;
+  }
+
+  /**
+   * Watches are checked only before and after a build. Such a job begins no match, so none can come
+   * and go in between.
+   */
+  private static boolean onlyRemovesLinks(JobRecord job) {
+    return job.kind() == Job.Kind.CUT || job.kind() == Job.Kind.MUTE;
+  }
+
+  private boolean isAging(JobRecord job) {
+    return metadata.policies().entrySet().stream()
+        .filter(policy -> policy.getValue().policy() instanceof Policy.Aging)
+        .anyMatch(policy -> StoredPolicy.author(policy.getKey()).equals(job.spec().by()));
+  }
+
+  private Stream<JobRecord> unfinished() {
+    return metadata.jobs().stream().filter(job -> !job.hasEnded());
+  }
+}
