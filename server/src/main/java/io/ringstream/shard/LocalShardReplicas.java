@@ -25,6 +25,7 @@ import io.ringstream.shard.protocol.BatchCoalescer;
 import io.ringstream.shard.protocol.ShardMessages.Save;
 import io.ringstream.shard.protocol.ShardMessages.SaveAll;
 import io.ringstream.shard.protocol.ShardMessages.Saved;
+import io.ringstream.shard.read.GenerationLinks;
 import io.ringstream.shard.read.ShardReadService;
 import io.ringstream.shard.read.WatermarkLinkReader;
 import io.ringstream.shard.scan.ScanService;
@@ -70,6 +71,7 @@ public final class LocalShardReplicas {
   private final ReplicaMigration.Factory migrations;
   private final AppendQueue.MemoryPool memoryPool;
   private final DedupSettings dedup;
+  private final ShardReadService reads;
   private final DiskLedger ledger;
   private final DiskReporter diskReporter;
   private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
@@ -118,12 +120,13 @@ public final class LocalShardReplicas {
     this.controller = controller;
     this.dedup = dedup;
     this.memoryPool = new AppendQueue.MemoryPool(config.budget().appendQueueBytes());
-    new ShardReadService(
-        new LoopRpc(peers, loops.feed()),
-        new LoopRpc(peers, loops.scan()),
-        metadataCache,
-        this::machine,
-        forest);
+    this.reads =
+        new ShardReadService(
+            new LoopRpc(peers, loops.feed()),
+            new LoopRpc(peers, loops.scan()),
+            metadataCache,
+            this::machine,
+            forest);
     new ScanService(new LoopRpc(peers, loops.query()), this::reader, config.budget().scanBytes());
     new LoopRpc(peers, loops.scan()).answer(FetchProducers.class, this::serveProducers);
     main.serve(Save.class, this::save);
@@ -134,6 +137,10 @@ public final class LocalShardReplicas {
             config.scrubEvery().toMillis(),
             () -> replicas.values().forEach(replica -> replica.replicaHandle.scrub()));
     main.loop().every(TICK_MILLIS, () -> replicas.forEach(this::tick));
+  }
+
+  public GenerationLinks.Reader generationLinks() {
+    return reads::readFor;
   }
 
   public List<NodeReport.ReplicaStatus> nodeReport() {

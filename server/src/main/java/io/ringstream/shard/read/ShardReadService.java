@@ -6,7 +6,6 @@ import io.ringstream.forest.ForestMemoryLimits;
 import io.ringstream.metadata.AppliedJobs;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
-import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.model.Chunk;
 import io.ringstream.model.HeapSize;
@@ -34,7 +33,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 
 /**
@@ -88,48 +86,39 @@ public final class ShardReadService {
     }
   }
 
+  /** See {@link GenerationLinks.Reader}. */
+  public GenerationLinks readFor(long generation, int shard, PositionRange span, int maxLinks) {
+    ClusterMetadata metadata = metadataCache.metadata();
+    ShardStateMachine replica = replicas.apply(shard);
+    AppliedJobs jobs = AppliedJobs.first(generation(metadata, generation).jobsThrough());
+    ReadFilter rules = rules(metadata, shard, jobs, replica);
+    List<StoredChunk> chunks = read(replica.store(), span, maxLinks);
+    // A later cut is purged only after this generation has left the metadata. So if the generation
+    // is still there, the read saw no such purge.
+    generation(metadataCache.metadata(), generation);
+    return new GenerationLinks(clock, rules, span, chunks);
+  }
+
   private FeedSlice feedSlice(Feed request) {
-    long generation = request.ringEpoch().generation();
     ClusterMetadata metadata = metadataCache.inEpoch(request.shard(), request.epoch());
-    ShardStateMachine replica = replicas.apply(request.shard());
-    ReadFilter rules =
-        rules(
-            metadata,
-            request.shard(),
-            AppliedJobs.first(generation(metadata, generation).jobsThrough()),
-            replica);
     // Addresses in a bundle are counted from its first, in 31 bits.
     var span =
         new PositionRange(
             request.from(), Math.min(request.to(), request.from() + Integer.MAX_VALUE));
-    List<StoredChunk> chunks =
-        read(
-            replica.store(),
+    GenerationLinks stored =
+        readFor(
+            request.ringEpoch().generation(),
+            request.shard(),
             span,
             Math.min(Feed.MAX_LINKS, Math.min(feedLabels, request.maxLabels()) / 2));
-    // A later cut is purged only after this generation has left the metadata. So if the generation
-    // is still there, the read saw no such purge.
-    generation(metadataCache.metadata(), generation);
     BundleBuilder bundler =
         BUNDLER
             .get()
             .begin(
-                metadata.key(),
-                LinkAddress.of(request.shard(), span.from()),
-                chunks.stream().mapToInt(StoredChunk::links).sum());
-    var links = new LongAdder();
-    var counts = new ArrayList<JobMatchCounts>();
-    long reached =
-        rules.applyFilterBriefly(
-            clock,
-            chunks,
-            span,
-            filtered -> {
-              bundler.add(filtered.chunk(), rules.unmuted(filtered), filtered.positions());
-              links.add(filtered.rows().cardinality());
-              counts.add(filtered.counts());
-            });
-    return new FeedSlice(reached, links.sum(), JobMatchCounts.sum(counts), bundler.bundle().copy());
+                metadata.key(), LinkAddress.of(request.shard(), span.from()), stored.storedLinks());
+    GenerationLinks.Totals totals = stored.filterInto(bundler::add);
+    return new FeedSlice(
+        totals.reached(), totals.links(), totals.counts(), bundler.bundle().copy());
   }
 
   private Fetched fetch(Fetch request) {

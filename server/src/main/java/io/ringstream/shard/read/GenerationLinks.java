@@ -1,0 +1,65 @@
+package io.ringstream.shard.read;
+
+import io.ringstream.metadata.JobMatchCounts;
+import io.ringstream.model.Chunk;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.shard.store.PositionRange;
+import io.ringstream.shard.store.StoredChunk;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Consecutive stored links of one shard, and the jobs through which a generation sees them. */
+public final class GenerationLinks {
+  private final EventLoop clock;
+  private final ReadFilter rules;
+  private final PositionRange span;
+  private final List<StoredChunk> chunks;
+
+  /** Reads this node's replicas. Any thread may call. */
+  public interface Reader {
+    /** The start of the span. It declines if this node lacks the generation or those links. */
+    GenerationLinks read(long generation, int shard, PositionRange span, int maxLinks);
+  }
+
+  /** Takes the rows of a chunk that are part of the graph, with the positions of all its rows. */
+  public interface RowConsumer {
+    void add(Chunk chunk, BitSet rows, long[] positions);
+  }
+
+  /**
+   * What the links before {@code reached} came to.
+   *
+   * @param links those that survive, muted or not
+   */
+  public record Totals(long reached, long links, JobMatchCounts counts) {}
+
+  GenerationLinks(EventLoop clock, ReadFilter rules, PositionRange span, List<StoredChunk> chunks) {
+    this.clock = clock;
+    this.rules = rules;
+    this.span = span;
+    this.chunks = chunks;
+  }
+
+  int storedLinks() {
+    return chunks.stream().mapToInt(StoredChunk::links).sum();
+  }
+
+  /** Applies the jobs. If their predicates are costly, it stops before the last link. */
+  public Totals filterInto(RowConsumer graph) {
+    var links = new LongAdder();
+    var counts = new ArrayList<JobMatchCounts>();
+    long reached =
+        rules.applyFilterBriefly(
+            clock,
+            chunks,
+            span,
+            filtered -> {
+              graph.add(filtered.chunk(), rules.unmuted(filtered), filtered.positions());
+              links.add(filtered.rows().cardinality());
+              counts.add(filtered.counts());
+            });
+    return new Totals(reached, links.sum(), JobMatchCounts.sum(counts));
+  }
+}
