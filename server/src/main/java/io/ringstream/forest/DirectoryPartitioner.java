@@ -50,6 +50,11 @@ public record DirectoryPartitioner(int partitions) {
     return low >>> (Long.SIZE - KEY_BITS);
   }
 
+  /** The smallest low half of the partition, unsigned. After the last partition it is 0 again. */
+  public long firstLow(int partition) {
+    return firstKey(partition) << (Long.SIZE - KEY_BITS);
+  }
+
   long firstKey(int partition) {
     return Math.ceilDiv((long) partition << KEY_BITS, partitions);
   }

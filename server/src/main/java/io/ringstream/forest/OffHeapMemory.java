@@ -9,7 +9,7 @@ import java.lang.foreign.MemorySegment;
  * until touched, it goes back the moment it is closed, and it has huge pages, without which nearly
  * every lookup in a large stage would also miss the TLB.
  */
-final class OffHeapMemory implements AutoCloseable {
+public final class OffHeapMemory implements AutoCloseable {
   /**
    * Up to this size, memory comes from the heap and is not worth a mapping. A simulation makes
    * thousands, and kills their owners.
@@ -20,7 +20,7 @@ final class OffHeapMemory implements AutoCloseable {
   private final Runnable release;
 
   @SuppressWarnings("MustBeClosedChecker") // The arena is closed when this is.
-  OffHeapMemory(long bytes) {
+  public OffHeapMemory(long bytes) {
     if (bytes <= MAX_HEAP_BYTES) {
       segment = MemorySegment.ofArray(new byte[(int) bytes]);
       release = () -> {};
@@ -35,7 +35,7 @@ final class OffHeapMemory implements AutoCloseable {
     }
   }
 
-  MemorySegment segment() {
+  public MemorySegment segment() {
     return segment;
   }
 

@@ -48,6 +48,11 @@ public record BuildStep(int number, Kind kind, int round, int rounds, TaskSummar
     };
   }
 
+  /** Whether the step's one task reads the blocks for all tasks, in any fixed order. */
+  public boolean gathers() {
+    return kind == Kind.CORE;
+  }
+
   /** Only the last step writes files of the base. Each task writes all those of its partition. */
   public boolean isLast() {
     return kind == Kind.WRITE;
@@ -80,6 +85,7 @@ public record BuildStep(int number, Kind kind, int round, int rounds, TaskSummar
     return switch (sent.channel()) {
       case NAMES, HOOKS, CORE_ROWS -> true;
       case WEIGHTS -> kind.compareTo(Kind.CORE) < 0 || sent.step() < hookStep(nextLabelRound());
+      case VERTICES -> kind.compareTo(Kind.CORE) < 0 || sent.step() <= hookStep(nextLabelRound());
       case LABELS -> sent.step() == (kind == Kind.SCATTER ? number - 1 : number);
       case WAITING_EDGES -> number < sent.step() + 3;
       default -> sent.step() == number;

@@ -16,6 +16,24 @@ public interface BuildTask extends AutoCloseable {
     DONE
   }
 
+  /** The first step reads links, not blocks, and has {@link ContractTask}s instead. */
+  static BuildTask create(BuildSpec spec, BuildStep step, int task, TaskOutput output) {
+    var context = new TaskContext(spec, task, output);
+    return switch (step.kind()) {
+      case CONTRACT -> throw new IllegalArgumentException("the first step reads links");
+      case SETTLE -> new SettleTask(context);
+      case PRUNE -> new PruneTask(context);
+      case OFFER -> new OfferTask(context, step.round());
+      case CHOOSE -> new ChooseTask(context, step.round());
+      case HOOK -> new HookTask(context, step.round());
+      case RENAME -> new RenameTask(context);
+      case CORE -> new CoreTask(context, Math.toIntExact(step.left().vertices()));
+      case LABEL -> new LabelTask(context);
+      case SCATTER -> new ScatterTask(context);
+      case WRITE -> new WriteTask(context, step.left().entities());
+    };
+  }
+
   /** Does a slice of work, which usually takes a few milliseconds. */
   State work();
 

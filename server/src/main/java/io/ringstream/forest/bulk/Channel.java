@@ -50,7 +50,7 @@ public enum Channel {
   /** The rows of the tree that the last round made, in order. */
   CORE_ROWS(3),
 
-  /** the group's size | its label, as a vertex | address of the name | its tree link */
+  /** the group's size as a key | its label, as a vertex | the name's link | its tree link */
   MEMBERS(5);
 
   final int width;

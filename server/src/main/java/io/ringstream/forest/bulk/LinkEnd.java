@@ -12,6 +12,7 @@ import io.ringstream.model.LinkAddress;
  * The mark's meaning depends on the channel.
  */
 final class LinkEnd {
+  static final long NONE = -1;
   static final long MARK = 1;
   static final long DST = 2;
 
@@ -24,6 +25,18 @@ final class LinkEnd {
   /** The same for both ends of a link. */
   static long order(long end) {
     return end >>> 2;
+  }
+
+  /** A random rank for the link, which differs from round to round and from all other links'. */
+  static long rank(long end, int round) {
+    return scramble(order(end) + scramble(round));
+  }
+
+  /** SplitMix64's finalizer, which is one to one. */
+  static long scramble(long value) {
+    long mixed = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
+    mixed = (mixed ^ (mixed >>> 27)) * 0x94d049bb133111ebL;
+    return mixed ^ (mixed >>> 31);
   }
 
   static long opposite(long end) {

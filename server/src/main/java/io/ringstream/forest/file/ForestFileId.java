@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
  */
 public record ForestFileId(long generation, int partition, Kind kind, int from, int to) {
   /** Every partition has one file of each of these kinds for a base, which is stage 0. */
-  public static final List<Kind> BASE_KINDS = List.of(Kind.NAMES);
+  public static final List<Kind> BASE_KINDS = List.of(Kind.NAMES, Kind.TREE, Kind.GROUPS);
 
   private static final Pattern NAME =
       Pattern.compile(
@@ -34,7 +34,11 @@ public record ForestFileId(long generation, int partition, Kind kind, int from, 
     /** The tree links and sets of one stage; see {@link io.ringstream.forest.RetiredStageFile}. */
     STAGE,
     /** One partition's names for a range of eras; see {@link io.ringstream.forest.NameRun}. */
-    NAMES
+    NAMES,
+    /** The paths of a base; see {@link io.ringstream.forest.base.TreeFile}. */
+    TREE,
+    /** The members of a base's groups; see {@link io.ringstream.forest.base.GroupFile}. */
+    GROUPS
   }
 
   /** The file that the host of a sealed stage writes for one partition. */

@@ -1,0 +1,126 @@
+package io.ringstream.forest.bulk;
+
+import static java.util.Objects.requireNonNull;
+
+import java.nio.ByteBuffer;
+import java.util.EnumMap;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shape of every task but the first step's. Its inputs go whole to their collectors, usually
+ * sorters. The last input may instead be <i>streamed</i>: read record by record, beside the others.
+ */
+abstract class PartitionTask implements BuildTask {
+  private static final int ADVANCES_PER_SLICE = 8192;
+
+  final TaskContext context;
+
+  private final EnumMap<Channel, ObjIntConsumer<long[]>> collectors = new EnumMap<>(Channel.class);
+  private long[] block = {};
+  private int streamWidth;
+  private int streamAt;
+  private int streamEnd;
+  private boolean inputEnded;
+  private int advancesLeft;
+  private @Nullable TaskSummary summary;
+
+  PartitionTask(TaskContext context) {
+    this.context = context;
+  }
+
+  /**
+   * Does the work of about one record, or returns false if none is left. It is called only if there
+   * is a streamed record, or the input has ended.
+   */
+  abstract boolean advance();
+
+  TaskSummary finish() {
+    return TaskSummary.NONE;
+  }
+
+  final void collect(Channel channel, ObjIntConsumer<long[]> collector) {
+    collectors.put(channel, collector);
+  }
+
+  /** Sorts the channel by its first words, in that many quarters of the task's memory. */
+  final RecordSorter collectSorted(Channel channel, int keyWords, int quarters) {
+    RecordSorter sorter = context.newVertexSorter(channel, keyWords, quarters);
+    collect(channel, sorter::add);
+    return sorter;
+  }
+
+  /** It takes half of the task's memory. */
+  final Replies collectReplies(Channel channel) {
+    var replies = new Replies(channel, context);
+    collect(channel, replies::add);
+    return replies;
+  }
+
+  final boolean hasStreamed() {
+    return streamAt < streamEnd;
+  }
+
+  /** A word of the current streamed record. */
+  final long streamed(int word) {
+    return block[streamAt + word];
+  }
+
+  final void advanceStream() {
+    streamAt += streamWidth;
+  }
+
+  /** For an advance that took long. */
+  final void endSlice() {
+    advancesLeft = 0;
+  }
+
+  @Override
+  public final State work() {
+    for (advancesLeft = ADVANCES_PER_SLICE; summary == null; advancesLeft--) {
+      if (!hasStreamed() && !inputEnded) {
+        return State.NEEDS_INPUT;
+      }
+      if (advancesLeft <= 0) {
+        return State.WORKING;
+      }
+      if (!advance()) {
+        summary = finish();
+        context.flush();
+      }
+    }
+    return State.DONE;
+  }
+
+  @Override
+  public final void accept(Channel channel, ByteBuffer bytes) {
+    int length = bytes.remaining() / Long.BYTES;
+    if (block.length < length) {
+      block = new long[length];
+    }
+    bytes.slice().order(RecordSender.BYTE_ORDER).asLongBuffer().get(block, 0, length);
+    ObjIntConsumer<long[]> collector = collectors.get(channel);
+    if (collector != null) {
+      collector.accept(block, length);
+    } else {
+      streamWidth = channel.width;
+      streamAt = 0;
+      streamEnd = length;
+    }
+  }
+
+  @Override
+  public final void endInput() {
+    inputEnded = true;
+  }
+
+  @Override
+  public final TaskSummary summary() {
+    return requireNonNull(summary);
+  }
+
+  @Override
+  public final void close() {
+    context.close();
+  }
+}

@@ -1,0 +1,22 @@
+package io.ringstream.forest.bulk;
+
+/** Sends away the members that other partitions list. */
+final class ScatterTask extends NameTask {
+  private final RecordSender members = context.newSender(Channel.MEMBERS);
+
+  ScatterTask(TaskContext context) {
+    super(context);
+  }
+
+  @Override
+  boolean advance() {
+    if (!hasStreamed()) {
+      return false;
+    }
+    readName();
+    if (memberPartition() != context.task) {
+      members.send(memberPartition(), sizeKey(groupSize), groupLow, groupHigh, firstLink, treeLink);
+    }
+    return true;
+  }
+}
