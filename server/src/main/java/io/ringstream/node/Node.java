@@ -38,6 +38,7 @@ import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.loop.FatalExit;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.metrics.Metric;
+import io.ringstream.query.base.BaseReadService;
 import io.ringstream.query.groups.GroupQueryService;
 import io.ringstream.query.links.LinkQueryService;
 import io.ringstream.query.links.LinkQueryStarter;
@@ -139,6 +140,7 @@ public final class Node implements ClusterApi {
             world.forest(),
             world.disk(),
             world.ledger());
+    new BaseReadService(world.peers(), loops.query(), directory).start();
     this.ring =
         new RingNode(
             config,
