@@ -181,9 +181,12 @@ public final class DirectoryServer {
         .after(
             SWEEP_PAUSE_MILLIS,
             () -> {
-              if (replicas.containsKey(new ReplicaId(generation, partition))
-                  && store(generation).get(partition, PartitionStore::loadSomeFilters)) {
-                loadFilters(generation, partition);
+              try {
+                if (store(generation).get(partition, PartitionStore::loadSomeFilters)) {
+                  loadFilters(generation, partition);
+                }
+              } catch (RpcException _) {
+                // The replica has left, or lost a damaged file. Lookups load what they need.
               }
             });
   }

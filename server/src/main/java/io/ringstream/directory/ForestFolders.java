@@ -1,5 +1,6 @@
 package io.ringstream.directory;
 
+import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.disk.DurableFiles;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -46,6 +48,16 @@ public record ForestFolders(Path data) {
   public Path export(RingEpochId ringEpoch, int stage) {
     return stages()
         .resolve(ringEpoch.generation() + "-" + ringEpoch.ringEpoch() + "-" + stage + ".export");
+  }
+
+  /** The id of a finished file in a partition's folder, whether or not it is provisional. */
+  public static Optional<ForestFileId> idOf(long generation, int partition, Path file) {
+    String name = file.getFileName().toString();
+    return ForestFileId.parse(generation, partition, name)
+        .or(
+            () ->
+                ProvisionalFiles.parse(generation, partition, name)
+                    .map(ProvisionalFiles.Key::file));
   }
 
   /** Durably deletes everything in the folder except {@code wanted}. */

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This node's partitions of one generation. They share one cache of filters, so one lock guards
@@ -29,15 +30,13 @@ final class LocalPartitions {
   /** A merge of this many stages needs too much of the disk to run in every partition at once. */
   static final int WIDE_MERGE_STAGES = 64;
 
-  private static final int NONE = -1;
-
   private final long generation;
   private final ForestLayout layout;
   private final DirectoryPartitioner partitioning;
   private final Path folder;
   private final BloomFilterCache filters;
   private final Map<Integer, PartitionStore> partitions = new TreeMap<>();
-  private int partitionInWideMerge = NONE;
+  private @Nullable ForestFileId wideMerge;
 
   LocalPartitions(long generation, ForestLayout layout, Path folder, long filterBytes) {
     this.generation = generation;
@@ -60,7 +59,7 @@ final class LocalPartitions {
 
   /** Leaves the files on disk. */
   synchronized void close(int partition) {
-    endMerge(partition);
+
     requireNonNull(partitions.remove(partition)).close();
   }
 
@@ -103,21 +102,30 @@ final class LocalPartitions {
    * at the same stage, and each needs its size again until it ends, so they take turns.
    */
   synchronized Optional<PartitionStore.Merge> beginMerge(int partition) {
-    Optional<PartitionStore.Merge> next = get(partition, PartitionStore::nextMerge);
-    if (next.isEmpty() || next.get().output().stages() < WIDE_MERGE_STAGES) {
+    Optional<PartitionStore.Merge> next =
+        get(partition, store -> store.nextMerge(run -> !isInWideMerge(run)));
+    if (next.isEmpty() || !isWide(next.get().output())) {
       return next;
     }
-    if (partitionInWideMerge != NONE) {
+    if (wideMerge != null) {
       return Optional.empty();
     }
-    partitionInWideMerge = partition;
+    wideMerge = next.get().output();
     return next;
   }
 
-  synchronized void endMerge(int partition) {
-    if (partitionInWideMerge == partition) {
-      partitionInWideMerge = NONE;
+  synchronized void endMerge(ForestFileId output) {
+    if (output.equals(wideMerge)) {
+      wideMerge = null;
     }
+  }
+
+  static boolean isWide(ForestFileId run) {
+    return run.stages() >= WIDE_MERGE_STAGES;
+  }
+
+  Path path(ForestFileId file) {
+    return get(file.partition(), store -> store.path(file));
   }
 
   synchronized void add(ForestFileId file) {
@@ -135,19 +143,26 @@ final class LocalPartitions {
 
   LabelLookupResults lookUp(long[] labels, StageLookupRange range) {
     var found = new LabelLookupResults(labels.length / 2);
-    inEachPartition(labels, (store, places) -> store.lookUp(labels, places, range, found));
+    inEachPartition(
+        partitioning.sortedPlaces(labels),
+        (store, places) -> store.lookUp(labels, places, range, found));
     return found;
   }
 
   NameLookupResults lookUpNames(long[] fingerprints, int endEra) {
     var found = new NameLookupResults(fingerprints.length / 2);
     inEachPartition(
-        fingerprints, (store, places) -> store.lookUpNames(fingerprints, places, endEra, found));
+        partitioning.places(fingerprints),
+        (store, places) -> store.lookUpNames(fingerprints, places, endEra, found));
     return found;
   }
 
-  private void inEachPartition(long[] labels, BiConsumer<PartitionStore, int[]> search) {
-    int[][] byPartition = partitioning.sortedPlaces(labels);
+  private boolean isInWideMerge(ForestFileId run) {
+    return wideMerge != null && wideMerge.partition() == run.partition() && wideMerge.contains(run);
+  }
+
+  private void inEachPartition(int[][] byPartition, BiConsumer<PartitionStore, int[]> search) {
+
     for (int partition = 0; partition < byPartition.length; partition++) {
       int[] places = byPartition[partition];
       if (places.length > 0) {

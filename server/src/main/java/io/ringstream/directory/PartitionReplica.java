@@ -3,9 +3,6 @@ package io.ringstream.directory;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.directory.DirectoryMessages.Pages;
 import io.ringstream.directory.DirectoryMessages.ReadPages;
-import io.ringstream.forest.DirectoryRunMerger;
-import io.ringstream.forest.NameRunMerger;
-import io.ringstream.forest.RunMerger;
 import io.ringstream.forest.file.CorruptPageException;
 import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.forest.file.PagedFile;
@@ -45,12 +42,6 @@ final class PartitionReplica {
    */
   private static final int EXPORT_REPLY_PAGES = 2048;
 
-  /** Merges give way to fetches, because a stage stays in the ring until those are done. */
-  private static final long MERGE_PAUSE_MILLIS = 4;
-
-  /** Only the first replica gets lookups, so the others spread their merges over more time. */
-  private static final long STANDBY_MERGE_PAUSE_MILLIS = 24;
-
   /** Beyond this, merging goes on: after a failover, a lookup checks the filter of every run. */
   static final int MAX_POSTPONED_RUNS = 32;
 
@@ -63,10 +54,11 @@ final class PartitionReplica {
   private final long scrubEveryMillis;
   private final BooleanSupplier mayGrow;
   private final DiskLedger ledger;
+  private final PartitionMerges merges;
   private final Deque<ForestFileId> unscrubbed = new ArrayDeque<>();
   private ForestGeneration generation;
   private @Nullable Fetch fetch;
-  private @Nullable Merge merge;
+
   private int failedFetches;
 
   /** The size of the file that the ledger last refused, or 0 if it has not refused the last. */
@@ -90,13 +82,6 @@ final class PartitionReplica {
     }
   }
 
-  private record Merge(RunMerger merger, ForestFileId file, Output output) {
-    void close() {
-      merger.close();
-      output.room().close();
-    }
-  }
-
   PartitionReplica(
       LabelLookupClient directory,
       LocalPartitions store,
@@ -113,6 +98,7 @@ final class PartitionReplica {
     this.scrubEveryMillis = scrubEvery.toMillis();
     this.mayGrow = mayGrow;
     this.ledger = ledger;
+    this.merges = new PartitionMerges(endpoint.loop(), store, partition, ledger, this::getsLookups);
     this.nextScrubMillis = endpoint.loop().nowMillis() + scrubEveryMillis;
     store.open(partition);
     follow();
@@ -133,7 +119,7 @@ final class PartitionReplica {
 
   /** Whether it fetches no new stage for lack of room. A merge soon gives its room back. */
   boolean isPaused() {
-    return !mayGrow.getAsBoolean() || (merge == null && lacksRoom());
+    return !mayGrow.getAsBoolean() || (merges.isIdle() && lacksRoom());
   }
 
   private boolean lacksRoom() {
@@ -160,16 +146,16 @@ final class PartitionReplica {
     if (fetch != null) {
       fetch.close();
     }
-    if (merge != null) {
-      merge.close();
-    }
+    merges.close();
     store.close(partition);
   }
 
   private void tick() {
     if (!closed) {
       startFetch();
-      startMerge();
+      if (mayGrow.getAsBoolean() && !postponesMerges()) {
+        merges.startNext();
+      }
       scrub();
       endpoint.loop().after(TICK_MILLIS, this::tick);
     }
@@ -244,60 +230,6 @@ final class PartitionReplica {
     return generation.directory().layout().isProvisional(stage);
   }
 
-  private void startMerge() {
-    Optional<PartitionStore.Merge> next =
-        merge == null && mayGrow.getAsBoolean() && !postponesMerges()
-            ? store.beginMerge(partition)
-            : Optional.empty();
-    if (next.isEmpty()) {
-      return;
-    }
-    ForestFileId file = next.get().output();
-    long bytes = store.get(partition, files -> files.bytes(next.get().inputs()));
-    Optional<Reservation> room = ledger.tryReserve(Priority.FOREST, bytes);
-    if (room.isEmpty()) {
-      store.endMerge(partition);
-      return;
-    }
-    var inputs = new ArrayList<PagedFile>();
-    try {
-      for (ForestFileId run : next.get().inputs()) {
-        inputs.add(new PagedFile(path(run), run));
-      }
-      var output = new Output(writer(path(file), file, "merge"), room.get());
-      RunMerger merger =
-          file.kind() == ForestFileId.Kind.NAMES
-              ? new NameRunMerger(inputs, output.writer())
-              : new DirectoryRunMerger(inputs, output.writer());
-      merge = new Merge(merger, file, output);
-      continueMerge(merge);
-    } catch (CorruptPageException damage) {
-      room.get().close();
-      inputs.forEach(PagedFile::close);
-      store.discard(damage);
-      store.endMerge(partition);
-    }
-  }
-
-  private void continueMerge(Merge running) {
-    if (closed) {
-      return;
-    }
-    try {
-      if (!running.merger().step()) {
-        running.output().noteProgress();
-        endpoint.loop().after(mergePauseMillis(), () -> continueMerge(running));
-        return;
-      }
-      store.add(running.file());
-    } catch (CorruptPageException damage) {
-      store.discard(damage);
-    }
-    running.close();
-    store.endMerge(partition);
-    merge = null;
-  }
-
   /**
    * Merging only makes lookups faster. So a replica that gets none leaves the core and the disk to
    * the stages that are waiting to retire.
@@ -306,10 +238,6 @@ final class PartitionReplica {
     return !getsLookups()
         && generation.ring().stages().size() > 1
         && store.get(partition, PartitionStore::runCount) <= MAX_POSTPONED_RUNS;
-  }
-
-  private long mergePauseMillis() {
-    return getsLookups() ? MERGE_PAUSE_MILLIS : STANDBY_MERGE_PAUSE_MILLIS;
   }
 
   private boolean getsLookups() {
@@ -325,8 +253,10 @@ final class PartitionReplica {
       ForestFileId id = unscrubbed.element();
       int pages = 0;
       PageCache.evict(
-          path(id), scrubbedPages * PagedFile.PAGE_BYTES, (long) budget * PagedFile.PAGE_BYTES);
-      try (var file = new PagedFile(path(id), id)) {
+          store.path(id),
+          scrubbedPages * PagedFile.PAGE_BYTES,
+          (long) budget * PagedFile.PAGE_BYTES);
+      try (var file = new PagedFile(store.path(id), id)) {
         pages = file.readPages(scrubbedPages, budget).length / PagedFile.PAGE_BYTES;
       } catch (CorruptPageException damage) {
         // The store ignores this for a file that a merge has replaced meanwhile.
@@ -338,14 +268,6 @@ final class PartitionReplica {
         unscrubbed.remove();
       }
     }
-  }
-
-  private Path path(ForestFileId file) {
-    return store.get(partition, files -> files.path(file));
-  }
-
-  private static PagedFileWriter writer(Path path, ForestFileId file, String purpose) {
-    return new PagedFileWriter(path, file, purpose, PagedFileWriter.Durability.SYNCED);
   }
 
   /** Copies one file from one node. Files of one id may differ in bytes, so it never mixes two. */
@@ -451,9 +373,13 @@ final class PartitionReplica {
       refusedBytes = room.isEmpty() ? bytes : 0;
       Path path =
           provisional == null
-              ? path(file)
+              ? store.path(file)
               : store.get(partition, files -> files.provisional().path(provisional));
-      return room.map(reserved -> new Output(writer(path, file, "fetch"), reserved));
+      return room.map(
+          reserved ->
+              new Output(
+                  new PagedFileWriter(path, file, "fetch", PagedFileWriter.Durability.SYNCED),
+                  reserved));
     }
 
     private void adaptTo(long askedMillis, boolean replied) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedCollection;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -221,9 +222,10 @@ final class PartitionStore {
     }
   }
 
-  /** The narrowest run that several of the present ones make up. */
-  Optional<Merge> nextMerge() {
+  /** The narrowest allowed run that several of the present ones make up. */
+  Optional<Merge> nextMerge(Predicate<ForestFileId> isAllowed) {
     return Stream.concat(nameRuns.mergeable(), runs.mergeable())
+        .filter(isAllowed)
         .min(Comparator.comparingInt(ForestFileId::stages))
         .map(merged -> new Merge(merged, seriesOf(merged).orElseThrow().within(merged)));
   }

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <p>One thread at a time may use it.
  */
 public final class BloomFilterCache implements AutoCloseable {
-  private static final int FRAME_BYTES = 4096;
+  private static final int FRAME_BITS = 12;
+  private static final int FRAME_BYTES = 1 << FRAME_BITS;
   private static final int ABSENT = -1;
   private static final int SWEEP_FRAMES = 256;
   private static final ValueLayout.OfLong WORD =
@@ -105,13 +106,19 @@ public final class BloomFilterCache implements AutoCloseable {
     return true;
   }
 
-  /** Starts to fetch that offset from memory, so that the processor waits for many at once. */
-  void prefetch(Table table, long offset) {
-    int frame = table.frameOfPart[(int) (offset / FRAME_BYTES)];
-    if (frame != ABSENT) {
-      prefetched +=
-          frames.get(ValueLayout.JAVA_BYTE, (long) frame * FRAME_BYTES + offset % FRAME_BYTES);
+  /** Like {@link #locate}, but it loads nothing, and is negative if the frame is not cached. */
+  long locateIfCached(Table table, long offset) {
+    return (long) table.frameOfPart[(int) (offset >>> FRAME_BITS)] << FRAME_BITS
+        | (offset & (FRAME_BYTES - 1));
+  }
+
+  /** The shorter this loop, the more of its reads from memory the processor waits for at once. */
+  void prefetch(long[] locations, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += frames.get(ValueLayout.JAVA_BYTE, locations[i]);
     }
+    prefetched = sum;
   }
 
   long word(long location) {

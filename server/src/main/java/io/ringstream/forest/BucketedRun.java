@@ -6,6 +6,8 @@ import io.ringstream.forest.file.PagedFileWriter;
 import io.ringstream.platform.os.PageCache;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 
 /**
@@ -38,7 +40,9 @@ final class BucketedRun implements AutoCloseable {
   private static final int READ_GAP_BYTES = 1_920;
 
   private static final int MIN_READAHEAD_BUCKETS = 4;
-  private static final int PREFETCH_LABELS = 64;
+
+  /** About 6% of absent labels pass this many words of a filter. */
+  private static final int SCREENED_WORDS = 3;
 
   /** Buckets this close are requested as one read, which costs an SSD little more than one page. */
   private static final int READAHEAD_GAP_BYTES = 16_000;
@@ -52,6 +56,7 @@ final class BucketedRun implements AutoCloseable {
   private final DirectoryPartitioner partitioning;
   private final BloomFilterCache cache;
   private final BloomFilterCache.Table lines;
+  private final long[] screenedLines = new long[Long.SIZE];
 
   /** Searches the units from {@code first} to {@code end} for the label at {@code place}. */
   interface BucketSearch {
@@ -78,11 +83,11 @@ final class BucketedRun implements AutoCloseable {
    * takes what the page cache has, and then lets the disk work on all other buckets at once.
    *
    * @param labels two longs each
-   * @param places in any order, but that of their labels' keys needs the fewest reads
    */
   void lookUp(long[] labels, int[] places, IntPredicate isFound, BucketSearch search) {
     Candidates candidates = passFilter(labels, places, isFound);
     if (candidates.count > 0) {
+      candidates.sort();
       findAll(candidates, new Window(false), search);
     }
     if (candidates.count >= MIN_READAHEAD_BUCKETS) {
@@ -124,28 +129,42 @@ final class BucketedRun implements AutoCloseable {
   }
 
   private Candidates passFilter(long[] labels, int[] places, IntPredicate isFound) {
-    var candidates = new Candidates(places.length);
-    int[] open = new int[PREFETCH_LABELS];
-    long[] lineOffsets = new long[PREFETCH_LABELS];
-    for (int from = 0; from < places.length; from += PREFETCH_LABELS) {
-      int count = 0;
-      for (int i = from; i < Math.min(places.length, from + PREFETCH_LABELS); i++) {
-        open[count] = places[i];
-        lineOffsets[count] =
-            (long) partitioning.bucket(labels[2 * places[i] + 1], buckets) * LINE_BYTES;
-        count += isFound.test(places[i]) ? 0 : 1;
-      }
-      for (int i = 0; i < count; i++) {
-        cache.prefetch(lines, lineOffsets[i]);
-      }
-      for (int i = 0; i < count; i++) {
-        long line = cache.locate(lines, lineOffsets[i]);
-        if (mayContain(line, labels[2 * open[i]])) {
-          candidates.add(open[i], cache.word(line));
+    var candidates = new Candidates();
+    for (int from = 0; from < places.length; from += Long.SIZE) {
+      for (long passed = screen(labels, places, from); passed != 0; passed &= passed - 1) {
+        int place = places[from + Long.numberOfTrailingZeros(passed)];
+        if (!isFound.test(place)) {
+          long line = cache.locate(lines, lineOffset(labels[2 * place + 1]));
+          if (passes(line, labels[2 * place], FILTER_WORDS) != 0) {
+            candidates.add(place, cache.word(line));
+          }
         }
       }
     }
     return candidates;
+  }
+
+  /**
+   * Returns a bit for each of the next 64 places, which is set unless the cached start of its
+   * filter rules the label out.
+   */
+  private long screen(long[] labels, int[] places, int from) {
+    int count = Math.min(Long.SIZE, places.length - from);
+    long passed = 0;
+    for (int i = 0; i < count; i++) {
+      long line = cache.locateIfCached(lines, lineOffset(labels[2 * places[from + i] + 1]));
+      passed |= (line < 0 ? 1L : 0) << i;
+      screenedLines[i] = Math.max(0, line);
+    }
+    cache.prefetch(screenedLines, count);
+    for (int i = 0; i < count; i++) {
+      passed |= passes(screenedLines[i], labels[2 * places[from + i]], SCREENED_WORDS) << i;
+    }
+    return passed;
+  }
+
+  private long lineOffset(long low) {
+    return (long) partitioning.bucket(low, buckets) * LINE_BYTES;
   }
 
   /**
@@ -189,28 +208,45 @@ final class BucketedRun implements AutoCloseable {
     return firstOf(span) + (span & ((1 << COUNT_BITS) - 1));
   }
 
-  private boolean mayContain(long line, long high) {
-    long missing = 0;
-    for (int word = 0; word < FILTER_WORDS; word++) {
-      missing |= filterBit(high, word) & ~cache.word(line + (word + 1L) * Long.BYTES);
+  /**
+   * 1 if that many words of the line's filter have the label's {@link #filterBit}, and otherwise 0.
+   */
+  private long passes(long line, long high, int words) {
+    long all = 1;
+    for (int word = 0; word < words; word++) {
+      all &= cache.word(line + (word + 1L) * Long.BYTES) >>> (high >>> (6 * word));
     }
-    return missing == 0;
+    return all;
   }
 
   /** The labels that have passed the filter, and where their buckets are in the file. */
   private static final class Candidates {
-    final int[] places;
-    final long[] spans;
+    int[] places = {};
+    long[] spans = {};
     int count;
 
-    Candidates(int capacity) {
-      this.places = new int[capacity];
-      this.spans = new long[capacity];
-    }
-
     void add(int place, long span) {
+      if (count == places.length) {
+        places = Arrays.copyOf(places, 4 * count + 4);
+        spans = Arrays.copyOf(spans, places.length);
+      }
       places[count] = place;
       spans[count++] = span;
+    }
+
+    /** Puts them in the order of the file, so that neighbours share a read. */
+    void sort() {
+      long[] order = new long[Objects.checkIndex(count, 1 << COUNT_BITS)];
+      Arrays.setAll(order, i -> firstOf(spans[i]) << COUNT_BITS | i);
+      Arrays.sort(order);
+      int[] sortedPlaces = new int[count];
+      for (int i = 0; i < count; i++) {
+        int old = (int) order[i] & ((1 << COUNT_BITS) - 1);
+        sortedPlaces[i] = places[old];
+        order[i] = spans[old];
+      }
+      places = sortedPlaces;
+      spans = order;
     }
 
     /** Returns the first candidate after {@code from} that is too far away to be read with it. */
@@ -229,7 +265,7 @@ final class BucketedRun implements AutoCloseable {
   /** The units that one lookup read last. */
   final class Window {
     private final boolean waitsForDisk;
-    private ByteBuffer bytes = ByteBuffer.allocate(BYTES_PER_READ);
+    private ByteBuffer bytes = ByteBuffer.allocate(0);
     private long loadedFirst;
     private long loadedEnd;
 
@@ -244,8 +280,8 @@ final class BucketedRun implements AutoCloseable {
       }
       loadedFirst = first;
       loadedEnd = first;
-      if (indexOf(end) > bytes.capacity()) {
-        bytes = ByteBuffer.allocate(indexOf(end));
+      if (indexOf(end) + Long.BYTES > bytes.capacity()) {
+        bytes = ByteBuffer.allocate(Math.max(indexOf(end) + Long.BYTES, 2 * bytes.capacity()));
       }
       if (waitsForDisk) {
         file.read(offsetOf(first), bytes.array(), indexOf(end));
@@ -256,6 +292,7 @@ final class BucketedRun implements AutoCloseable {
       return true;
     }
 
+    /** It has a spare word after the last unit. */
     ByteBuffer bytes() {
       return bytes;
     }

@@ -22,6 +22,22 @@ public record DirectoryPartitioner(int partitions) {
     return stage % partitions;
   }
 
+  /** Like {@link #sortedPlaces}, but the places of each partition keep their order. */
+  public int[][] places(long[] labels) {
+    int[] counts = new int[partitions];
+    for (int place = 0; place < labels.length / 2; place++) {
+      counts[ofLabel(labels[2 * place + 1])]++;
+    }
+    int[][] places = new int[partitions][];
+    int[] none = {};
+    Arrays.setAll(places, partition -> counts[partition] == 0 ? none : new int[counts[partition]]);
+    for (int place = labels.length / 2 - 1; place >= 0; place--) {
+      int partition = ofLabel(labels[2 * place + 1]);
+      places[partition][--counts[partition]] = place;
+    }
+    return places;
+  }
+
   /**
    * Returns, for each partition, the places of its labels in the order of their keys.
    *

@@ -24,6 +24,8 @@ final class NameRecordCodec {
   private static final int FLAG_BITS = Integer.SIZE - REST_BITS;
 
   private static final int END_BIT = 1;
+  private static final int VARINTS_AFTER_FINGERPRINT = 4;
+  private static final long VARINT_FLAGS = 0x8080808080808080L;
 
   // The record that was written or read last.
   private long key;
@@ -73,22 +75,46 @@ final class NameRecordCodec {
     }
   }
 
-  /**
-   * Reads the next record. Its set is known only after {@link #resolveSet}, since a lookup passes
-   * over most.
-   */
+  /** Reads the next record. Its set is known only after {@link #resolveSet}. */
   void read(ByteBuffer in) {
-    long keyField = Varints.get(in);
-    key = (keyField >>> 1) + ((keyField & 1) == 1 ? 0 : key);
+    stepKey(Varints.get(in));
     packed = in.getInt();
     high = in.getLong();
     era = (int) Varints.get(in);
     link = LinkAddress.of((int) Varints.get(in), Varints.get(in));
     set = Varints.get(in);
-    if ((set & 3) == 2) {
+    if (hasLabel(set)) {
       setHigh = in.getLong();
       setLow = in.getLong();
     }
+  }
+
+  /**
+   * Reads the record with that fingerprint from a bucket that ends at {@code end}, or returns
+   * false. It steps over the others a word at a time, so the buffer must go on for a word after the
+   * bucket.
+   */
+  boolean find(ByteBuffer in, int end, long wantedHigh, long wantedLow) {
+    for (int at = in.position(); at < end; ) {
+      long word = wordAt(in, at);
+      int highAt = at + varintBytes(word) + Integer.BYTES;
+      if (in.getLong(highAt) == wantedHigh) {
+        read(in.position(at));
+        if (isOf(wantedHigh, wantedLow)) {
+          return true;
+        }
+        at = in.position();
+      } else {
+        stepKey(Long.compress(word, ~VARINT_FLAGS >>> (Long.SIZE - Byte.SIZE * varintBytes(word))));
+        at = highAt + Long.BYTES;
+        for (int field = 0; field < VARINTS_AFTER_FINGERPRINT; field++) {
+          word = wordAt(in, at);
+          at += varintBytes(word);
+        }
+        at += hasLabel(word) ? 2 * Long.BYTES : 0;
+      }
+    }
+    return false;
   }
 
   void resolveSet(SetRows rows) {
@@ -104,7 +130,7 @@ final class NameRecordCodec {
   }
 
   /** Whether the record has that fingerprint. */
-  boolean isOf(long wantedHigh, long wantedLow) {
+  private boolean isOf(long wantedHigh, long wantedLow) {
     return high == wantedHigh && low() == wantedLow;
   }
 
@@ -122,6 +148,23 @@ final class NameRecordCodec {
 
   void copyTo(NameRunWriter output) {
     output.add(high, low(), era, address(), depth(), setHigh, setLow, set / 4);
+  }
+
+  private void stepKey(long field) {
+    key = (field >>> 1) + ((field & 1) == 1 ? 0 : key);
+  }
+
+  private static boolean hasLabel(long setField) {
+    return (setField & 3) == 2;
+  }
+
+  /** The first byte is the lowest. */
+  private static long wordAt(ByteBuffer in, int at) {
+    return Long.reverseBytes(in.getLong(at));
+  }
+
+  private static int varintBytes(long word) {
+    return (Long.numberOfTrailingZeros(~word & VARINT_FLAGS) >>> 3) + 1;
   }
 
   private long address() {

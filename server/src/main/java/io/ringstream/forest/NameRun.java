@@ -58,14 +58,11 @@ public final class NameRun implements SortedRun {
             return false;
           }
           ByteBuffer in = window.bytes().position(window.indexOf(first));
-          while (in.position() < window.indexOf(end)) {
-            codec.read(in);
-            if (codec.isOf(fingerprints[2 * place], fingerprints[2 * place + 1])
-                && codec.era() < endEra) {
-              codec.resolveSet(rows);
-              codec.copyTo(found, place);
-              break;
-            }
+          if (codec.find(
+                  in, window.indexOf(end), fingerprints[2 * place], fingerprints[2 * place + 1])
+              && codec.era() < endEra) {
+            codec.resolveSet(rows);
+            codec.copyTo(found, place);
           }
           return true;
         });

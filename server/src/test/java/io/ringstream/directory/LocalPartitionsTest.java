@@ -45,12 +45,26 @@ class LocalPartitionsTest {
     }
   }
 
+  @Test
+  void newRunsAreMergedDuringAWideMerge() throws IOException {
+    try (disk) {
+      export();
+      fillAndMergeNarrowRuns(0);
+      assertThat(store.beginMerge(0).orElseThrow().output().name()).isEqualTo("0-64.run");
+      assertThat(store.beginMerge(0)).isEmpty();
+
+      fill(0, STAGES + 4);
+
+      assertThat(store.beginMerge(0).orElseThrow().output().name()).isEqualTo("64-68.run");
+    }
+  }
+
   private void export() throws IOException {
     DurableFiles.createDirectories(exports);
     try (var forest = new Forest(10)) {
       Lists.partition(Forest.randomLinks(new SplittableRandom(1), 9_000, 400), 30)
           .forEach(forest::add);
-      for (int stage = 0; stage < STAGES; stage++) {
+      for (int stage = 0; stage < STAGES + 4; stage++) {
         try (SealedStageWriter export = forest.stage(stage).export(1, TWO_PARTITIONS, exports)) {
           while (!export.step()) {}
         }
@@ -58,13 +72,17 @@ class LocalPartitionsTest {
     }
   }
 
-  private void fillAndMergeNarrowRuns(int partition) throws IOException {
-    store.open(partition);
-    while (store.get(partition, PartitionStore::completeStages) < STAGES) {
+  private void fill(int partition, int stages) throws IOException {
+    while (store.get(partition, PartitionStore::completeStages) < stages) {
       ForestFileId file = store.get(partition, PartitionStore::firstMissing);
       Files.copy(exports.resolve(file.exportName()), path(file));
       store.add(file);
     }
+  }
+
+  private void fillAndMergeNarrowRuns(int partition) throws IOException {
+    store.open(partition);
+    fill(partition, STAGES);
     for (int merges = 0; merges < STAGES / 4 + STAGES / 16; merges++) {
       merge(store.beginMerge(partition).orElseThrow());
     }
@@ -79,7 +97,7 @@ class LocalPartitionsTest {
       while (!merge.step()) {}
     }
     store.add(id);
-    store.endMerge(id.partition());
+    store.endMerge(id);
   }
 
   private Path path(ForestFileId file) {

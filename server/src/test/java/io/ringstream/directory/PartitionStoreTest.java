@@ -106,7 +106,7 @@ class PartitionStoreTest {
   @Test
   void aMergeFailsIfALookupDiscardsAnInputBeforeItIsOpened() throws IOException {
     fetchThrough(4);
-    PartitionStore.Merge planned = store.nextMerge().orElseThrow();
+    PartitionStore.Merge planned = store.nextMerge(_ -> true).orElseThrow();
     Files.write(folder.resolve("2-3.run"), new byte[0]);
     store.discard(
         catchThrowableOfType(
@@ -153,8 +153,8 @@ class PartitionStoreTest {
   }
 
   private void mergeAll() {
-    while (store.nextMerge().isPresent()) {
-      merge(store.nextMerge().get());
+    while (store.nextMerge(_ -> true).isPresent()) {
+      merge(store.nextMerge(_ -> true).get());
     }
   }
 

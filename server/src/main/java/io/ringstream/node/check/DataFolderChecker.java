@@ -206,8 +206,7 @@ public final class DataFolderChecker {
 
   private void checkPartition(Path folder, long generation, int partition) throws IOException {
     for (Path path : list(folder)) {
-      Optional<ForestFileId> id =
-          ForestFileId.parse(generation, partition, path.getFileName().toString());
+      Optional<ForestFileId> id = ForestFolders.idOf(generation, partition, path);
       if (id.isPresent()) {
         check(
             path,

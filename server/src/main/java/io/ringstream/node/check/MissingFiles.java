@@ -57,10 +57,7 @@ record MissingFiles(Path data, int node, ClusterMetadata metadata) {
     List<ForestFileId> present =
         (Files.exists(folder) ? ForestFolders.list(folder) : List.<Path>of())
             .stream()
-                .flatMap(
-                    file ->
-                        ForestFileId.parse(serving.id(), partition, file.getFileName().toString())
-                            .stream())
+                .flatMap(file -> ForestFolders.idOf(serving.id(), partition, file).stream())
                 .toList();
     ForestLayout layout = serving.directory().layout();
     return IntStream.range(0, serving.directory().retired())

@@ -6,8 +6,11 @@ import io.ringstream.KnownBug;
 import io.ringstream.api.Status;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.forest.ForestTotals;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
+import io.ringstream.metadata.ForestBase;
+import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.RingAssignment;
 import io.ringstream.metadata.SlowNode;
 import io.ringstream.metadata.StageAssignment;
@@ -143,6 +146,38 @@ class DirectoryReconcilerTest {
     report(5, 0, 0);
 
     KnownBug.showsIn(() -> assertThat(reconcile().retired()).isEqualTo(2));
+  }
+
+  @Test
+  void anEraWaitsForASecondCopyUnlessNoReplicaCanMakeOneSoon() {
+    directory = directory.withEras();
+    metadata = metadata.withSlow(List.of(new SlowNode(1, SlowNode.Cause.DISK)));
+    report(5, 3, 0);
+    assertThat(reconcile().retired()).isEqualTo(3);
+
+    report(5, 0, 0);
+    assertThat(reconcile().retired()).isEqualTo(5);
+  }
+
+  @Test
+  void aBaseIsReadyOnlyWhenItIsBuiltAndCopied() {
+    directory = directory.withBase(ForestBase.unbuilt(new long[] {7}));
+    report(1, 1, 1);
+    assertThat(reconcile().awaitsBase()).isTrue();
+
+    var totals = new ForestTotals(1, 2, 2, 1, 2, List.of(0L, 1L));
+    directory =
+        directory.withBase(new ForestBase(new long[] {7}, 7, JobMatchCounts.NONE, totals, 0));
+    report(0, 0, 0);
+    assertThat(reconciler.partitionsLacking(metadata.serving().with(directory), 0))
+        .containsExactly(0);
+    report(1, 0, 0);
+    assertThat(reconciler.partitionsLacking(metadata.serving().with(directory), 0)).isEmpty();
+    assertThat(reconcile().awaitsBase()).isTrue();
+
+    report(1, 1, 1);
+    assertThat(reconcile().awaitsBase()).isFalse();
+    assertThat(directory.start(1).totals()).isEqualTo(totals);
   }
 
   private DirectoryAssignment reconcile() {

@@ -1,0 +1,118 @@
+package io.ringstream.directory;
+
+import io.ringstream.forest.DirectoryRunMerger;
+import io.ringstream.forest.NameRunMerger;
+import io.ringstream.forest.RunMerger;
+import io.ringstream.forest.file.CorruptPageException;
+import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.forest.file.PagedFile;
+import io.ringstream.forest.file.PagedFileWriter;
+import io.ringstream.platform.disk.DiskLedger;
+import io.ringstream.platform.disk.DiskLedger.Priority;
+import io.ringstream.platform.disk.DiskLedger.Reservation;
+import io.ringstream.platform.loop.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/** Merges the runs of one replica of a partition, in steps on the directory's loop. */
+final class PartitionMerges {
+  /** Merges give way to fetches, because a stage stays in the ring until those are done. */
+  private static final long PAUSE_MILLIS = 4;
+
+  /** Only the first replica gets lookups, so the others spread their merges over more time. */
+  private static final long STANDBY_PAUSE_MILLIS = 24;
+
+  private final EventLoop loop;
+  private final LocalPartitions store;
+  private final int partition;
+  private final DiskLedger ledger;
+  private final BooleanSupplier getsLookups;
+  private final List<Merge> running = new ArrayList<>();
+
+  private record Merge(
+      RunMerger merger, ForestFileId file, PagedFileWriter writer, Reservation room) {}
+
+  PartitionMerges(
+      EventLoop loop,
+      LocalPartitions store,
+      int partition,
+      DiskLedger ledger,
+      BooleanSupplier getsLookups) {
+    this.loop = loop;
+    this.store = store;
+    this.partition = partition;
+    this.ledger = ledger;
+    this.getsLookups = getsLookups;
+  }
+
+  boolean isIdle() {
+    return running.isEmpty();
+  }
+
+  /** A narrow merge may run beside a wide one, during which new runs would otherwise pile up. */
+  void startNext() {
+    if (running.stream().allMatch(merge -> LocalPartitions.isWide(merge.file()))) {
+      store.beginMerge(partition).ifPresent(this::start);
+    }
+  }
+
+  void close() {
+    List.copyOf(running).forEach(this::end);
+  }
+
+  private void start(PartitionStore.Merge planned) {
+    ForestFileId file = planned.output();
+    long bytes = store.get(partition, files -> files.bytes(planned.inputs()));
+    Optional<Reservation> room = ledger.tryReserve(Priority.FOREST, bytes);
+    if (room.isEmpty()) {
+      store.endMerge(file);
+      return;
+    }
+    var inputs = new ArrayList<PagedFile>();
+    try {
+      for (ForestFileId run : planned.inputs()) {
+        inputs.add(new PagedFile(store.path(run), run));
+      }
+      var writer =
+          new PagedFileWriter(store.path(file), file, "merge", PagedFileWriter.Durability.SYNCED);
+      RunMerger merger =
+          file.kind() == ForestFileId.Kind.NAMES
+              ? new NameRunMerger(inputs, writer)
+              : new DirectoryRunMerger(inputs, writer);
+      running.add(new Merge(merger, file, writer, room.get()));
+      step(running.getLast());
+    } catch (CorruptPageException damage) {
+      room.get().close();
+      inputs.forEach(PagedFile::close);
+      store.discard(damage);
+      store.endMerge(file);
+    }
+  }
+
+  private void step(Merge merge) {
+    if (!running.contains(merge)) {
+      return;
+    }
+    try {
+      if (!merge.merger().step()) {
+        merge.room().noteWritten(merge.writer().writtenBytes());
+        loop.after(
+            getsLookups.getAsBoolean() ? PAUSE_MILLIS : STANDBY_PAUSE_MILLIS, () -> step(merge));
+        return;
+      }
+      store.add(merge.file());
+    } catch (CorruptPageException damage) {
+      store.discard(damage);
+    }
+    end(merge);
+  }
+
+  private void end(Merge merge) {
+    running.remove(merge);
+    merge.merger().close();
+    merge.room().close();
+    store.endMerge(merge.file());
+  }
+}
