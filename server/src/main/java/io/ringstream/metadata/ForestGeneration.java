@@ -91,7 +91,8 @@ public record ForestGeneration(
   /** The next ring epoch. It has the stages of the checkpoint that are not yet retired. */
   public ForestGeneration restartedFrom(RingCheckpoint checkpoint) {
     RingCheckpoint start = checkpoint.startingAt(directory.retired());
-    RingAssignment open = ring.only(start.firstStage(), Math.max(1, start.endStage()));
+    RingAssignment open =
+        ring.only(start.firstStage(), Math.max(start.firstStage() + 1, start.endStage()));
     return new ForestGeneration(
         id, jobsThrough, ringEpoch + 1, open, directory, start, floor, earlierLinks);
   }

@@ -121,7 +121,8 @@ public final class RingReconciler {
 
   private void advance(NextControllerState pendingState, ForestGeneration generation) {
     saveCheckpoint(pendingState, generation);
-    int sealed = Math.max(0, pendingState.checkpoint(generation).endStage() - 1);
+    RingCheckpoint saved = pendingState.checkpoint(generation);
+    int sealed = Math.max(saved.firstStage(), saved.endStage() - 1);
     ForestGeneration next = generation.with(generation.directory().withSealed(sealed));
     next = next.with(directory.reconcile(pendingState.metadata(), next));
     // Until the ring runs, a follower that is away may have the only replica of a stage's journal.
