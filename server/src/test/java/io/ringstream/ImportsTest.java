@@ -48,6 +48,7 @@ class ImportsTest {
             "..shard..",
             "..query..",
             "..ring..",
+            "..home",
             "..directory",
             "..job",
             "..metadata",

@@ -157,7 +157,8 @@ final class ActiveController implements CommitBatcher.Listener {
     this.liveness = new NodeLiveness(loop::nowMillis, startedMillis);
     this.ringProgress = new HeadReportTracker(loop::nowMillis);
     var directory = new DirectoryReconciler(liveness, config.replaceAfter());
-    this.ring = new RingReconciler(liveness, ringProgress, directory, loop::nowMillis);
+    this.ring =
+        new RingReconciler(liveness, ringProgress, directory, loop::nowMillis, config.homes());
     this.rebuilder =
         new ForestRebuilder(
             liveness, ringProgress, directory, loop::nowMillis, config.replaceAfter());
@@ -253,6 +254,7 @@ final class ActiveController implements CommitBatcher.Listener {
     if (poll.progress() != null
         && rounds.state().metadata().generation(poll.ringEpoch()).isPresent()) {
       ringProgress.heard(poll.ringEpoch(), poll.progress(), poll.stoodAt());
+      ringProgress.heard(poll.ringEpoch(), poll.eras());
     }
     Function<ControllerState, WatermarkResponse> answer =
         state -> {

@@ -192,6 +192,7 @@ record StatusBuilder(
     return liveness.hasAllReplicas(generation)
         && generation.directory().partitions().stream().allMatch(nodes -> nodes.size() >= replicas)
         && IntStream.range(generation.directory().retired(), generation.ring().endStage())
+            .filter(_ -> !generation.directory().hasEras())
             .allMatch(
                 stage -> {
                   List<Integer> holders = generation.ring().assignment(stage).holders();

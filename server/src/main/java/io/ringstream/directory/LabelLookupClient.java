@@ -11,6 +11,7 @@ import io.ringstream.forest.LabelLookupResults;
 import io.ringstream.forest.NameLookupResults;
 import io.ringstream.forest.StageLookupRange;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.HomeAssignment;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.RpcException;
@@ -65,8 +66,11 @@ public record LabelLookupClient(LoopRpc endpoint, MetadataCache metadataCache, b
   /** The replicas of a partition, in the order in which to ask them. */
   public List<Integer> replicas(ForestGeneration generation, int partition) {
     Set<Integer> ready = metadataCache.ready();
+    HomeAssignment homes = generation.ring().homes();
     return metadataCache.metadata().slowLast(generation.directory().replicas(partition)).stream()
-        .sorted(Comparator.comparing(node -> !ready.contains(node)))
+        .sorted(
+            Comparator.comparing((Integer node) -> homes != null && node != homes.node(partition))
+                .thenComparing(node -> !ready.contains(node)))
         .toList();
   }
 

@@ -137,38 +137,4 @@ public final class BundleLabelResolver {
     }
     return sameAs;
   }
-
-  /** Numbers distinct labels in the order in which they are first added. */
-  private static final class LabelSet {
-    private final long[] labels;
-    private final int[] slots;
-    private int size;
-
-    LabelSet(int capacity) {
-      this.labels = new long[2 * capacity];
-      this.slots = new int[Integer.highestOneBit(capacity | 1) * 4];
-    }
-
-    int size() {
-      return size;
-    }
-
-    int add(long high, long low) {
-      int slot = (int) low & (slots.length - 1);
-      for (; slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
-        int known = slots[slot] - 1;
-        if (labels[2 * known] == high && labels[2 * known + 1] == low) {
-          return known;
-        }
-      }
-      labels[2 * size] = high;
-      labels[2 * size + 1] = low;
-      slots[slot] = ++size;
-      return size - 1;
-    }
-
-    long[] toArray() {
-      return Arrays.copyOf(labels, 2 * size);
-    }
-  }
 }

@@ -61,6 +61,12 @@ public record ForestGeneration(
     return stage == base.endStage() - 1 && ringEpoch == earlierRingEpoch + 1;
   }
 
+  /** The most stages that its ring may have. */
+  public int maxStages(ClusterMetadata metadata) {
+    return Math.min(
+        metadata.maxStages(), directory.hasEras() ? HomeAssignment.MAX_STAGES : Integer.MAX_VALUE);
+  }
+
   public int head() {
     return ring.head().host();
   }
@@ -94,6 +100,13 @@ public record ForestGeneration(
     RingAssignment open =
         ring.only(start.firstStage(), Math.max(start.firstStage() + 1, start.endStage()));
     return new ForestGeneration(
-        id, jobsThrough, ringEpoch + 1, open, directory, start, floor, earlierLinks);
+        id,
+        jobsThrough,
+        ringEpoch + 1,
+        open,
+        directory.hasEras() ? directory.withSealed(directory.retired()) : directory,
+        start,
+        floor,
+        earlierLinks);
   }
 }

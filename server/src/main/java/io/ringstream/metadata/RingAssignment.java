@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes of a ring.
@@ -12,10 +13,19 @@ import java.util.stream.Stream;
  * @param head it holds no stage and keeps nothing on disk, so it has no followers
  * @param firstStage the number of the first of {@code stages}; all before it have been retired
  * @param stages the stages that are in memory
+ * @param homes null unless the generation has eras
  */
-public record RingAssignment(StageAssignment head, int firstStage, List<StageAssignment> stages) {
+public record RingAssignment(
+    StageAssignment head,
+    int firstStage,
+    List<StageAssignment> stages,
+    @Nullable HomeAssignment homes) {
   public static final RingAssignment NONE =
       new RingAssignment(new StageAssignment(RpcException.NOBODY, 0, List.of()), 0, List.of());
+
+  public RingAssignment(StageAssignment head, int firstStage, List<StageAssignment> stages) {
+    this(head, firstStage, stages, null);
+  }
 
   /** The number of the next stage to be opened. */
   public int endStage() {
@@ -40,7 +50,11 @@ public record RingAssignment(StageAssignment head, int firstStage, List<StageAss
   }
 
   public RingAssignment withHead(StageAssignment assignment) {
-    return new RingAssignment(assignment, firstStage, stages);
+    return new RingAssignment(assignment, firstStage, stages, homes);
+  }
+
+  public RingAssignment with(HomeAssignment assignment) {
+    return new RingAssignment(head, firstStage, stages, assignment);
   }
 
   /** Replaces a stage's assignment, or adds that of the next stage. */
@@ -51,7 +65,7 @@ public record RingAssignment(StageAssignment head, int firstStage, List<StageAss
     } else {
       all.set(stage - firstStage, assignment);
     }
-    return new RingAssignment(head, firstStage, List.copyOf(all));
+    return new RingAssignment(head, firstStage, List.copyOf(all), homes);
   }
 
   /** Keeps only the stages from {@code from} to before {@code to}. */
@@ -59,6 +73,7 @@ public record RingAssignment(StageAssignment head, int firstStage, List<StageAss
     return new RingAssignment(
         head,
         from,
-        IntStream.range(from, to).filter(this::has).mapToObj(this::assignment).toList());
+        IntStream.range(from, to).filter(this::has).mapToObj(this::assignment).toList(),
+        homes);
   }
 }

@@ -23,6 +23,7 @@ import io.ringstream.controller.protocol.ControllerMessages.ReadUsage;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.protocol.WatchMessages.Watches;
 import io.ringstream.directory.DirectoryServer;
+import io.ringstream.home.HomeServer;
 import io.ringstream.ingest.BatchRouter;
 import io.ringstream.job.JobService;
 import io.ringstream.job.PolicyRunner;
@@ -46,6 +47,7 @@ import io.ringstream.query.stages.StagedForestReader;
 import io.ringstream.ring.RingNode;
 import io.ringstream.ring.protocol.RingMessages.LookupRequest;
 import io.ringstream.service.ClusterApi;
+import io.ringstream.service.ClusterApi.LinkQueries;
 import io.ringstream.service.FencingToken;
 import io.ringstream.shard.LocalShardReplicas;
 import io.ringstream.watch.WatchEnvironment;
@@ -153,6 +155,7 @@ public final class Node implements ClusterApi {
             directory,
             world.ledger(),
             world.counters());
+    new HomeServer(config, incarnation, world.peers(), loops, metadataCache, directory);
     this.dispatch = new BatchRouter(main, metadataCache, new SplittableRandom(random.nextLong()));
     this.groupQueries =
         new GroupQueryService(

@@ -193,6 +193,7 @@ class DataFolderTest {
         Duration.ZERO,
         bytes,
         false,
+        false,
         new SecurityConfig(null, null, false));
   }
 

@@ -52,7 +52,14 @@ final class Host implements ReplicatedLog.Factory {
     this.stageCapacity = shape.stageCapacity();
     this.dedup = DedupSettings.standard(() -> world.nowMicros() / MILLI);
     this.config =
-        Configs.of("simulated", id, members, disk.data(), shape.replaceAfter(), shape.scrubEvery());
+        Configs.of(
+            "simulated",
+            id,
+            members,
+            disk.data(),
+            shape.replaceAfter(),
+            shape.scrubEvery(),
+            world.hasHomes());
   }
 
   int id() {

@@ -20,6 +20,9 @@ final class World {
   /** From this seed on, shards have no memory for producers, so retries are found on disk. */
   private static final long FIRST_SEED_THAT_SPILLS = 2_000_001;
 
+  /** In a million seeds from this one, every generation has homes. */
+  static final long FIRST_SEED_WITH_HOMES = 3_000_001;
+
   private final long seed;
   private final SplittableRandom random;
   private final Consumer<String> narrator;
@@ -53,6 +56,10 @@ final class World {
 
   boolean spillsEveryProducer() {
     return seed >= FIRST_SEED_THAT_SPILLS;
+  }
+
+  boolean hasHomes() {
+    return seed >= FIRST_SEED_WITH_HOMES && seed < FIRST_SEED_WITH_HOMES + 1_000_000;
   }
 
   long nowMicros() {

@@ -22,6 +22,7 @@ import io.ringstream.metadata.StoredHold;
 import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.raft.LogEntryId;
+import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.platform.rpc.RpcRequest.Done;
 import io.ringstream.service.Author;
@@ -216,8 +217,19 @@ public final class ControllerMessages {
       @Nullable RingCheckpoint progress,
       long stoodAt,
       long known,
-      boolean fresh)
+      boolean fresh,
+      EraReport eras)
       implements RpcRequest<WatermarkResponse> {}
+
+  /**
+   * What the head of a ring with homes reports besides its progress.
+   *
+   * @param ends the checkpoints at the ends of the eras that have yet to retire, in their order
+   * @param slowHome the node that holds up every round, or {@code NOBODY}
+   */
+  public record EraReport(List<RingCheckpoint> ends, int slowHome) {
+    public static final EraReport NONE = new EraReport(List.of(), RpcException.NOBODY);
+  }
 
   /**
    * The newest watermark that a ring may reach, and the state of the asking generation there.

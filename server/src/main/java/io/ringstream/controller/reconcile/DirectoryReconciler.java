@@ -8,6 +8,7 @@ import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.HomeAssignment;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -188,7 +189,9 @@ public final class DirectoryReconciler {
         secondFastest = Math.clamp(stages, secondFastest, fastest);
         fastest = Math.max(fastest, stages);
         copying += replica.paused() && stages == retired ? 0 : 1;
-        if ((ringMayGrow || !replica.paused()) && !metadata.isSlow(node)) {
+        if ((ringMayGrow || !replica.paused())
+            && !metadata.isSlow(node)
+            && !holdsUpEras(generation, partition, node)) {
           slowest = Math.min(slowest, stages);
         }
       } else if (replica == null && !liveness.isDown(node)) {
@@ -199,6 +202,17 @@ public final class DirectoryReconciler {
     }
     boolean needsTwo = isProvisional ? copying > 1 : ringMayGrow && replicas.size() > 1;
     return Math.min(slowest, needsTwo ? secondFastest : fastest);
+  }
+
+  /**
+   * Once the next era is due to end too, a replica that is not the home is waited for only as the
+   * second copy.
+   */
+  private static boolean holdsUpEras(ForestGeneration generation, int partition, int node) {
+    HomeAssignment homes = generation.ring().homes();
+    return homes != null
+        && homes.node(partition) != node
+        && generation.ring().endStage() > generation.directory().retired() + 2;
   }
 
   /** Changes at most one replica. One that must go stays until the others have everything. */

@@ -41,13 +41,18 @@ public final class RingReconciler {
   private final HeadReportTracker ringProgress;
   private final DirectoryReconciler directory;
   private final LongSupplier clock;
+  private final boolean usesHomes;
+  private final EraReconciler eras;
   private long keepSlowHostsUntilMillis = Long.MIN_VALUE;
 
   public RingReconciler(
       NodeLiveness liveness,
       HeadReportTracker ringProgress,
       DirectoryReconciler directory,
-      LongSupplier clock) {
+      LongSupplier clock,
+      boolean usesHomes) {
+    this.usesHomes = usesHomes;
+    this.eras = new EraReconciler(liveness, ringProgress, directory, clock);
     this.clock = clock;
     this.liveness = liveness;
     this.ringProgress = ringProgress;
@@ -60,7 +65,7 @@ public final class RingReconciler {
       if (!generation.isLaidOut()) {
         RingCheckpoint start = generation.directory().start(metadata.shards().size());
         directory
-            .prepare(pendingState, generation)
+            .prepare(pendingState, withKind(generation))
             .ifPresent(ready -> layOut(pendingState, ready, start, null));
       } else if (!generation.ring().assignments().stream()
           .allMatch(assignment -> isManned(metadata, assignment))) {
@@ -76,10 +81,21 @@ public final class RingReconciler {
             generation,
             pendingState.checkpoint(generation),
             "a node in the ring is slow");
+      } else if (generation.directory().hasEras()) {
+        ForestGeneration next = eras.advance(pendingState, generation);
+        eras.whyRestart(pendingState.metadata(), next)
+            .ifPresent(why -> layOut(pendingState, next, pendingState.checkpoint(next), why));
       } else {
         advance(pendingState, generation);
       }
     }
+  }
+
+  /** A generation's kind is chosen before it has partitions, and never changes. */
+  private ForestGeneration withKind(ForestGeneration generation) {
+    return usesHomes && generation.directory().partitions().isEmpty()
+        ? generation.with(generation.directory().withEras())
+        : generation;
   }
 
   public void extend(NextControllerState pendingState, RingEpochId ringEpoch, int stage) {
@@ -91,7 +107,7 @@ public final class RingReconciler {
     if (stage == generation.ring().endStage()) {
       StageAssignment assignment =
           StagePlacer.host(metadata, liveness, generation, stage)
-              .filter(_ -> generation.ring().stages().size() < metadata.maxStages())
+              .filter(_ -> generation.ring().stages().size() < generation.maxStages(metadata))
               .orElseThrow(() -> Refusal.unavailable("a stage must retire before another opens"));
       if (metadata.isSlow(assignment.host())) {
         keepSlowHostsUntilMillis = clock.getAsLong() + KEEP_SLOW_HOST_MILLIS;
@@ -165,6 +181,9 @@ public final class RingReconciler {
         return false;
       }
       next = next.with(next.ring().withHead(head.get()));
+    }
+    if (next.directory().hasEras()) {
+      next = eras.withHomes(metadata, next);
     }
     if (why != null) {
       LOG.info(

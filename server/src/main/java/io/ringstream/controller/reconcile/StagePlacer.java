@@ -63,7 +63,9 @@ final class StagePlacer {
               List<Integer> followers =
                   holders.stream().filter(node -> !node.equals(host)).toList();
               var assignment = new StageAssignment(host, incarnation(liveness, host), followers);
-              return withAllFollowers(metadata, liveness, assignment, stage);
+              return generation.directory().hasEras()
+                  ? assignment
+                  : withAllFollowers(metadata, liveness, assignment, stage);
             });
   }
 

@@ -1,5 +1,6 @@
 package io.ringstream.controller.state;
 
+import io.ringstream.controller.protocol.ControllerMessages.EraReport;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.RingEpochId;
@@ -27,6 +28,7 @@ public final class HeadReportTracker {
   private final Map<RingEpochId, Heard> first = new HashMap<>();
   private final Map<RingEpochId, RingCheckpoint> awaitingReplication = new HashMap<>();
   private final Map<RingEpochId, Long> stuckAtMillis = new HashMap<>();
+  private final Map<RingEpochId, EraReport> eras = new HashMap<>();
   private final Set<RingEpochId> builtForJobs = new HashSet<>();
   private final TreeMap<Long, Long> millisByWatermark = new TreeMap<>();
 
@@ -45,6 +47,14 @@ public final class HeadReportTracker {
         now,
         (last, _) ->
             last.stoodAt() > stoodAt || last.progress().fed() > progress.fed() ? last : now);
+  }
+
+  public void heard(RingEpochId ringEpoch, EraReport report) {
+    eras.put(ringEpoch, report);
+  }
+
+  public EraReport eras(ForestGeneration generation) {
+    return eras.getOrDefault(generation.ringEpochId(), EraReport.NONE);
   }
 
   /** A stage's host repeats this for as long as it finds no usable replica of the journal. */
@@ -78,6 +88,7 @@ public final class HeadReportTracker {
             first.keySet(),
             awaitingReplication.keySet(),
             stuckAtMillis.keySet(),
+            eras.keySet(),
             builtForJobs)) {
       ringEpochs.removeIf(ringEpoch -> state.metadata().generation(ringEpoch).isEmpty());
     }

@@ -249,6 +249,13 @@ public final class NodeLiveness {
     return isDown(node) && silentMillis(node) >= millis;
   }
 
+  /** Whether the node has neither sent a heartbeat nor answered a probe for that long. */
+  public boolean isSilentFor(int node, long millis) {
+    return silentMillis(node) >= millis
+        && !mayBeStarting(node)
+        && listeningMillis() - answeredAt.getOrDefault(node, sinceMillis) >= millis;
+  }
+
   public boolean isLate(int node, long millis) {
     return !heard.containsKey(node) || silentMillis(node) >= millis;
   }

@@ -12,7 +12,7 @@ public record PausedForests(NodeLiveness liveness) {
   /** Whether the serving ring is full, and none of its stages can retire for lack of room. */
   public boolean isServingStuck(ClusterMetadata metadata) {
     ForestGeneration serving = metadata.serving();
-    return serving.ring().stages().size() >= metadata.maxStages()
+    return serving.ring().stages().size() >= serving.maxStages(metadata)
         && blockingNode(serving).isPresent();
   }
 

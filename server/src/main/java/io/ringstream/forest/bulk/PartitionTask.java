@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
 import java.util.EnumMap;
+import java.util.concurrent.Future.State;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 

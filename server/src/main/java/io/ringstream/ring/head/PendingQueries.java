@@ -1,11 +1,12 @@
 package io.ringstream.ring.head;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.protocol.ControllerMessages.Role;
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
-import io.ringstream.directory.EntityResolver;
-import io.ringstream.directory.LabelLookupClient;
 import io.ringstream.forest.EntityLookup;
 import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.platform.fair.FairShareLimiter;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +35,8 @@ public final class PendingQueries {
   private static final int MAX_ENTITY_LOOKUPS_PER_RING_MESSAGE = 10_000;
 
   private final EventLoop loop;
-  private final EntityResolver resolver;
+  private final QuestionResolver resolver;
+  private final LongSupplier fedWatermark;
   private final Runnable onResolved;
   private final List<Question> unread = new ArrayList<>();
 
@@ -49,8 +52,12 @@ public final class PendingQueries {
   /** The watches have room of their own, so that no client can delay an alert or a cut's check. */
   private int watchedLookups;
 
-  /** Entity lookups that the directory has resolved through that many stages. */
-  private record Resolved(List<EntityLookup> entityLookups, int retired) {}
+  /**
+   * Entity lookups that the directory has resolved through that many stages.
+   *
+   * @param fedWatermark the one at which the head rested when they were asked for, if any
+   */
+  private record Resolved(List<EntityLookup> entityLookups, int retired, long fedWatermark) {}
 
   /** One question, from its arrival to its reply. */
   static final class Question {
@@ -82,9 +89,11 @@ public final class PendingQueries {
     }
   }
 
-  PendingQueries(LabelLookupClient directory, long generation, Runnable onResolved) {
-    this.loop = directory.endpoint().loop();
-    this.resolver = new EntityResolver(directory, generation);
+  PendingQueries(
+      EventLoop loop, QuestionResolver resolver, LongSupplier fedWatermark, Runnable onResolved) {
+    this.loop = loop;
+    this.resolver = resolver;
+    this.fedWatermark = fedWatermark;
     this.onResolved = onResolved;
   }
 
@@ -179,6 +188,33 @@ public final class PendingQueries {
     return boarding;
   }
 
+  /**
+   * Whether an answerable question must be resolved once more, before it enters the ring at that
+   * watermark.
+   */
+  boolean needsSecondLook(Question question, long watermark) {
+    return requireNonNull(question.resolved).fedWatermark() != watermark
+        && resolver.mayMiss(question.ask.entityLookups(), question.entityLookups());
+  }
+
+  /**
+   * The lookups with which an answerable question enters the ring. If they cannot be had, the
+   * question is refused.
+   */
+  CompletableFuture<List<EntityLookup>> finalLookups(
+      Question question, int retired, long watermark) {
+    if (!needsSecondLook(question, watermark)) {
+      return completedFuture(question.entityLookups());
+    }
+    return resolver
+        .resolveMissing(question.ask.entityLookups(), question.entityLookups(), retired, watermark)
+        .exceptionally(
+            _ -> {
+              question.reply.completeExceptionally(RpcException.declined("a home is out of reach"));
+              return question.entityLookups();
+            });
+  }
+
   /** Refuses the questions that have timed out. */
   void expire(long nowMillis) {
     for (Question question : List.copyOf(waiting)) {
@@ -208,16 +244,17 @@ public final class PendingQueries {
     if (question.resolving != Question.IDLE || (known != null && known.retired() == retired)) {
       return;
     }
-    if (retired == 0 || question.ask.entityLookups().isEmpty()) {
-      question.resolved = new Resolved(question.ask.entityLookups(), retired);
+    long fed = fedWatermark.getAsLong();
+    if (question.ask.entityLookups().isEmpty()) {
+      question.resolved = new Resolved(List.of(), retired, fed);
       return;
     }
     question.resolving = retired;
     loop.when(
-        resolver.resolve(question.entityLookups(), retired),
+        resolver.resolve(question.ask.entityLookups(), retired),
         found -> {
           question.resolving = Question.IDLE;
-          question.resolved = new Resolved(found, retired);
+          question.resolved = new Resolved(found, retired, fed);
           onResolved.run();
         },
         _ -> question.resolving = Question.IDLE);

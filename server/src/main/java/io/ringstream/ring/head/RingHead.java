@@ -2,16 +2,20 @@ package io.ringstream.ring.head;
 
 import static java.util.Objects.requireNonNull;
 
+import io.ringstream.controller.protocol.ControllerMessages.EraReport;
 import io.ringstream.controller.protocol.ControllerMessages.PollWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.Role;
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
+import io.ringstream.directory.EntityResolver;
 import io.ringstream.directory.LabelLookupClient;
 import io.ringstream.forest.ForestTotals;
 import io.ringstream.forest.GroupSizeHistogram;
+import io.ringstream.home.HomeClient;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.RingEpochId;
+import io.ringstream.platform.rpc.Futures;
 import io.ringstream.ring.head.PendingQueries.Question;
 import io.ringstream.ring.protocol.RingContext;
 import io.ringstream.ring.protocol.RingMessages.LookupRequest;
@@ -25,6 +29,7 @@ import io.ringstream.ring.protocol.RingSender;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,10 +63,16 @@ public final class RingHead {
   private final List<String> mutes;
   private final long windowBytes;
   private final RingSender sender;
-  private final ShardFetcher fetcher;
+  private final LinkFetcher fetcher;
   private final PendingQueries questions;
   private final CheckpointTracker progress;
   private final TreeMap<Long, Underway> underway = new TreeMap<>();
+
+  /**
+   * The checkpoints at the ends of the eras that have yet to retire, by the number of the next era.
+   */
+  private final TreeMap<Integer, RingCheckpoint> eraEnds = new TreeMap<>();
+
   private ForestGeneration generation;
   private long metadataVersion;
   private @Nullable WatermarkResponse newest;
@@ -75,7 +86,8 @@ public final class RingHead {
   /**
    * {@code point} has the totals of the stages that the ring message skipped, and no statistics.
    */
-  private record Underway(RingCheckpoint point, long bytes, List<Question> questions) {}
+  private record Underway(
+      RingCheckpoint point, long bytes, int sealsBefore, List<Question> questions) {}
 
   public RingHead(RingContext context, ClusterMetadata metadata, ForestGeneration generation) {
     this.context = context;
@@ -87,12 +99,21 @@ public final class RingHead {
     this.windowBytes =
         Math.min(MAX_WINDOW_BYTES, WINDOW_BYTES + metadata.shards().size() * WINDOW_BYTES_A_SHARD);
     this.sender = new RingSender(context, ringEpoch);
-    this.fetcher = new ShardFetcher(context, generation, windowBytes, this::proceed);
-    this.questions =
-        new PendingQueries(
+    var sets =
+        new EntityResolver(
             new LabelLookupClient(context.endpoint(), context.metadataCache(), true),
-            generation.id(),
-            this::proceed);
+            generation.id());
+    QuestionResolver resolver;
+    if (generation.directory().hasEras()) {
+      boolean isServing = generation.id() == metadata.serving().id();
+      this.fetcher = new RoundFetcher(context, generation, isServing, sender, this::proceed);
+      resolver = new HomeQuestionResolver(new HomeClient(context.endpoint()), generation, sets);
+    } else {
+      this.fetcher = new ShardFetcher(context, generation, windowBytes, this::proceed);
+      resolver = sets::resolve;
+    }
+    this.questions =
+        new PendingQueries(context.loop(), resolver, fetcher::watermark, this::proceed);
     this.progress = new CheckpointTracker(generation.base());
     this.lastSent = generation.base();
     // The first ring message is empty, and comes back when every stage has loaded.
@@ -105,6 +126,8 @@ public final class RingHead {
   public void update(ClusterMetadata metadata, ForestGeneration next) {
     generation = next;
     metadataVersion = metadata.version();
+    eraEnds.headMap(retired(), true).clear();
+    fetcher.update(next);
     questions.resolve(retired());
     proceed();
   }
@@ -131,6 +154,9 @@ public final class RingHead {
       underwayBytes -= sent.bytes();
       RingCheckpoint point = sent.point().withStages(ringMessage.allStats());
       progress.returned(ringMessage.sequence(), point);
+      if (sent.sealsBefore() > 0) {
+        eraEnds.put(sent.sealsBefore(), point.startingAt(sent.sealsBefore()).withStages(List.of()));
+      }
       reply(sent.questions(), point, ringMessage);
       proceed();
     }
@@ -168,7 +194,9 @@ public final class RingHead {
       // What was asked for before the window filled must not pile up into one huge ring message.
       // And a
       // full window must not keep retired stages in memory, since it may be waiting for their room.
-      if (fetcher.heldBytes() >= FULL_RING_MESSAGE_BYTES || unsent > lastSent.firstStage()) {
+      if (fetcher.heldBytes() >= FULL_RING_MESSAGE_BYTES
+          || fetcher.endsEra()
+          || unsent > lastSent.firstStage()) {
         send(List.of(), first);
         continue;
       }
@@ -179,7 +207,7 @@ public final class RingHead {
           fetcher.isAtRest() ? questions.takeAnswerable(fetcher.watermark(), now) : List.of();
       if (!boarding.isEmpty()
           || (fetcher.isAtRest() && fetcher.watermark() > lastSent.watermark())) {
-        send(boarding, first);
+        sendWithQuestions(boarding, first);
       } else if (fetcher.isAtRest() && newest != null && newest.watermark() > fetcher.watermark()) {
         fetcher.aimAt(newest);
       } else {
@@ -190,24 +218,48 @@ public final class RingHead {
     }
   }
 
+  /**
+   * Questions that need a second look get a message of their own, so that the others do not wait
+   * for it.
+   */
+  private void sendWithQuestions(List<Question> boarding, int firstStage) {
+    Predicate<Question> mustWait =
+        question -> questions.needsSecondLook(question, fetcher.watermark());
+    send(boarding.stream().filter(mustWait.negate()).toList(), firstStage);
+    if (boarding.stream().anyMatch(mustWait)) {
+      send(boarding.stream().filter(mustWait).toList(), firstStage);
+    }
+  }
+
+  /** A message that waits for its questions keeps its place, because stages go by its sequence. */
   private void send(List<Question> boarding, int firstStage) {
-    ShardFetcher.Load load = fetcher.take();
+    LinkFetcher.Load load = fetcher.take();
+    long sequence = nextSequence++;
     lastSent = load.point().startingAfter(totalsBefore(firstStage));
-    underway.put(nextSequence, new Underway(lastSent, load.bytes(), boarding));
+    underway.put(sequence, new Underway(lastSent, load.bytes(), load.sealsBefore(), boarding));
     underwayBytes += load.bytes();
-    sender.send(
-        generation.ring().assignment(firstStage).host(),
-        new RingMessage(
-            ringEpoch,
-            metadataVersion,
-            nextSequence,
-            firstStage,
-            nextSequence == 0,
-            load.bundles(),
-            boarding.stream().flatMap(question -> question.entityLookups().stream()).toList(),
-            boarding.stream().anyMatch(question -> question.ask.wantsShape()),
-            List.of()));
-    nextSequence++;
+    int host = generation.ring().assignment(firstStage).host();
+    Futures.all(
+            boarding.stream()
+                .map(
+                    question ->
+                        questions.finalLookups(question, firstStage, load.point().watermark()))
+                .toList())
+        .thenAccept(
+            lookups ->
+                sender.send(
+                    host,
+                    new RingMessage(
+                        ringEpoch,
+                        metadataVersion,
+                        sequence,
+                        firstStage,
+                        sequence == 0,
+                        load.bundles(),
+                        load.sealsBefore(),
+                        lookups.stream().flatMap(List::stream).toList(),
+                        boarding.stream().anyMatch(question -> question.ask.wantsShape()),
+                        List.of())));
   }
 
   /** A stage is retired only after a checkpoint from this head, or its base, had it as sealed. */
@@ -261,7 +313,8 @@ public final class RingHead {
               progress.hasStarted() ? progress.point() : null,
               progress.lastWatermark(),
               newest == null ? -1 : newest.watermark(),
-              false);
+              false,
+              new EraReport(List.copyOf(eraEnds.values()), fetcher.slowHome()));
       context
           .loop()
           .when(
@@ -297,7 +350,9 @@ public final class RingHead {
         .when(
             context
                 .controller()
-                .call(new PollWatermark(ringEpoch, null, 0, 0, true), POLL_TIMEOUT_MILLIS),
+                .call(
+                    new PollWatermark(ringEpoch, null, 0, 0, true, EraReport.NONE),
+                    POLL_TIMEOUT_MILLIS),
             watermarkResponse -> {
               reads--;
               questions.read(unread, watermarkResponse);

@@ -20,16 +20,12 @@ import org.jspecify.annotations.Nullable;
  * Pulls links from all shards at once, up to one watermark at a time. The shards send nothing
  * unasked, so the head needs no queue, and a slow ring simply asks less often.
  */
-final class ShardFetcher {
+final class ShardFetcher implements LinkFetcher {
   private static final long FEED_MILLIS = 10_000;
   private static final long MAX_FEED_MILLIS = 600_000;
   private static final long RETRY_MILLIS = 20;
   private static final int BYTES_PER_LINK = 40;
   private static final int BYTES_PER_LABEL = 24;
-  private static final int IDLE = Integer.MAX_VALUE;
-
-  /** A shard that is further ahead than this is read as history, even for the serving ring. */
-  private static final long MAX_LIVE_LINKS = 4_000_000;
 
   private final RingContext context;
   private final RingEpochId ringEpoch;
@@ -57,9 +53,6 @@ final class ShardFetcher {
   private int nextShard;
   private boolean closed;
 
-  /** Bundles, and the point that the ring will have reached once it has applied them. */
-  record Load(List<byte[]> bundles, long bytes, RingCheckpoint point) {}
-
   ShardFetcher(
       RingContext context, ForestGeneration generation, long windowBytes, Runnable onProgress) {
     RingCheckpoint base = generation.base();
@@ -82,45 +75,40 @@ final class ShardFetcher {
     this.counts = base.counts();
   }
 
-  /** The first stage that a request under way needs in the ring, or else {@code retired}. */
-  int oldestRetired(int retired) {
+  @Override
+  public int oldestRetired(int retired) {
     return Math.min(retired, IntStream.of(requested).min().orElse(IDLE));
   }
 
-  /** The first stage that the bundles which are ready need in the ring, if there are any. */
-  int heldRetired() {
+  @Override
+  public int heldRetired() {
     return heldRetired;
   }
 
-  /**
-   * The watermark that the links fetched so far reach exactly, unless they end between two
-   * watermarks.
-   */
-  long watermark() {
+  @Override
+  public long watermark() {
     return watermark;
   }
 
-  /** Whether it has reached its target, or never had one. */
-  boolean isAtRest() {
+  @Override
+  public boolean isAtRest() {
     return target == null;
   }
 
-  long heldBytes() {
+  @Override
+  public long heldBytes() {
     return heldBytes;
   }
 
-  /**
-   * Sets the next target. The fetcher must be at rest. It may skip watermarks, since the ring need
-   * not stop at each.
-   */
-  void aimAt(WatermarkResponse watermarkResponse) {
+  @Override
+  public void aimAt(WatermarkResponse watermarkResponse) {
     target = watermarkResponse;
     watermark = RingCheckpoint.BETWEEN_WATERMARKS;
     noteArrival();
   }
 
-  /** Asks the shards for more, as far as {@code freeBytes} allows. */
-  void pull(long freeBytes, boolean serving, int retired) {
+  @Override
+  public void pull(long freeBytes, boolean serving, int retired) {
     WatermarkResponse watermarkResponse = target;
     for (int turn = 0;
         watermarkResponse != null
@@ -135,18 +123,20 @@ final class ShardFetcher {
     }
   }
 
-  Load take() {
+  @Override
+  public Load take() {
     var point =
         new RingCheckpoint(
             watermark, positions.clone(), links, counts, ForestTotals.EMPTY, List.of());
-    var load = new Load(bundles, heldBytes, point);
+    var load = new Load(bundles, heldBytes, point, 0);
     bundles = new ArrayList<>();
     heldRetired = IDLE;
     heldBytes = 0;
     return load;
   }
 
-  void close() {
+  @Override
+  public void close() {
     closed = true;
   }
 

@@ -29,6 +29,7 @@ public final class RingMessages {
    *
    * @param sequence its number among all ring messages of the ring epoch
    * @param opens it is the first ring message that the receiving stage gets in this ring epoch
+   * @param sealsBefore the stages before this one seal after its links, which ends an era
    * @param entityLookups those of all its questions, which come after all its links
    * @param wantsHistogram one of its questions is about the shape of the graph
    */
@@ -39,6 +40,7 @@ public final class RingMessages {
       int firstStage,
       boolean opens,
       List<byte[]> bundles,
+      int sealsBefore,
       @EntityLookupCodec List<EntityLookup> entityLookups,
       boolean wantsHistogram,
       List<StageStats> allStats)
@@ -62,6 +64,7 @@ public final class RingMessages {
           firstStage,
           opens,
           left,
+          sealsBefore,
           relabelled,
           wantsHistogram,
           passed);
@@ -75,6 +78,7 @@ public final class RingMessages {
           firstStage,
           isFirst,
           bundles,
+          sealsBefore,
           entityLookups,
           wantsHistogram,
           allStats);

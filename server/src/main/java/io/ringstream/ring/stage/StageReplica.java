@@ -5,6 +5,7 @@ import io.ringstream.forest.Stage;
 import io.ringstream.forest.journal.JournalOffset;
 import io.ringstream.forest.journal.StageJournal;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.HomeAssignment;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.ring.protocol.RingContext;
@@ -88,6 +89,7 @@ public final class StageReplica {
     }
     forgetProgress();
     if (hosts
+        && !next.directory().hasEras()
         && role instanceof Hosting(StageRunner runner)
         && runner.stage().isPresent()
         && mayContinue(runner.ringEpoch().ringEpoch())) {
@@ -104,7 +106,11 @@ public final class StageReplica {
   public void assume(boolean hosts) {
     if (role instanceof Idle && hosts) {
       // A node with more memory may have built the stage. It is then full here, and soon retires.
-      int capacity = Math.max(context.stageCapacity(), generation.base().blocks(index));
+      HomeAssignment homes = generation.ring().homes();
+      int capacity =
+          homes != null
+              ? homes.stageBlocks()
+              : Math.max(context.stageCapacity(), generation.base().blocks(index));
       var stage = new Stage(index, capacity, journal);
       var runner = new StageRunner(context, generation, index, stage);
       role = new Hosting(runner);
@@ -216,7 +222,8 @@ public final class StageReplica {
 
   private void sync() {
     long bytes = journal.end().bytes();
-    if (syncing || bytes == syncedBytes) {
+    // An era is never loaded from its journal.
+    if (syncing || bytes == syncedBytes || generation.directory().hasEras()) {
       return;
     }
     int began = epoch;

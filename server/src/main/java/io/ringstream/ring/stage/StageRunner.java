@@ -42,6 +42,7 @@ public final class StageRunner {
   private final RingEpochId ringEpoch;
   private final int head;
   private final int index;
+  private final boolean takesWindows;
   private final Stage stage;
   private final StageExporter exporter;
   private final RingSender sender;
@@ -74,6 +75,7 @@ public final class StageRunner {
     this.ringEpoch = generation.ringEpochId();
     this.head = generation.head();
     this.index = index;
+    this.takesWindows = generation.directory().hasEras();
     this.stage = stage;
     this.exporter =
         new StageExporter(context, generation, index, stage, () -> workIsQueued, this::damaged);
@@ -167,7 +169,9 @@ public final class StageRunner {
       return;
     }
     long labels =
-        stage.isSealed() ? 0 : ringMessage.bundles().stream().mapToLong(Bundle::labelsIn).sum();
+        stage.isSealed() || takesWindows
+            ? 0
+            : ringMessage.bundles().stream().mapToLong(Bundle::labelsIn).sum();
     Optional<Reservation> room =
         context.tryReserveAsHost(
             ringEpoch.generation(),
@@ -182,7 +186,7 @@ public final class StageRunner {
   }
 
   private void handle(RingMessage ringMessage) {
-    List<byte[]> onward = pass(ringMessage.bundles());
+    List<byte[]> onward = takesWindows ? passWindows(ringMessage) : pass(ringMessage.bundles());
     List<EntityLookup> entityLookups =
         ringMessage.entityLookups().stream().map(stage::pass).toList();
     List<StageStats> allStats =
@@ -195,6 +199,15 @@ public final class StageRunner {
           head, new RingResult(ringEpoch, ringMessage.sequence(), entityLookups, moment, allStats));
     }
     queueWork();
+  }
+
+  private List<byte[]> passWindows(RingMessage ringMessage) {
+    List<byte[]> onward = stage.isSealed() ? ringMessage.bundles() : List.of();
+    ringMessage.bundles().forEach(stage::passWindow);
+    if (index < ringMessage.sealsBefore()) {
+      stage.seal();
+    }
+    return onward;
   }
 
   private List<byte[]> pass(List<byte[]> bundles) {

@@ -1,6 +1,7 @@
 package io.ringstream.shard.protocol;
 
 import io.ringstream.api.Link;
+import io.ringstream.home.WindowOutcome;
 import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.model.PackedChunk;
@@ -107,6 +108,22 @@ public final class ShardMessages {
    */
   public record FeedResponse(
       long reached, long links, JobMatchCounts counts, int bundled, List<byte[]> bundles) {}
+
+  /**
+   * Asks any replica to take the next links of {@code read} to their homes. If it declines, it has
+   * claimed no name.
+   */
+  public record FeedWindow(Feed read, int era, long watermark)
+      implements RpcRequest<WindowResponse> {
+    @Override
+    public boolean bulk() {
+      return true;
+    }
+  }
+
+  /** Like a {@link FeedResponse}, for one window. */
+  public record WindowResponse(
+      long reached, long links, JobMatchCounts counts, WindowOutcome outcome) {}
 
   /**
    * Asks any replica for links, with their tags as they were at that watermark.

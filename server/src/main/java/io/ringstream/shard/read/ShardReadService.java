@@ -3,6 +3,7 @@ package io.ringstream.shard.read;
 import io.ringstream.api.Link;
 import io.ringstream.forest.BundleBuilder;
 import io.ringstream.forest.ForestMemoryLimits;
+import io.ringstream.home.WindowFeeder;
 import io.ringstream.metadata.AppliedJobs;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
@@ -17,6 +18,7 @@ import io.ringstream.shard.protocol.ShardMessages.CountMatches;
 import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
 import io.ringstream.shard.protocol.ShardMessages.Export;
 import io.ringstream.shard.protocol.ShardMessages.Feed;
+import io.ringstream.shard.protocol.ShardMessages.FeedWindow;
 import io.ringstream.shard.protocol.ShardMessages.Fetch;
 import io.ringstream.shard.protocol.ShardMessages.FetchRange;
 import io.ringstream.shard.protocol.ShardMessages.Fetched;
@@ -70,6 +72,11 @@ public final class ShardReadService {
         .serve(
             Feed.class,
             new RingFeedService(feed, scan, metadataCache, this::feedSlice, limits)::feed);
+    var homes = new WindowFeeder(feed, metadataCache, limits.labelCacheBytes());
+    feed.peers()
+        .serve(
+            FeedWindow.class,
+            new WindowFeedService(feed.loop(), scan.loop(), this::feedSlice, homes)::feed);
     feed.answerReadOnly(Fetch.class, this::fetch);
     scan.answer(FetchRange.class, this::serveRange);
     scan.answerReadOnly(

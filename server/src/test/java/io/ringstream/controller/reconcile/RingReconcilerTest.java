@@ -28,7 +28,8 @@ class RingReconcilerTest {
           liveness,
           new HeadReportTracker(() -> nowMillis),
           new DirectoryReconciler(liveness, Duration.ofDays(1)),
-          () -> nowMillis);
+          () -> nowMillis,
+          false);
   private final NextControllerState pendingState =
       new NextControllerState(
           new ControllerState(

@@ -15,6 +15,17 @@ public final class Configs {
       Path data,
       Duration replaceAfter,
       Duration scrubEvery) {
+    return of(cluster, id, members, data, replaceAfter, scrubEvery, false);
+  }
+
+  public static NodeConfig of(
+      String cluster,
+      int id,
+      List<NodeAddress> members,
+      Path data,
+      Duration replaceAfter,
+      Duration scrubEvery,
+      boolean homes) {
     return new NodeConfig(
         Path.of("node.conf"),
         cluster,
@@ -27,6 +38,7 @@ public final class Configs {
         scrubEvery,
         Long.MAX_VALUE,
         false,
+        homes,
         new SecurityConfig(null, null, false));
   }
 }

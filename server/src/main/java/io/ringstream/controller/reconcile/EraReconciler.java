@@ -1,0 +1,88 @@
+package io.ringstream.controller.reconcile;
+
+import static java.util.Objects.requireNonNull;
+
+import io.ringstream.controller.state.HeadReportTracker;
+import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.RingAssignment;
+import io.ringstream.metadata.RingCheckpoint;
+import io.ringstream.platform.rpc.RpcException;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+
+/**
+ * The part of {@link RingReconciler} for a generation with homes. Such a generation has no copies
+ * of what is in memory, so its only checkpoints are the ends of eras: one entry retires an era and
+ * commits its checkpoint.
+ */
+final class EraReconciler {
+  private final NodeLiveness liveness;
+  private final HeadReportTracker ringProgress;
+  private final DirectoryReconciler directory;
+  private final HomePlacer placer;
+
+  EraReconciler(
+      NodeLiveness liveness,
+      HeadReportTracker ringProgress,
+      DirectoryReconciler directory,
+      LongSupplier clock) {
+    this.liveness = liveness;
+    this.ringProgress = ringProgress;
+    this.directory = directory;
+    this.placer = new HomePlacer(liveness, clock);
+  }
+
+  ForestGeneration withHomes(ClusterMetadata metadata, ForestGeneration generation) {
+    return generation.with(generation.ring().with(placer.place(metadata, generation)));
+  }
+
+  /**
+   * Seals the eras that have ended, retires those that are stored, and frees their stages. Returns
+   * the generation as it is then.
+   */
+  ForestGeneration advance(NextControllerState pendingState, ForestGeneration generation) {
+    ClusterMetadata metadata = pendingState.metadata();
+    int stored = directory.storedStages(metadata, generation);
+    int sealed = generation.directory().sealed();
+    int retired = generation.directory().retired();
+    for (RingCheckpoint end : ringProgress.eras(generation).ends()) {
+      sealed = Math.max(sealed, end.firstStage());
+      if (end.firstStage() > retired && end.firstStage() <= stored) {
+        retired = end.firstStage();
+        pendingState.save(generation, end);
+      }
+    }
+    ForestGeneration next = generation.with(generation.directory().withSealed(sealed));
+    next = next.with(directory.reconcile(metadata, next, retired));
+    RingAssignment ring = next.ring();
+    int first =
+        Math.max(
+            ring.firstStage(),
+            ringProgress.progress(generation).map(RingCheckpoint::firstStage).orElse(0));
+    next =
+        next.with(
+            ring.only(first, ring.endStage())
+                .with(requireNonNull(ring.homes()).avoiding(placer.avoided(metadata))));
+    if (!next.ring().equals(ring) || !next.directory().equals(generation.directory())) {
+      pendingState.revise(metadata.with(next));
+    }
+    return next;
+  }
+
+  /** The reason for a new ring epoch, if the generation needs one. */
+  Optional<String> whyRestart(ClusterMetadata metadata, ForestGeneration generation) {
+    int slowHome = ringProgress.eras(generation).slowHome();
+    if (slowHome != RpcException.NOBODY) {
+      placer.heldUp(slowHome);
+    }
+    Optional<String> why = placer.whyMove(metadata, generation);
+    if (why.isPresent()) {
+      // The head and the stages then leave a silent node at the same time as the homes.
+      metadata.workers().stream().filter(placer::isSilent).forEach(liveness::suspect);
+    }
+    return why;
+  }
+}

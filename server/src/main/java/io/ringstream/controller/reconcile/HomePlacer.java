@@ -1,0 +1,192 @@
+package io.ringstream.controller.reconcile;
+
+import static java.util.Objects.requireNonNull;
+
+import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.HomeAssignment;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Chooses each partition's home among its replicas, and decides when homes must move. Every round
+ * waits for every home, so they leave a node sooner than replicas or leaders do. A false alarm
+ * costs only a replay of the unretired eras.
+ */
+final class HomePlacer {
+  static final long SILENT_MILLIS = 1_200;
+
+  /**
+   * A move that only evens out the load waits until the same move has been the best for this long.
+   */
+  static final long SETTLE_MILLIS = 20_000;
+
+  /**
+   * A node that held up rounds is avoided for this long, and each further time for four times as
+   * long.
+   */
+  static final long MIN_AVOID_MILLIS = 60_000;
+
+  private static final long MAX_AVOID_MILLIS = 3_600_000;
+
+  private final NodeLiveness liveness;
+  private final LongSupplier clock;
+  private final Map<Integer, Penalty> penalties = new HashMap<>();
+  private final Map<Long, BetterHomes> better = new HashMap<>();
+
+  private record Penalty(long millis, long untilMillis) {}
+
+  private record BetterHomes(List<Integer> nodes, long sinceMillis) {}
+
+  /** How well a replica would do as a home, from best to worst. */
+  private enum Fitness {
+    FIT(""),
+    LEAVING("a home is leaving the cluster"),
+    SLOW("a home is slow"),
+    BEHIND("a home lacks files of its partition"),
+    SILENT("a home has fallen silent"),
+    GONE("a home has left the ring");
+
+    final String why;
+
+    Fitness(String why) {
+      this.why = why;
+    }
+  }
+
+  HomePlacer(NodeLiveness liveness, LongSupplier clock) {
+    this.liveness = liveness;
+    this.clock = clock;
+  }
+
+  HomeAssignment place(ClusterMetadata metadata, ForestGeneration generation) {
+    List<HomeAssignment.Host> hosts =
+        bestHomes(metadata, generation).stream()
+            .map(
+                node ->
+                    new HomeAssignment.Host(
+                        node,
+                        liveness.lastNodeReport(node).map(NodeReport::incarnation).orElse(0L)))
+            .toList();
+    int stageCapacity =
+        metadata.workers().stream()
+            .flatMap(node -> liveness.lastNodeReport(node).stream())
+            .mapToInt(NodeReport::stageCapacity)
+            .min()
+            .orElseThrow();
+    better.remove(generation.id());
+    return new HomeAssignment(hosts, avoided(metadata), stageCapacity);
+  }
+
+  List<Integer> avoided(ClusterMetadata metadata) {
+    return metadata.memberIds().stream()
+        .filter(node -> isSilent(node) || isSlow(metadata, node) || liveness.isSuspect(node))
+        .toList();
+  }
+
+  boolean isSilent(int node) {
+    return liveness.isDown(node) || liveness.isSilentFor(node, SILENT_MILLIS);
+  }
+
+  /** Takes a head's report that this node holds up its rounds. */
+  void heldUp(int node) {
+    long now = clock.getAsLong();
+    Penalty last = penalties.get(node);
+    if (last == null || now >= last.untilMillis()) {
+      boolean isRepeat = last != null && now - last.untilMillis() < MAX_AVOID_MILLIS;
+      long millis =
+          isRepeat
+              ? Math.min(MAX_AVOID_MILLIS, 4 * requireNonNull(last).millis())
+              : MIN_AVOID_MILLIS;
+      penalties.put(node, new Penalty(millis, now + millis));
+    }
+  }
+
+  /** The reason for a new ring epoch, if one would give the generation better homes. */
+  Optional<String> whyMove(ClusterMetadata metadata, ForestGeneration generation) {
+    HomeAssignment homes = requireNonNull(generation.ring().homes());
+    List<Integer> best = bestHomes(metadata, generation);
+    for (int partition = 0; partition < best.size(); partition++) {
+      HomeAssignment.Host host = homes.hosts().get(partition);
+      boolean hasRestarted =
+          liveness
+              .nodeReport(host.node())
+              .filter(report -> report.incarnation() != host.incarnation())
+              .isPresent();
+      Fitness present =
+          hasRestarted ? Fitness.GONE : fitness(metadata, generation, partition, host.node());
+      int rival = best.get(partition);
+      if (liveness.isUp(rival)
+          && fitness(metadata, generation, partition, rival).compareTo(present) < 0) {
+        return Optional.of(present.why);
+      }
+    }
+    better.keySet().removeIf(id -> metadata.generation(id).isEmpty());
+    if (best.equals(homes.hosts().stream().map(HomeAssignment.Host::node).toList())) {
+      better.remove(generation.id());
+      return Optional.empty();
+    }
+    long now = clock.getAsLong();
+    BetterHomes known =
+        better.merge(
+            generation.id(),
+            new BetterHomes(best, now),
+            (old, fresh) -> old.nodes().equals(best) ? old : fresh);
+    return Optional.of("the homes are spread evenly again")
+        .filter(_ -> now - known.sinceMillis() >= SETTLE_MILLIS);
+  }
+
+  /** Among equals the first replica wins, because the directory spreads first places evenly. */
+  private List<Integer> bestHomes(ClusterMetadata metadata, ForestGeneration generation) {
+    return IntStream.range(0, generation.directory().partitions().size())
+        .mapToObj(
+            partition ->
+                Collections.min(
+                    generation.directory().replicas(partition),
+                    Comparator.comparing(
+                            (Integer node) -> fitness(metadata, generation, partition, node))
+                        .thenComparing(liveness::isSuspect)
+                        .thenComparing(node -> !liveness.isUp(node))))
+        .toList();
+  }
+
+  /** A node that a new controller has yet to hear from counts as fit. */
+  private Fitness fitness(
+      ClusterMetadata metadata, ForestGeneration generation, int partition, int node) {
+    if (liveness.isDown(node) || !generation.directory().replicas(partition).contains(node)) {
+      return Fitness.GONE;
+    }
+    if (isSilent(node)) {
+      return Fitness.SILENT;
+    }
+    // A replica that lacks only the newest era has it in a moment.
+    int stages =
+        liveness
+            .partition(node, generation.id(), partition)
+            .map(replica -> replica.stagesOf(generation))
+            .orElse(0);
+    int needed =
+        Math.max(
+            generation.directory().layout().firstLiveStage(), generation.directory().retired() - 1);
+    if (liveness.isUp(node) && stages < needed) {
+      return Fitness.BEHIND;
+    }
+    if (isSlow(metadata, node)) {
+      return Fitness.SLOW;
+    }
+    return metadata.workers().contains(node) ? Fitness.FIT : Fitness.LEAVING;
+  }
+
+  private boolean isSlow(ClusterMetadata metadata, int node) {
+    Penalty penalty = penalties.get(node);
+    return metadata.isSlow(node) || (penalty != null && clock.getAsLong() < penalty.untilMillis());
+  }
+}

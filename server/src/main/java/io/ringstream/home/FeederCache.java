@@ -1,0 +1,83 @@
+package io.ringstream.home;
+
+import io.ringstream.metadata.RingEpochId;
+
+/**
+ * What a node that feeds windows remembers of one generation, so that a frequent name or set needs
+ * no request.
+ *
+ * <pre>
+ * names: fingerprint to first set's label | era (23 bits), size (36), depth (5)
+ * sets:  label to a later label of its set | POINTER
+ *        root  to its id                   | retired stages (23 bits), size or 0 if it has no record (36), 0 (5)
+ * </pre>
+ *
+ * A pointer comes from a retired stage, so it stays true. A root is one only for its number of
+ * retired stages.
+ */
+final class FeederCache implements AutoCloseable {
+  static final long POINTER = -1;
+  private static final int DEPTH_BITS = 5;
+  private static final int SIZE_BITS = 36;
+  private static final int STAGE_BITS = 23;
+  private static final int NAMES_PER_SET = 7;
+
+  final FingerprintCache names;
+  final FingerprintCache sets;
+  private long ringEpoch;
+
+  /** The eras that this node saw retired during {@link #ringEpoch}. */
+  private int retired;
+
+  private boolean closed;
+
+  FeederCache(long bytes) {
+    this.names = new FingerprintCache(bytes / (NAMES_PER_SET + 1) * NAMES_PER_SET);
+    this.sets = new FingerprintCache(bytes / (NAMES_PER_SET + 1));
+  }
+
+  /**
+   * Takes a later version of the metadata. A new ring epoch feeds the unretired eras again, and
+   * their names may get other records. Only what was retired in the old epoch is known to last:
+   * eras beyond that may have retired in an epoch that this node missed.
+   */
+  void follow(long newestEpoch, int newestRetired) {
+    if (newestEpoch > ringEpoch && ringEpoch > 0) {
+      names.removeIf(number -> stageOf(number) >= retired);
+    }
+    ringEpoch = newestEpoch;
+    retired = newestRetired;
+  }
+
+  /** A window of another ring epoch must neither read nor write the cache. */
+  boolean isOf(RingEpochId id) {
+    return !closed && id.ringEpoch() == ringEpoch;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    names.close();
+    sets.close();
+  }
+
+  static boolean fits(int stage, long size) {
+    return stage >>> STAGE_BITS == 0 && size >>> SIZE_BITS == 0;
+  }
+
+  static long pack(int stage, long size, int depth) {
+    return ((long) stage << SIZE_BITS | size) << DEPTH_BITS | depth;
+  }
+
+  static int stageOf(long number) {
+    return (int) (number >>> (SIZE_BITS + DEPTH_BITS));
+  }
+
+  static long sizeOf(long number) {
+    return (number >>> DEPTH_BITS) & ((1L << SIZE_BITS) - 1);
+  }
+
+  static byte depthOf(long number) {
+    return (byte) (number & ((1 << DEPTH_BITS) - 1));
+  }
+}

@@ -1,0 +1,55 @@
+package io.ringstream.home;
+
+import static java.util.Objects.requireNonNull;
+
+import io.ringstream.forest.NameLookupResults;
+import io.ringstream.home.HomeMessages.LookUpAtHome;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.platform.loop.LoopRpc;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Looks names up at their homes, in memory and on disk. It runs on its endpoint's loop. */
+public record HomeClient(LoopRpc endpoint) {
+  private static final long TIMEOUT_MILLIS = 3_000;
+
+  /** A request gets time for every name to need a read from a cold disk. */
+  private static final int NAMES_PER_MILLI = 4;
+
+  /**
+   * Finds every name that an answer of the generation's present ring epoch had, and perhaps later
+   * ones.
+   *
+   * @param fingerprints two longs each
+   * @param fromEra names of earlier eras may be left out
+   */
+  public CompletableFuture<NameLookupResults> lookUpNames(
+      ForestGeneration generation, long[] fingerprints, int fromEra) {
+    return lookUpNames(generation, fingerprints, fromEra, Long.MAX_VALUE);
+  }
+
+  /** Leaves out the names of unretired eras that came after that watermark. */
+  public CompletableFuture<NameLookupResults> lookUpNames(
+      ForestGeneration generation, long[] fingerprints, int fromEra, long watermark) {
+    var router = new HomeRouter(requireNonNull(generation.ring().homes()));
+    var found = new NameLookupResults(fingerprints.length / 2);
+    int[][] byHome =
+        router.byHome(fingerprints, IntStream.range(0, fingerprints.length / 2).toArray());
+    var replies = new ArrayList<CompletableFuture<Void>>();
+    for (int home = 0; home < byHome.length; home++) {
+      int[] places = byHome[home];
+      if (places.length > 0) {
+        long[] some = new long[2 * places.length];
+        Arrays.setAll(some, i -> fingerprints[2 * places[i / 2] + i % 2]);
+        var request = new LookUpAtHome(generation.ringEpochId(), some, fromEra, watermark);
+        replies.add(
+            endpoint
+                .call(router.node(home), request, TIMEOUT_MILLIS + places.length / NAMES_PER_MILLI)
+                .thenAccept(reply -> found.merge(reply.records(), places)));
+      }
+    }
+    return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new)).thenApply(_ -> found);
+  }
+}

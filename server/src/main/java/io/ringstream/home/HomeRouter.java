@@ -1,0 +1,52 @@
+package io.ringstream.home;
+
+import io.ringstream.forest.DirectoryPartitioner;
+import io.ringstream.metadata.HomeAssignment;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * Divides names among the nodes that are homes in one ring epoch. It numbers those nodes from 0.
+ */
+final class HomeRouter {
+  private final DirectoryPartitioner partitioning;
+  private final int[] nodes;
+  private final int[] homeOfPartition;
+
+  HomeRouter(HomeAssignment assignment) {
+    int[] hosts = assignment.hosts().stream().mapToInt(HomeAssignment.Host::node).toArray();
+    int[] distinct = IntStream.of(hosts).sorted().distinct().toArray();
+    this.partitioning = new DirectoryPartitioner(hosts.length);
+    this.nodes = distinct;
+    this.homeOfPartition =
+        IntStream.of(hosts).map(node -> Arrays.binarySearch(distinct, node)).toArray();
+  }
+
+  int homes() {
+    return nodes.length;
+  }
+
+  int node(int home) {
+    return nodes[home];
+  }
+
+  /** Returns, for each home, those of {@code places} whose fingerprints belong to it. */
+  int[][] byHome(long[] fingerprints, int[] places) {
+    int[] counts = new int[nodes.length];
+    for (int place : places) {
+      counts[homeOf(fingerprints[2 * place + 1])]++;
+    }
+    int[][] byHome = new int[nodes.length][];
+    Arrays.setAll(byHome, home -> new int[counts[home]]);
+    Arrays.fill(counts, 0);
+    for (int place : places) {
+      int home = homeOf(fingerprints[2 * place + 1]);
+      byHome[home][counts[home]++] = place;
+    }
+    return byHome;
+  }
+
+  private int homeOf(long low) {
+    return homeOfPartition[partitioning.ofLabel(low)];
+  }
+}

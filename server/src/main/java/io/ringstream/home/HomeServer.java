@@ -1,0 +1,215 @@
+package io.ringstream.home;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ringstream.directory.DirectoryServer;
+import io.ringstream.directory.ForestFolders;
+import io.ringstream.home.HomeMessages.BindNames;
+import io.ringstream.home.HomeMessages.ClaimNames;
+import io.ringstream.home.HomeMessages.LookUpAtHome;
+import io.ringstream.home.HomeMessages.NameRecords;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.HomeAssignment;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.RingEpochId;
+import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.loop.EventLoops;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.rpc.Rpc;
+import io.ringstream.platform.rpc.RpcException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Runs the homes that the metadata assigns to this node, writes their eras to disk, and serves
+ * their requests.
+ */
+public final class HomeServer {
+  private static final long TICK_MILLIS = 100;
+
+  /**
+   * A request can overtake the metadata of its ring epoch, and a new home may be fetching its last
+   * run.
+   */
+  private static final long AWAIT_MILLIS = 10;
+
+  private static final int AWAIT_TRIES = 300;
+
+  /**
+   * An era that has not retired after this long may have lost a run to damage, so the runs are
+   * written again.
+   */
+  private static final long REWRITE_AFTER_MILLIS = 10_000;
+
+  private final LoopRpc endpoint;
+  private final EventLoop directoryLoop;
+  private final long incarnation;
+  private final MetadataCache metadataCache;
+  private final DirectoryServer directory;
+  private final Path folder;
+  private final Map<RingEpochId, Running> homes = new LinkedHashMap<>();
+
+  public HomeServer(
+      NodeConfig config,
+      long incarnation,
+      Rpc peers,
+      EventLoops loops,
+      MetadataCache metadataCache,
+      DirectoryServer directory) {
+    this.endpoint = new LoopRpc(peers, loops.feed());
+    this.directoryLoop = loops.directory();
+    this.incarnation = incarnation;
+    this.metadataCache = metadataCache;
+    this.directory = directory;
+    this.folder = config.data().resolve("homes");
+    if (Files.isDirectory(folder)) {
+      ForestFolders.list(folder).forEach(ForestFolders::delete);
+    }
+    endpoint.serve(
+        ClaimNames.class,
+        ask -> withHome(ask.ringEpoch(), AWAIT_TRIES, home -> completedFuture(home.claim(ask))));
+    endpoint.serve(BindNames.class, ask -> withHome(ask.ringEpoch(), 0, home -> home.bind(ask)));
+    endpoint.serve(
+        LookUpAtHome.class,
+        ask ->
+            withHome(
+                ask.ringEpoch(),
+                AWAIT_TRIES,
+                home -> completedFuture(new NameRecords(home.find(ask).encode()))));
+    metadataCache.watch(endpoint.loop(), this::arrange);
+  }
+
+  private <R> CompletableFuture<R> withHome(
+      RingEpochId ringEpoch, int tries, Function<Home, CompletableFuture<R>> request) {
+    try {
+      Running running = homes.get(ringEpoch);
+      if (running == null) {
+        throw RpcException.declined("this node is no home in that ring epoch");
+      }
+      return request.apply(running.home);
+    } catch (RpcException notYet) {
+      if (tries == 0 || !mayBeHomeIn(ringEpoch)) {
+        throw notYet;
+      }
+      return endpoint
+          .loop()
+          .pause(AWAIT_MILLIS)
+          .thenCompose(_ -> withHome(ringEpoch, tries - 1, request));
+    }
+  }
+
+  private boolean mayBeHomeIn(RingEpochId ringEpoch) {
+    return Optional.ofNullable(metadataCache.latest())
+        .flatMap(metadata -> metadata.generation(ringEpoch.generation()))
+        .filter(known -> known.ringEpoch() >= ringEpoch.ringEpoch())
+        .map(known -> known.ringEpochId().equals(ringEpoch) && !partitionsOf(known).isEmpty())
+        .orElse(true);
+  }
+
+  /** A home that was assigned to an earlier incarnation is lost, and must not be started empty. */
+  private List<Integer> partitionsOf(ForestGeneration generation) {
+    HomeAssignment assignment = generation.ring().homes();
+    return assignment == null
+        ? List.of()
+        : assignment.partitionsOf(new HomeAssignment.Host(endpoint.self(), incarnation));
+  }
+
+  private void arrange(ClusterMetadata metadata) {
+    for (RingEpochId ringEpoch : List.copyOf(homes.keySet())) {
+      if (metadata.generation(ringEpoch).isEmpty()) {
+        requireNonNull(homes.remove(ringEpoch)).close();
+      }
+    }
+    for (ForestGeneration generation : metadata.generations()) {
+      if (!partitionsOf(generation).isEmpty()) {
+        homes
+            .computeIfAbsent(generation.ringEpochId(), _ -> new Running(generation))
+            .update(generation);
+      }
+    }
+  }
+
+  /** A home, and its eras on their way to disk. */
+  private final class Running {
+    final Home home;
+    private final List<Integer> partitions;
+    private final TreeMap<Integer, EraWriter> writers = new TreeMap<>();
+    private ForestGeneration generation;
+    private boolean tickIsDue;
+    private boolean closed;
+
+    Running(ForestGeneration first) {
+      this.generation = first;
+      this.partitions = partitionsOf(first);
+      this.home =
+          new Home(
+              first.base().firstStage(),
+              (names, endEra) -> directory.lookUpNames(first.id(), names, endEra));
+      ForestFolders.create(folder);
+      partitions.forEach(partition -> directory.loadFilters(first.id(), partition));
+    }
+
+    void update(ForestGeneration next) {
+      generation = next;
+      while (home.erasOnDisk() < next.directory().retired() && hasStored(home.erasOnDisk())) {
+        release(home.retireOldest());
+      }
+      for (int era = next.directory().retired(); era < next.directory().sealed(); era++) {
+        writers.computeIfAbsent(era, this::write);
+      }
+      if (home.erasOnDisk() < next.directory().sealed() && !tickIsDue) {
+        tickIsDue = true;
+        endpoint.loop().after(TICK_MILLIS, this::tick);
+      }
+    }
+
+    void close() {
+      closed = true;
+      home.close().forEach(this::release);
+    }
+
+    private void tick() {
+      tickIsDue = false;
+      if (!closed) {
+        update(generation);
+      }
+    }
+
+    private boolean hasStored(int era) {
+      return directory.report().stream()
+              .filter(
+                  replica ->
+                      replica.generation() == generation.id()
+                          && partitions.contains(replica.partition()))
+              .filter(replica -> replica.stages() > era)
+              .count()
+          == partitions.size();
+    }
+
+    private EraWriter write(int era) {
+      var writer = new EraWriter(directoryLoop, directory, folder, generation, home.memtable(era));
+      endpoint
+          .loop()
+          .when(
+              writer.start(partitions),
+              _ -> endpoint.loop().after(REWRITE_AFTER_MILLIS, () -> writers.remove(era)),
+              _ -> {});
+      return writer;
+    }
+
+    private void release(Memtable memtable) {
+      Optional.ofNullable(writers.remove(memtable.era())).ifPresent(EraWriter::cancel);
+      directoryLoop.execute(memtable::close);
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package io.ringstream.home;
+
+/**
+ * What became of a window.
+ *
+ * @param failed some of its names may stay reserved for good, so the ring epoch must end
+ * @param bundle for the ring; empty if the window changes nothing
+ * @param requests how many it sent to homes
+ * @param lastHome the node whose reply failed, or else the one that was last to answer the claims;
+ *     or {@code NOBODY}
+ * @param lateMillis how long after all other homes that one answered
+ */
+public record WindowOutcome(
+    boolean failed, byte[] bundle, int joins, int requests, int lastHome, long lateMillis) {
+  static WindowOutcome failedAt(int node) {
+    return new WindowOutcome(true, new byte[0], 0, 0, node, 0);
+  }
+}

@@ -1,0 +1,389 @@
+package io.ringstream.ring.head;
+
+import static java.util.Objects.requireNonNull;
+
+import io.ringstream.controller.protocol.ControllerMessages.AddStage;
+import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
+import io.ringstream.forest.ForestTotals;
+import io.ringstream.forest.Stage;
+import io.ringstream.home.WindowFeeder;
+import io.ringstream.home.WindowOutcome;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.HomeAssignment;
+import io.ringstream.metadata.JobMatchCounts;
+import io.ringstream.metadata.RingCheckpoint;
+import io.ringstream.platform.metrics.Metric;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.ring.protocol.RingContext;
+import io.ringstream.ring.protocol.RingSender;
+import io.ringstream.shard.protocol.ShardMessages.Feed;
+import io.ringstream.shard.protocol.ShardMessages.FeedWindow;
+import io.ringstream.shard.protocol.ShardMessages.WindowResponse;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Feeds a ring that has homes. A <i>round</i> is one range of each shard, cut into windows that all
+ * run at once. The next round begins only when every name of this one is bound, so between rounds
+ * the homes and the bundles describe exactly the links before some positions. Only there does an
+ * era end or a question enter the ring.
+ *
+ * <p>A window that may have claimed names is never fed again: if it fails, so does the ring epoch.
+ */
+final class RoundFetcher implements LinkFetcher {
+  /**
+   * With a costly predicate, one chunk can take minutes. A connection that falls silent fails much
+   * sooner.
+   */
+  private static final long WINDOW_TIMEOUT_MILLIS = 600_000;
+
+  private static final long RETRY_MILLIS = 20;
+  private static final int REFUSALS_BEFORE_AVOIDED = 6;
+
+  /**
+   * A request costs its two nodes about 50 µs, so this keeps messages to a tenth of each core,
+   * however many nodes there are.
+   */
+  private static final int REQUESTS_PER_NODE_AND_MILLI = 2;
+
+  /**
+   * While a home is out of reach and cannot move, this keeps ring epochs from following each other
+   * without a pause.
+   */
+  private static final long MIN_EPOCH_MILLIS = 500;
+
+  private final RingContext context;
+  private final RingSender sender;
+  private final Runnable onProgress;
+  private final long startMillis;
+  private final SlowHomeDetector slowHomes = new SlowHomeDetector();
+  private final int homeNodes;
+  private final int roundLinks;
+  private final long eraLinks;
+  private final long eraBytes;
+
+  private ForestGeneration generation;
+  private @Nullable WatermarkResponse target;
+  private @Nullable RoundUnderway round;
+  private long nextRoundMillis = Long.MIN_VALUE;
+
+  /** The point at the end of the last round. */
+  private RingCheckpoint reached;
+
+  private List<byte[]> bundles = new ArrayList<>();
+  private int heldRetired = IDLE;
+  private long heldBytes;
+
+  private int era;
+  private long fedBeforeEra;
+  private long bytesInEra;
+  private boolean hasAskedForStage;
+
+  /**
+   * A job takes effect only when a checkpoint covers its scope, so a generation that is being built
+   * ends an era once it has caught up.
+   */
+  private boolean needsCheckpoint;
+
+  private boolean hasCaughtUp;
+  private boolean closed;
+
+  RoundFetcher(
+      RingContext context,
+      ForestGeneration generation,
+      boolean isServing,
+      RingSender sender,
+      Runnable onProgress) {
+    RingCheckpoint base = generation.base();
+    HomeAssignment homes = requireNonNull(generation.ring().homes());
+    this.context = context;
+    this.generation = generation;
+    this.sender = sender;
+    this.onProgress = onProgress;
+    this.startMillis = context.loop().nowMillis();
+    this.homeNodes = homes.nodes().size();
+    this.roundLinks = homes.roundLinks();
+    this.eraLinks = homes.eraLinks();
+    // A set takes more bytes in a bundle than in a stage.
+    this.eraBytes = Stage.bytesOf(homes.stageCapacity()) * 2 / 3;
+    this.reached =
+        point(RingCheckpoint.BETWEEN_WATERMARKS, base.positions(), base.links(), base.counts());
+    this.era = base.firstStage();
+    this.fedBeforeEra = base.fed();
+    this.needsCheckpoint = !isServing;
+  }
+
+  @Override
+  public int oldestRetired(int retired) {
+    return round == null ? retired : round.shared.retired();
+  }
+
+  @Override
+  public int heldRetired() {
+    return heldRetired;
+  }
+
+  @Override
+  public long heldBytes() {
+    return heldBytes;
+  }
+
+  @Override
+  public long watermark() {
+    return isAtRest() ? reached.watermark() : RingCheckpoint.BETWEEN_WATERMARKS;
+  }
+
+  @Override
+  public boolean isAtRest() {
+    return target == null;
+  }
+
+  @Override
+  public boolean endsEra() {
+    return round == null && eraIsDue() && generation.ring().has(era + 1);
+  }
+
+  @Override
+  public int slowHome() {
+    return slowHomes.slowHome();
+  }
+
+  @Override
+  public void update(ForestGeneration next) {
+    generation = next;
+  }
+
+  @Override
+  public void aimAt(WatermarkResponse watermarkResponse) {
+    target = watermarkResponse;
+    arriveAt(reached.positions(), reached.links(), reached.counts());
+  }
+
+  @Override
+  public void pull(long freeBytes, boolean serving, int retired) {
+    // An era goes on while its successor waits for room in the ring, but only by half.
+    if (target != null
+        && round == null
+        && heldBytes < freeBytes
+        && eraFill() < 1.5
+        && context.loop().nowMillis() >= nextRoundMillis) {
+      round = new RoundUnderway(target, serving, retired);
+      round.start();
+    }
+  }
+
+  @Override
+  public Load take() {
+    var load = new Load(bundles, heldBytes, reached, endsEra() ? era + 1 : 0);
+    bundles = new ArrayList<>();
+    heldRetired = IDLE;
+    heldBytes = 0;
+    if (load.sealsBefore() > 0) {
+      era++;
+      fedBeforeEra = reached.fed();
+      bytesInEra = 0;
+      hasAskedForStage = false;
+      needsCheckpoint &= !hasCaughtUp;
+    }
+    return load;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  private double eraFill() {
+    return Math.max(
+        (double) (reached.fed() - fedBeforeEra) / eraLinks, (double) bytesInEra / eraBytes);
+  }
+
+  private boolean eraIsDue() {
+    return eraFill() >= 1 || (needsCheckpoint && hasCaughtUp && eraFill() > 0);
+  }
+
+  private void arriveAt(long[] positions, long links, JobMatchCounts counts) {
+    long watermark = RingCheckpoint.BETWEEN_WATERMARKS;
+    if (target != null && Arrays.equals(positions, target.positions())) {
+      watermark = target.watermark();
+      target = null;
+      hasCaughtUp = true;
+    }
+    reached = point(watermark, positions, links, counts);
+    if (eraIsDue() && !hasAskedForStage) {
+      hasAskedForStage = true;
+      context.retry(new AddStage(generation.ringEpochId(), era + 1), () -> !closed, _ -> {});
+    }
+  }
+
+  private static RingCheckpoint point(
+      long watermark, long[] positions, long links, JobMatchCounts counts) {
+    return new RingCheckpoint(watermark, positions, links, counts, ForestTotals.EMPTY, List.of());
+  }
+
+  private void proceed() {
+    if (!closed) {
+      onProgress.run();
+    }
+  }
+
+  private void fail(int suspect) {
+    long waitMillis = startMillis + MIN_EPOCH_MILLIS - context.loop().nowMillis();
+    context.loop().after(Math.max(0, waitMillis), () -> sender.reportFailure(suspect));
+  }
+
+  /** A round whose windows have yet to come back. */
+  private final class RoundUnderway {
+    final WindowFeeder.Context shared;
+    private final WatermarkResponse goal;
+    private final boolean serving;
+    private final long[] ends = reached.positions().clone();
+    private long links = reached.links();
+    private JobMatchCounts counts = reached.counts();
+    private int windows;
+    private int requests;
+    private final long beganMillis = context.loop().nowMillis();
+
+    RoundUnderway(WatermarkResponse goal, boolean serving, int retired) {
+      this.shared =
+          new WindowFeeder.Context(generation.ringEpochId(), era, goal.watermark(), retired);
+      this.goal = goal;
+      this.serving = serving;
+    }
+
+    /**
+     * Cuts a long way into equal rounds, in which every shard gets the same fraction of its way.
+     */
+    void start() {
+      long rounds = Math.ceilDiv(LongStream.of(goal.positions()).sum() - reached.fed(), roundLinks);
+      long room = roundLinks;
+      for (int shard = 0; shard < ends.length; shard++) {
+        long share = Math.min(room, Math.ceilDiv(goal.positions()[shard] - ends[shard], rounds));
+        room -= share;
+        int parts = (int) Math.ceilDiv(share, Feed.MAX_LINKS);
+        // The replicas of a shard that is far busier than a node's share take turns.
+        boolean isHot = parts > 2 * Math.ceilDiv(roundLinks, homeNodes * Feed.MAX_LINKS);
+        for (int part = 0; part < parts; part++) {
+          windows++;
+          feed(
+              new Range(
+                  shard,
+                  ends[shard] + share * part / parts,
+                  ends[shard] + share * (part + 1) / parts,
+                  isHot ? part : 0),
+              0);
+        }
+        ends[shard] += share;
+      }
+    }
+
+    private void feed(Range range, int refusals) {
+      int shard = range.shard();
+      boolean live = serving && goal.positions()[shard] - range.from() <= MAX_LIVE_LINKS;
+      var read =
+          new Feed(
+              shard,
+              goal.epochs()[shard],
+              range.from(),
+              range.to(),
+              shared.ringEpoch(),
+              shared.retired(),
+              Integer.MAX_VALUE,
+              live);
+      int source = source(range, refusals);
+      context
+          .loop()
+          .when(
+              context
+                  .endpoint()
+                  .peers()
+                  .call(
+                      source,
+                      new FeedWindow(read, shared.era(), shared.watermark()),
+                      WINDOW_TIMEOUT_MILLIS),
+              reply -> accept(range, refusals, reply),
+              failure -> {
+                if (failure instanceof RpcException refusal
+                    && refusal.kind() == RpcException.Kind.DECLINED) {
+                  context
+                      .loop()
+                      .after(
+                          RETRY_MILLIS * Math.min(refusals, 10),
+                          () -> feedUnlessClosed(range, refusals + 1));
+                } else {
+                  fail(source);
+                }
+              });
+    }
+
+    private void feedUnlessClosed(Range range, int refusals) {
+      if (!closed) {
+        feed(range, refusals);
+      }
+    }
+
+    /** The leader is the first to have new links, and failing that the replicas take turns. */
+    private int source(Range range, int refusals) {
+      List<Integer> avoided = requireNonNull(generation.ring().homes()).avoided();
+      Set<Integer> ready = context.metadataCache().ready();
+      List<Integer> all =
+          context.metadataCache().metadata().placement(range.shard()).holders().stream()
+              .sorted(
+                  Comparator.comparing((Integer node) -> node != goal.leaders()[range.shard()])
+                      .thenComparing(node -> !ready.contains(node)))
+              .toList();
+      List<Integer> fit =
+          all.stream()
+              .filter(node -> !avoided.contains(node) || refusals >= REFUSALS_BEFORE_AVOIDED)
+              .toList();
+      List<Integer> replicas = fit.isEmpty() ? all : fit;
+      return replicas.get((range.turn() + refusals) % replicas.size());
+    }
+
+    private void accept(Range range, int refusals, WindowResponse reply) {
+      WindowOutcome outcome = reply.outcome();
+      if (outcome.failed()) {
+        fail(outcome.lastHome());
+        return;
+      }
+      links += reply.links();
+      counts = counts.plus(reply.counts());
+      requests += outcome.requests();
+      slowHomes.windowEnded(outcome.lastHome(), outcome.lateMillis());
+      context.counters().add(Metric.LINKS_ENTERED_TOTAL, outcome.joins());
+      if (outcome.bundle().length > 0) {
+        bundles.add(outcome.bundle());
+        heldRetired = Math.min(heldRetired, shared.retired());
+        heldBytes += outcome.bundle().length;
+        bytesInEra += outcome.bundle().length;
+      }
+      if (reply.reached() < range.to()) {
+        feedUnlessClosed(
+            new Range(range.shard(), reply.reached(), range.to(), range.turn()), refusals);
+      } else if (--windows == 0) {
+        finish();
+      }
+      proceed();
+    }
+
+    private void finish() {
+      round = null;
+      slowHomes.roundEnded();
+      arriveAt(ends, links, counts);
+      nextRoundMillis = beganMillis + requests / homeNodes / REQUESTS_PER_NODE_AND_MILLI;
+      if (context.loop().nowMillis() < nextRoundMillis) {
+        context
+            .loop()
+            .after(nextRoundMillis - context.loop().nowMillis() + 1, RoundFetcher.this::proceed);
+      }
+    }
+  }
+
+  /** The positions of a window, and which of its shard's replicas to ask first. */
+  private record Range(int shard, long from, long to, int turn) {}
+}
