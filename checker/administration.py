@@ -25,7 +25,7 @@ class Jobs:
 
     def run(self):
         steps = [self._tag_and_cut, self._mute, self._hold_during_cut, self._limited_cuts,
-                 self._lift_hold_during_cut, self._withdraw_cut, self._lift_mute]
+                 self._lift_hold_during_cut, self._withdraw_cut, self._lift_mute, self._cuts_and_tag]
         for step in itertools.cycle(steps):
             if self.workload.stopping.wait(2):
                 return
@@ -74,6 +74,12 @@ class Jobs:
     def _tag_and_cut(self):
         tree = self.rng.choice([time_window(self.rng, 0.1), ["sensor", self.rng.choice(SENSORS)]])
         self._await(self._place("tagging", tree, "where", tag=f"case-{self.rng.randrange(2)}"), self._cut())
+
+    def _cuts_and_tag(self) -> None:
+        """The later cuts may share a build, and the tagging may pass all three."""
+        cuts = [self._cut() for _ in range(3)]
+        tree = ["sensor", self.rng.choice(SENSORS)]
+        self._await(self._place("tagging", tree, "where", tag=f"case-{self.rng.randrange(2)}"), *cuts)
 
     def _mute(self):
         tree = ["or", ["either_ends", self.rng.choice(HUBS).partition(":")[2]], time_window(self.rng, 0.05)]

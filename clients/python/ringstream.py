@@ -328,7 +328,10 @@ class Client:
         return self._order("PUT", "mutes", id, {"where": where}, wait)
 
     def tag(self, id, tag, where, *, wait=3600):
-        """Adds a tag to the matching links saved so far. It waits as `cut` does."""
+        """Adds a tag to the matching links saved so far. It waits as `cut` does.
+
+        It warns at once of unfinished cuts that were ordered earlier, which do not see the tag.
+        """
         return self._order("PUT", "taggings", id, {"tag": tag, "where": where}, wait)
 
     def withdraw(self, kind, id, *, wait=3600):
@@ -436,6 +439,8 @@ class Client:
     def _order(self, method, kind, id, terms, wait):
         deadline = time.monotonic() + wait
         order = self._call(method, _path(kind, id), body=terms and _encode(terms))
+        if order.get("warning"):
+            warnings.warn(order["warning"], stacklevel=3)
         while order["state"] in ("queued", "running") and time.monotonic() < deadline:
             time.sleep(_POLL_SECONDS)
             order = self.order(kind, id)

@@ -343,7 +343,10 @@ public final class Ringstream implements AutoCloseable {
     return mutes().place(id, Map.of("where", where));
   }
 
-  /** Orders that the matching links saved so far be given the tag. */
+  /**
+   * Orders that the matching links saved so far be given the tag. The reply's {@link
+   * Job#earlierCuts} do not see that tag, and only a hold or their cancellation stops them.
+   */
   public Job tag(String id, String tag, String where) {
     return taggings().place(id, Map.of("tag", tag, "where", where));
   }

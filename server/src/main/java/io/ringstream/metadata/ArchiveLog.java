@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Each file is named after the last number before it, and the newest is rewritten until it is
  * full. The log ends where that chain of files breaks, so damage only makes it shorter, and it is
- * then copied again like any other records that it lacks.
+ * then copied again like any other records that it lacks. A start reads only the files that {@link
+ * ArchiveIndex} does not cover, so damage to the others is found by a read or by the scrub.
  */
 public final class ArchiveLog {
   public static final int MAGIC = 0x52534849; // RSHI
@@ -32,7 +33,8 @@ public final class ArchiveLog {
   private static final int FILE_BYTES = 128 << 10;
 
   private final Path folder;
-  private volatile List<Volume> volumes = List.of();
+  private final ArchiveIndex index;
+  private volatile List<Volume> volumes;
   private long warnedAt = -1;
 
   /** One record. {@code key} lets a search skip files without reading them. */
@@ -42,7 +44,7 @@ public final class ArchiveLog {
   record Contents(List<Entry> entries) {}
 
   /** The file with the records above {@code after}, up to {@code last}. */
-  private record Volume(long after, long last, long[] keys, long bytes) {
+  record Volume(long after, long last, long[] keys, long bytes) {
     static Volume of(long after, List<Entry> entries) {
       long[] keys = entries.stream().mapToLong(Entry::key).toArray();
       return new Volume(after, entries.getLast().number(), keys, size(entries));
@@ -55,6 +57,9 @@ public final class ArchiveLog {
 
   ArchiveLog(Path folder) {
     this.folder = folder;
+    this.index = new ArchiveIndex(folder);
+    volumes = index.load().stream().takeWhile(it -> Files.exists(file(it.after()))).toList();
+    index.limitTo(volumes.size());
     openFollowingFiles();
   }
 
@@ -81,6 +86,7 @@ public final class ArchiveLog {
       }
       rest = rest.stream().filter(entry -> entry.number() > last()).toList();
     }
+    index.extendOver(volumes);
   }
 
   /**
@@ -205,6 +211,7 @@ public final class ArchiveLog {
 
   private synchronized void endBefore(Volume volume) {
     volumes = before(volume).toList();
+    index.limitTo(volumes.size());
   }
 
   private synchronized void endWith(Volume volume) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
-import io.ringstream.KnownBug;
 import io.ringstream.metadata.ArchiveLog.Entry;
 import io.ringstream.platform.rpc.RpcException;
 import java.io.IOException;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ten of these records fill a file. */
 class ArchiveLogTest {
@@ -75,9 +73,6 @@ class ArchiveLogTest {
 
   /** Every record that is read is copied to the heap, so the allocation shows how much was. */
   @Test
-  @ExpectedToFail(
-      value = "The history of jobs is read whole at each start",
-      withExceptions = KnownBug.class)
   void openingALongLogDoesNotReadAllOfIt() {
     List<Entry> history = entries(1, 200);
     new ArchiveLog(folder).append(0, history);
@@ -86,11 +81,39 @@ class ArchiveLogTest {
 
     var reopened = new ArchiveLog(folder);
 
-    KnownBug.showsIn(
-        () ->
-            assertThat(threads.getCurrentThreadAllocatedBytes() - before)
-                .isLessThan(history.stream().mapToLong(entry -> entry.bytes().length).sum()));
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before)
+        .isLessThan(history.stream().mapToLong(entry -> entry.bytes().length).sum());
     assertThat(reopened.last()).isEqualTo(200);
+  }
+
+  @Test
+  void anIndexedLogFindsItsKeysAndNoticesDamagedAndMissingFiles() throws IOException {
+    new ArchiveLog(folder).append(0, entries(1, 200));
+    Files.write(folder.resolve("000000000050"), new byte[100]);
+    var log = new ArchiveLog(folder);
+
+    assertThat(numbers(log.newest(key -> key == 7, 24, Long.MAX_VALUE))).containsExactly(7L, 17L);
+    log.scrub();
+    assertThat(log.last()).isEqualTo(50);
+    log.append(50, entries(51, 60));
+    assertThat(log.last()).isEqualTo(200);
+
+    Files.delete(folder.resolve("000000000030"));
+    assertThat(new ArchiveLog(folder).last()).isEqualTo(30);
+  }
+
+  @Test
+  void aDamagedIndexLosesNothingAndIsWrittenAgain() throws IOException {
+    new ArchiveLog(folder).append(0, entries(1, 200));
+    Path index = folder.resolve("index-000000");
+    byte[] sound = Files.readAllBytes(index);
+    Files.write(index, new byte[100]);
+
+    var log = new ArchiveLog(folder);
+    log.append(200, List.of());
+
+    assertThat(log.last()).isEqualTo(200);
+    assertThat(index).hasBinaryContent(sound);
   }
 
   private static List<Entry> entries(long first, long last) {

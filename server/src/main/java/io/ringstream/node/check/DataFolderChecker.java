@@ -127,7 +127,7 @@ public final class DataFolderChecker {
               it -> ChecksummedFile.read(it, ArchiveLog.MAGIC),
               remedy(
                   ClusterMetadata.CONTROLLER_GROUP,
-                  "Start the node: it copies that file from another node."));
+                  "Move that file out of the folder, and start the node: it fetches or writes it again."));
         }
       }
     }

@@ -35,7 +35,7 @@ export function ordersView(terms, signal) {
     form,
     panel(
       "Jobs",
-      el("span.stamp", {}, "newest first; they take effect in the order of their scopes"),
+      el("span.stamp", {}, "newest first; each job sees only the jobs before it"),
       trouble,
       list,
       holds,
@@ -55,7 +55,9 @@ export async function allOrders() {
 
 export function progress(order) {
   const left = order.seconds_left !== null && `, about ${number(order.seconds_left)} s left`;
-  return [bar(order.progress ?? 0, "busy"), el("div.hint", {}, percent(order.progress ?? 0), left)];
+  const step = order.step && `, ${order.step.replaceAll("_", " ")}`;
+  const share = order.progress ?? 0;
+  return [bar(share, "busy"), el("div.hint", {}, percent(share), step, left)];
 }
 
 function ordersTable(orders, withdraw) {
@@ -67,7 +69,7 @@ function ordersTable(orders, withdraw) {
     ["Kind", (order) => (order.kind === "unmute" ? "lifting" : order.kind), "kind"],
     ["Job", describe, "wide"],
     ["State", (order) => badge(TONES[order.state], inForce.has(order) ? "in force" : order.state)],
-    ["Outcome", outcome, "outcome"],
+    ["Outcome", (order) => [outcome(order), warning(order.warning)], "outcome"],
     ["", (order) => undoing(order, inForce.has(order), withdraw), "number"],
   ];
   return [
@@ -108,6 +110,11 @@ function describe(order) {
       `${disarm(order.ordered_by)} · ${time(order.ordered_at)} UTC · scope ${number(order.scope)}`,
     ),
   ];
+}
+
+/** @param {string | null} text */
+function warning(text) {
+  return text && el("div.hint", {}, badge("warn", "Not protected"), " ", disarm(text));
 }
 
 function outcome(order) {

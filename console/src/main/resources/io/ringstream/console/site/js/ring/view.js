@@ -44,7 +44,7 @@ export function ringView(_, signal) {
 function describe(status, orders) {
   const generations = status.generations.map(withoutRetiredStages);
   const [serving, next] = generations;
-  const running = orders.filter((order) => order.state === "running");
+  const running = orders.filter((order) => order.state === "running" && order.step !== "counting");
   return [
     flow(status, serving),
     el(
