@@ -50,4 +50,4 @@ number would have made a link immune to cuts. No sender can give a tag of more t
 
 - A tagging that matches something now rewrites the segments that hold its links, on all three copies.
 - The first start after version 0.1 goes through all cuts and taggings once more, since its purges left the taggings out.
-- A node reads its whole history when it starts. Nothing trims it: an analyst's token can add about 25 MB a day.
+- A start reads [an index of the history](bugs/the-heap-grows-and-the-history-is-read-whole.md). Nothing trims the history: an analyst's token can add about 25 MB a day.

@@ -469,7 +469,7 @@ The README lists [those that are still open](../../README.md#known-issues).
 - [A tagging that was ordered again ran without the failed one before it](tagging-ordered-again-runs-without-the-failed-one-before-it.md)
 - [An old failure gave two taggings that read each other's tags the wrong order](tagging-repeats-lose-their-order-after-a-cut.md)
 - [Taggings that read each other's tags were repeated in the wrong order](taggings-that-read-each-other-are-repeated-in-the-wrong-order.md)
-- [Each start reads the whole history (open), and the heap grows between snapshots](the-heap-grows-and-the-history-is-read-whole.md)
+- [Each start reads the whole history, and the heap grows between snapshots](the-heap-grows-and-the-history-is-read-whole.md)
 - [Three failed taggings that read each other's tags in a cycle could not be ordered again](three-failed-taggings-each-wait-for-another.md)
 - [`token create` printed a secret that was never valid](token-create-prints-a-secret-that-is-never-valid.md)
 - [A token could overdraw its rate by many large batches at once](token-overdraws-its-rate-with-many-large-batches.md)

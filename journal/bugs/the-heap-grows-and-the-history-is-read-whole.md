@@ -1,4 +1,4 @@
-# Each start reads the whole history (open), and the heap grows between snapshots
+# Each start reads the whole history, and the heap grows between snapshots
 
 **Found by** the project's own soak test.
 
@@ -8,7 +8,11 @@
 With a cut every ten seconds, which trims the logs, they stayed under 7,000, and the heap showed no trend. A shard takes a snapshot after 65,000 entries at most, which bounds them, but the first run ended before one was due.
 The history is read at each start because a job's key is only in its file, and that read also verifies it.
 
-**Fix.** None. The heap's growth is no leak. One real log took 400,000 entries of 200 bytes with a shard's settings, which is over six hours of tiny batches, and had no cut.
-It never held over 77,000 entries. The live heap rose from 21 to 40 MB in the first 60,000, and then stayed between 33 and 44 MB. Reading less at a start takes a new stored format.
+**Fix.** The heap's growth is no leak. One real log took 400,000 entries of 200 bytes with a shard's settings, which is over six hours of tiny batches, and had no cut.
+It never held over 77,000 entries. The live heap rose from 21 to 40 MB in the first 60,000, and then stayed between 33 and 44 MB.
 
-**Test.** `ArchiveLogTest.openingALongLogDoesNotReadAllOfIt` is expected to fail. `LongLogTest` checks that tiny entries trim a log too.
+The keys of every 16 full files are now also in one small file (`ArchiveIndex`). A start reads those, about 9 bytes for a job of a kilobyte, and at most 16 other files, about 2 MB.
+Reading the history in the background was the alternative, but the first order after each start would have waited for all of it, to learn that its id is new.
+The cost is that a start no longer verifies the older files. A read, the scrub and `check` still do.
+
+**Test.** `ArchiveLogTest.openingALongLogDoesNotReadAllOfIt`. `LongLogTest` checks that tiny entries trim a log too.
