@@ -27,7 +27,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
 
-/** The node's process. Its one argument is the configuration file. */
+/**
+ * The node's process. Its argument is the configuration file. A training run passes several, so
+ * that one JVM sees every role.
+ */
 public final class Main {
   /** What one request of a head may take of a shard's heap: about ten megabytes. */
   private static final int FEED_LABELS = 1 << 17;
@@ -44,7 +47,9 @@ public final class Main {
               .error("The thread {} failed", thread.getName(), failure);
         });
     try {
-      start(ConfigFile.read(Path.of(args[0])));
+      for (String file : args) {
+        start(ConfigFile.read(Path.of(file)));
+      }
     } catch (StartupException failure) {
       System.err.println(failure.getMessage());
       System.exit(2);
