@@ -13,8 +13,11 @@ import java.util.List;
 public record BuildSpec(List<Long> positions, int partitions, long memoryBytes) {
   private static final int MAX_CACHE_ENTRIES = 1 << 15;
 
-  /** A round spreads its work over all partitions, but costs this many times more for a record. */
-  private static final int COST_OF_A_ROUND = 4;
+  /** One task takes about as long over that many as the barriers of another round would. */
+  private static final long MAX_RECORDS_OF_CORE = 4_000_000;
+
+  /** With fewer, a round costs each of them more than it spares the one task. */
+  private static final int MIN_PARTITIONS_FOR_A_ROUND_TO_PAY = 3;
 
   public int shards() {
     return positions.size();
@@ -24,22 +27,32 @@ public record BuildSpec(List<Long> positions, int partitions, long memoryBytes) 
     return new DirectoryPartitioner(partitions);
   }
 
-  /** A batch takes half of a task's memory, and the replies to it at most a quarter. */
-  int batchCapacity() {
-    return Math.clamp(memoryBytes / 2 / VertexBatch.BYTES_PER_VERTEX, 2, VertexBatch.MAX_CAPACITY);
+  long eighthsOfMemory(int eighths) {
+    return memoryBytes / 8 * eighths;
   }
 
-  /** A power of two, for the caches on the heap. They should fit the processor's. */
+  int weightsPerBatch() {
+    return verticesIn(2, VertexBatch.BYTES_PER_VERTEX);
+  }
+
+  int offersPerBatch() {
+    return verticesIn(8, VertexBatch.BYTES_PER_VERTEX + Integer.BYTES);
+  }
+
+  /** A power of two, for a cache on the heap. It should fit the processor's. */
   int cacheEntries() {
     return Integer.highestOneBit(Math.clamp(memoryBytes / 256, 1, MAX_CACHE_ENTRIES));
   }
 
   /** Whether one task can finish what is left, and would do so sooner than another round. */
   boolean fitsOneTask(TaskSummary left) {
-    long capacity =
-        Math.min(VertexBatch.MAX_CAPACITY, memoryBytes / 4 * 3 / CoreTask.BYTES_PER_VERTEX);
+    int capacity = verticesIn(6, CoreTask.BYTES_PER_VERTEX);
     return left.vertices() <= capacity
-        && (partitions <= COST_OF_A_ROUND
-            || left.edges() + left.weights() <= COST_OF_A_ROUND * capacity);
+        && (partitions < MIN_PARTITIONS_FOR_A_ROUND_TO_PAY
+            || left.edges() + left.weights() <= Math.min(MAX_RECORDS_OF_CORE, 4L * capacity));
+  }
+
+  private int verticesIn(int eighths, int bytesEach) {
+    return Math.clamp(eighthsOfMemory(eighths) / bytesEach, 2, VertexBatch.MAX_CAPACITY);
   }
 }

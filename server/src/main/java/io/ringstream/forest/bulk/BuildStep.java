@@ -7,8 +7,8 @@ import java.util.List;
  * One step of a build. It may begin when all tasks of the step before have ended.
  *
  * <pre>
- * CONTRACT SETTLE PRUNE  (OFFER CHOOSE HOOK RENAME)*  CORE  LABEL*  SCATTER?  WRITE
- *        round 0            rounds 1, 2, … n                n … 1
+ * CONTRACT SETTLE  (OFFER CHOOSE HOOK RENAME)*  CORE  LABEL*  SCATTER?  WRITE
+ *     round 0           rounds 1, 2, … n              n … 1
  * </pre>
  *
  * @param number counts the steps from 0
@@ -18,14 +18,14 @@ import java.util.List;
 public record BuildStep(int number, Kind kind, int round, int rounds, TaskSummary left) {
   public static final BuildStep FIRST = new BuildStep(0, Kind.CONTRACT, 0, 0, TaskSummary.NONE);
 
-  private static final int PRUNE_STEP = 2;
+  private static final int SETTLE_STEP = 1;
   private static final int STEPS_PER_ROUND = 4;
 
   /** Each kind has a class of tasks, which describes it. */
   public enum Kind {
     CONTRACT,
     SETTLE,
-    PRUNE,
+
     OFFER,
     CHOOSE,
     HOOK,
@@ -62,13 +62,16 @@ public record BuildStep(int number, Kind kind, int round, int rounds, TaskSummar
   public List<Input> inputs(BuildSpec spec) {
     return switch (kind) {
       case CONTRACT -> List.of();
-      case SETTLE -> List.of(back(1, Channel.SIGHTINGS));
-      case PRUNE -> List.of(back(1, Channel.PINS), back(1, Channel.CANDIDATES));
+      case SETTLE -> List.of(back(1, Channel.PINS), back(1, Channel.SIGHTINGS));
       case OFFER -> List.of(back(1, Channel.EDGES));
       case CHOOSE -> List.of(back(1, Channel.OFFERS));
       case HOOK ->
-          List.of(
-              ofRound(round - 1, Channel.WEIGHTS), back(1, Channel.PINS), back(1, Channel.CHOICES));
+          left.edges() == 0
+              ? List.of()
+              : List.of(
+                  ofRound(round - 1, Channel.WEIGHTS),
+                  back(1, Channel.PINS),
+                  back(1, Channel.CHOICES));
       case RENAME -> List.of(back(1, Channel.RENAMES), back(3, Channel.WAITING_EDGES));
       case CORE -> List.of(back(1, Channel.EDGES), ofRound(round, Channel.WEIGHTS));
       case LABEL ->
@@ -97,8 +100,7 @@ public record BuildStep(int number, Kind kind, int round, int rounds, TaskSummar
     TaskSummary sum = TaskSummary.sum(summaries);
     return switch (kind) {
       case CONTRACT -> then(Kind.SETTLE, round, left);
-      case SETTLE -> then(Kind.PRUNE, round, left);
-      case PRUNE -> afterRound(spec, sum);
+      case SETTLE -> afterRound(spec, sum);
       case OFFER -> then(Kind.CHOOSE, round, left);
       case CHOOSE -> then(Kind.HOOK, round, left);
       case HOOK ->
@@ -135,7 +137,7 @@ public record BuildStep(int number, Kind kind, int round, int rounds, TaskSummar
 
   private List<Input> inputsAboutNames(boolean afterScatter) {
     var inputs = new ArrayList<Input>();
-    int core = STEPS_PER_ROUND * rounds + PRUNE_STEP + 1;
+    int core = STEPS_PER_ROUND * rounds + SETTLE_STEP + 1;
     if (kind == Kind.WRITE) {
       inputs.add(new Input(core, Channel.CORE_ROWS));
     }
@@ -165,6 +167,6 @@ public record BuildStep(int number, Kind kind, int round, int rounds, TaskSummar
 
   /** The number of the step in which that round hooks vertices. */
   private static int hookStep(int round) {
-    return Math.max(PRUNE_STEP, STEPS_PER_ROUND * round + 1);
+    return Math.max(SETTLE_STEP, STEPS_PER_ROUND * round);
   }
 }

@@ -22,7 +22,6 @@ public interface BuildTask extends AutoCloseable {
     return switch (step.kind()) {
       case CONTRACT -> throw new IllegalArgumentException("the first step reads links");
       case SETTLE -> new SettleTask(context);
-      case PRUNE -> new PruneTask(context);
       case OFFER -> new OfferTask(context, step.round());
       case CHOOSE -> new ChooseTask(context, step.round());
       case HOOK -> new HookTask(context, step.round());

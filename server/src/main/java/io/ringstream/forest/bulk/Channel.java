@@ -8,16 +8,13 @@ package io.ringstream.forest.bulk;
  * <i>ticket</i> says where a reply is to go; see {@link VertexBatch}.
  */
 public enum Channel {
-  /** vertex | link | local set | the other end's vertex */
-  SIGHTINGS(6),
-
-  /** vertex | link | the other end's vertex. The sightings that may be tree links, sorted. */
-  CANDIDATES(5),
+  /** vertex | link | the other end's vertex, which is pinned */
+  SIGHTINGS(5),
 
   /** vertex | link. The link's other end may hook on to the vertex, which must therefore stay. */
   PINS(3),
 
-  /** vertex | its first link | ticket of its weight. Every name, sorted. */
+  /** vertex | link | ticket of its weight. Every name, sorted. */
   NAMES(4),
 
   /** vertex | ticket | number of names | their smallest fingerprint. It asks for a label. */
@@ -38,8 +35,8 @@ public enum Channel {
   /** ticket | the vertex that now stands for the ticket's */
   RENAMES(3),
 
-  /** vertex | ticket of its weight. Every vertex that had an edge in the round, sorted. */
-  VERTICES(3),
+  /** vertex | link | ticket of its weight. Every vertex that had an edge in the round, sorted. */
+  VERTICES(4),
 
   /** vertex | link | round | the vertex that it hooked on to */
   HOOKS(6),

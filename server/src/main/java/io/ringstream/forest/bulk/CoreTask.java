@@ -32,7 +32,7 @@ final class CoreTask extends PartitionTask {
     tree = new HeavyPathLayout(context, vertexCount, this::sendRow);
     requests =
         context.newSorter(
-            request.length, new RecordSorter.Keys(1, 0, context.spec.partitions()), 1);
+            request.length, new RecordSorter.Keys(1, 0, context.spec.partitions()), 2);
     collect(Channel.EDGES, this::addEdges);
     collect(Channel.WEIGHTS, this::addWeights);
   }
@@ -54,24 +54,38 @@ final class CoreTask extends PartitionTask {
   }
 
   private void addEdges(long[] edges, int length) {
-    for (int at = 0; at < length; at += Channel.EDGES.width) {
-      int a = vertices.add(edges[at], edges[at + 1]);
-      int b = vertices.add(edges[at + 3], edges[at + 4]);
-      if (sets.join(a, b)) {
-        tree.add(a, edges[at + 2], b);
+    int width = Channel.EDGES.width;
+    int[] firsts = numbers(edges, 0, length, width);
+    int[] seconds = numbers(edges, 3, length, width);
+    for (int i = 0; i < firsts.length; i++) {
+      if (sets.join(firsts[i], seconds[i])) {
+        tree.add(firsts[i], edges[i * width + 2], seconds[i]);
       }
     }
   }
 
   private void addWeights(long[] records, int length) {
-    for (int at = 0; at < length; at += Channel.WEIGHTS.width) {
-      int root = sets.root(vertices.add(records[at], records[at + 1]));
+    int width = Channel.WEIGHTS.width;
+    int at = 0;
+    for (int number : numbers(records, 0, length, width)) {
+      int root = sets.root(number);
       weights.add(root, records[at + 3], records[at + 4], records[at + 5]);
       request[0] = VertexBatch.taskOf(records[at + 2]);
       request[1] = records[at + 2];
       request[2] = root;
       requests.add(request, request.length);
+      at += width;
     }
+  }
+
+  /** The numbers of the vertices that begin at that word of each record. */
+  private int[] numbers(long[] records, int word, int length, int width) {
+    vertices.prefetch(records, word + 1, length, width);
+    int[] numbers = new int[length / width];
+    for (int i = 0; i < numbers.length; i++) {
+      numbers[i] = vertices.add(records[i * width + word], records[i * width + word + 1]);
+    }
+    return numbers;
   }
 
   private void sendRow(int vertex, int row, long link, int pathStart, int pathParent) {

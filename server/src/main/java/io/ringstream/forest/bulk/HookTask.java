@@ -8,11 +8,11 @@ import static com.google.common.base.Preconditions.checkState;
  * vertices chose the same link, the one at its destination disregards the other's pin.
  */
 final class HookTask extends PartitionTask {
-  private final WeightReader oldWeights = new WeightReader(collectSorted(Channel.WEIGHTS, 2, 1));
-  private final RecordSorter pins = collectSorted(Channel.PINS, 2, 1);
-  private final WeightSender weights = new WeightSender(context);
+  private final WeightReader oldWeights = new WeightReader(collectSorted(Channel.WEIGHTS, 4));
+  private final RecordSorter pins = collectSorted(Channel.PINS, 2);
+  private final WeightSender weights = new WeightSender(context, Channel.VERTICES);
   private final RecordSender renames = context.newSender(Channel.RENAMES);
-  private final RecordSender vertices = context.newSender(Channel.VERTICES);
+
   private final RecordSender hooks = context.newSender(Channel.HOOKS);
   private final int round;
   private long vertexCount;
@@ -69,9 +69,14 @@ final class HookTask extends PartitionTask {
     }
     checkState(oldWeights.sorted.isAt(low, high), "an edge ends at a vertex that is gone");
     oldWeights.readVertex();
-    long ticket =
-        weights.add(
-            newLow, newHigh, oldWeights.count, oldWeights.smallestLow, oldWeights.smallestHigh);
-    vertices.send(context.task, low, high, ticket);
+    weights.add(
+        low,
+        high,
+        link,
+        newLow,
+        newHigh,
+        oldWeights.count,
+        oldWeights.smallestLow,
+        oldWeights.smallestHigh);
   }
 }

@@ -5,12 +5,18 @@ package io.ringstream.forest.bulk;
  * round was sent. A vertex that had no edge in it is a whole group, and its weight is the reply.
  */
 final class LabelTask extends PartitionTask {
-  private final WeightReader weights = new WeightReader(collectSorted(Channel.WEIGHTS, 2, 2));
-  private final Replies laterLabels = collectReplies(Channel.LABELS);
+  private final WeightReader weights = new WeightReader(collectSorted(Channel.WEIGHTS, 6));
+  private final Replies laterLabels =
+      collectReplies(Channel.LABELS, context.spec.weightsPerBatch());
   private final RecordSender labels = context.newSender(Channel.LABELS);
 
   LabelTask(TaskContext context) {
     super(context);
+  }
+
+  @Override
+  void prefetch(long[] records, int from, int to) {
+    laterLabels.prefetch(records, from + 3, to, Channel.VERTICES.width);
   }
 
   @Override
@@ -21,7 +27,7 @@ final class LabelTask extends PartitionTask {
     boolean hadEdge = hasStreamed() && weights.sorted.isAt(streamed(0), streamed(1));
     weights.readVertex();
     if (hadEdge) {
-      long ticket = streamed(2);
+      long ticket = streamed(3);
       reply(laterLabels.get(ticket, 1), laterLabels.get(ticket, 2), laterLabels.get(ticket, 3));
       advanceStream();
     } else {

@@ -3,17 +3,15 @@ package io.ringstream.forest.bulk;
 import io.ringstream.model.LinkAddress;
 
 /**
- * One end of a link, as a long that sorts older links first.
+ * One end of a link, as a long.
  *
  * <pre>
- * 0 | position (50 bits) | shard (11) | is the destination (1) | mark (1)
+ * 0 | position (50 bits) | shard (11) | is the destination (1) | is a leaf (1)
  * </pre>
- *
- * The mark's meaning depends on the channel.
  */
 final class LinkEnd {
   static final long NONE = -1;
-  static final long MARK = 1;
+  static final long LEAF = 1;
   static final long DST = 2;
 
   private LinkEnd() {}
@@ -23,7 +21,7 @@ final class LinkEnd {
   }
 
   /** The same for both ends of a link. */
-  static long order(long end) {
+  private static long order(long end) {
     return end >>> 2;
   }
 
@@ -47,12 +45,8 @@ final class LinkEnd {
     return (end & DST) != 0;
   }
 
-  static boolean isMarked(long end) {
-    return (end & MARK) != 0;
-  }
-
-  static long withMark(long end, boolean mark) {
-    return mark ? end | MARK : end & ~MARK;
+  static boolean isLeaf(long end) {
+    return (end & LEAF) != 0;
   }
 
   /** As a {@link LinkAddress} with its end. */

@@ -9,16 +9,16 @@ abstract class NameTask extends PartitionTask {
   private static final int MAX_SMALL_GROUP = 1024;
 
   /** If the current name has a hook, it is the current record. */
-  final RecordSorter hooks = collectSorted(Channel.HOOKS, 2, 1);
+  final RecordSorter hooks = collectSorted(Channel.HOOKS, 1);
 
-  private final Replies labels = collectReplies(Channel.LABELS);
+  private final Replies labels = collectReplies(Channel.LABELS, context.spec.weightsPerBatch());
   private final int maxSmallGroup =
       Math.clamp(context.spec.memoryBytes() / 1024, 2, MAX_SMALL_GROUP);
 
   // The current name.
   long low;
   long high;
-  long firstLink;
+  long nameLink;
   boolean isLeaf;
   boolean hasHook;
   long treeLink;
@@ -30,6 +30,11 @@ abstract class NameTask extends PartitionTask {
     super(context);
   }
 
+  @Override
+  final void prefetch(long[] records, int from, int to) {
+    labels.prefetch(records, from + 3, to, Channel.NAMES.width);
+  }
+
   /** Moves to the next name, which must have been streamed in. */
   final void readName() {
     if (hasHook) {
@@ -37,10 +42,10 @@ abstract class NameTask extends PartitionTask {
     }
     low = streamed(0);
     high = streamed(1);
-    firstLink = streamed(2);
-    isLeaf = LinkEnd.isMarked(firstLink);
+    nameLink = streamed(2);
+    isLeaf = LinkEnd.isLeaf(nameLink);
     hasHook = !isLeaf && hooks.isAt(low, high);
-    treeLink = isLeaf ? firstLink : hasHook ? hooks.get(2) : LinkEnd.NONE;
+    treeLink = isLeaf ? nameLink : hasHook ? hooks.get(2) : LinkEnd.NONE;
     groupLow = labels.get(streamed(3), 1);
     groupHigh = labels.get(streamed(3), 2);
     groupSize = labels.get(streamed(3), 3);

@@ -10,8 +10,8 @@ final class OfferTask extends PartitionTask {
   private static final int LINK = 1;
   private static final int RANK = 2;
 
-  private final VertexBatch batch = new VertexBatch(context, context.spec.batchCapacity());
-  private final DisjointSets sets = new DisjointSets(context, context.spec.batchCapacity());
+  private final VertexBatch batch = new VertexBatch(context, context.spec.offersPerBatch());
+  private final DisjointSets sets = new DisjointSets(context, context.spec.offersPerBatch());
   private final RecordSender offers = context.newSender(Channel.OFFERS);
   private final RecordSender waiting = context.newSender(Channel.WAITING_EDGES);
   private final int round;
@@ -19,6 +19,12 @@ final class OfferTask extends PartitionTask {
   OfferTask(TaskContext context, int round) {
     super(context);
     this.round = round;
+  }
+
+  @Override
+  void prefetch(long[] records, int from, int to) {
+    batch.prefetch(records, from + 1, to, Channel.EDGES.width);
+    batch.prefetch(records, from + 4, to, Channel.EDGES.width);
   }
 
   @Override

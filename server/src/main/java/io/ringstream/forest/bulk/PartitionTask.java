@@ -22,6 +22,7 @@ abstract class PartitionTask implements BuildTask {
   private int streamWidth;
   private int streamAt;
   private int streamEnd;
+  private int prefetchedEnd;
   private boolean inputEnded;
   private int advancesLeft;
   private @Nullable TaskSummary summary;
@@ -36,6 +37,9 @@ abstract class PartitionTask implements BuildTask {
    */
   abstract boolean advance();
 
+  /** Reads ahead what the streamed records from {@code from} up to {@code to} will need. */
+  void prefetch(long[] records, int from, int to) {}
+
   TaskSummary finish() {
     return TaskSummary.NONE;
   }
@@ -44,16 +48,15 @@ abstract class PartitionTask implements BuildTask {
     collectors.put(channel, collector);
   }
 
-  /** Sorts the channel by its first words, in that many quarters of the task's memory. */
-  final RecordSorter collectSorted(Channel channel, int keyWords, int quarters) {
-    RecordSorter sorter = context.newVertexSorter(channel, keyWords, quarters);
+  /** Sorts the channel by vertex, in that many eighths of the task's memory. */
+  final RecordSorter collectSorted(Channel channel, int eighths) {
+    RecordSorter sorter = context.newVertexSorter(channel, eighths);
     collect(channel, sorter::add);
     return sorter;
   }
 
-  /** It takes half of the task's memory. */
-  final Replies collectReplies(Channel channel) {
-    var replies = new Replies(channel, context);
+  final Replies collectReplies(Channel channel, int ticketsPerBatch) {
+    var replies = new Replies(context, channel, ticketsPerBatch);
     collect(channel, replies::add);
     return replies;
   }
@@ -85,6 +88,11 @@ abstract class PartitionTask implements BuildTask {
       if (advancesLeft <= 0) {
         return State.WORKING;
       }
+      if (streamAt == prefetchedEnd && hasStreamed()) {
+        prefetchedEnd =
+            Math.min(streamEnd, streamAt + TaskContext.RECORDS_PER_PREFETCH * streamWidth);
+        prefetch(block, streamAt, prefetchedEnd);
+      }
       if (!advance()) {
         summary = finish();
         context.flush();
@@ -106,6 +114,7 @@ abstract class PartitionTask implements BuildTask {
     } else {
       streamWidth = channel.width;
       streamAt = 0;
+      prefetchedEnd = 0;
       streamEnd = length;
     }
   }

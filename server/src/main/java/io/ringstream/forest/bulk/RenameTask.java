@@ -2,12 +2,18 @@ package io.ringstream.forest.bulk;
 
 /** Ends a round. It gives the waiting edges their new ends, and drops those whose ends agree. */
 final class RenameTask extends PartitionTask {
-  private final Replies renames = collectReplies(Channel.RENAMES);
+  private final Replies renames = collectReplies(Channel.RENAMES, context.spec.offersPerBatch());
   private final RecordSender edges = context.newSender(Channel.EDGES);
   private long edgeCount;
 
   RenameTask(TaskContext context) {
     super(context);
+  }
+
+  @Override
+  void prefetch(long[] records, int from, int to) {
+    renames.prefetch(records, from, to, Channel.WAITING_EDGES.width);
+    renames.prefetch(records, from + 2, to, Channel.WAITING_EDGES.width);
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.lang.foreign.MemorySegment;
 final class Replies {
   private static final int USUAL_MAX_BATCH = 255;
 
+  private final TaskContext context;
   private final int width;
   private final MemorySegment values;
 
@@ -19,9 +20,11 @@ final class Replies {
   private final long[] record;
   private int batch;
 
-  Replies(Channel channel, TaskContext context) {
+  /** Beside one batch's replies, it takes an eighth of the task's memory. */
+  Replies(TaskContext context, Channel channel, int ticketsPerBatch) {
+    this.context = context;
     width = channel.width;
-    long bytes = (width - 1L) * Long.BYTES * context.spec.batchCapacity();
+    long bytes = (width - 1L) * Long.BYTES * ticketsPerBatch;
     values = context.newMemory(bytes);
     later = context.newSorter(width + 1, new RecordSorter.Keys(1, 0, USUAL_MAX_BATCH), 1);
     record = new long[width + 1];
@@ -39,6 +42,16 @@ final class Replies {
         later.add(record, record.length);
       }
     }
+  }
+
+  /** Reads the replies to the tickets at those places, so that the misses overlap. */
+  void prefetch(long[] words, int from, int to, int stride) {
+    long sum = 0;
+    for (int at = from; at < to; at += stride) {
+      sum += values.getAtIndex(JAVA_LONG_UNALIGNED, index(words[at], 1));
+      sum += values.getAtIndex(JAVA_LONG_UNALIGNED, index(words[at], width - 1));
+    }
+    context.prefetched = sum;
   }
 
   /** A word of the reply, whose word 0 is the ticket. */

@@ -15,7 +15,7 @@ final class ScatterTask extends NameTask {
     }
     readName();
     if (memberPartition() != context.task) {
-      members.send(memberPartition(), sizeKey(groupSize), groupLow, groupHigh, firstLink, treeLink);
+      members.send(memberPartition(), sizeKey(groupSize), groupLow, groupHigh, nameLink, treeLink);
     }
     return true;
   }

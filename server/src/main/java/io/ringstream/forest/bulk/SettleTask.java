@@ -1,24 +1,28 @@
 package io.ringstream.forest.bulk;
 
+import org.jspecify.annotations.Nullable;
+
 /**
- * Sorts a home's sightings by name and age. It keeps each name's first, and drops a later one if it
- * can tell that older links connect its ends. Dropping only such links keeps every group whole. A
- * link that is kept pins its other end, with a mark if it is a first link.
+ * Round 0, at a home. A name that nothing pins is a <i>leaf</i>, and hooks on to the other end of
+ * one of its sightings. In most graphs, most names are leaves. All other sightings become edges,
+ * unless they close a cycle. Their other ends were pinned, so no other task has to know the leaves.
  */
 final class SettleTask extends PartitionTask {
-  private static final int REMEMBERED_NEIGHBORS = 4;
+  private final RecordSorter sightings = collectSorted(Channel.SIGHTINGS, 3);
+  private final RecordSorter pins = collectSorted(Channel.PINS, 1);
+  private final WeightSender weights = new WeightSender(context, Channel.NAMES);
+  private final RecordSender edges = context.newSender(Channel.EDGES);
+  private final EdgeBuffer unfiltered = new EdgeBuffer();
+  private @Nullable CycleFilter filter;
+  private long nameCount;
+  private long vertexCount;
+  private long edgeCount;
 
-  private final RecordSorter sightings = collectSorted(Channel.SIGHTINGS, 3, 4);
-  private final RecordSender candidates = context.newSender(Channel.CANDIDATES);
-  private final PinSender pins = new PinSender(context);
-
-  /** A cache of: a local set | a later one | the oldest link by which they were connected. */
-  private final long[] joins = new long[3 * context.spec.cacheEntries()];
-
-  /** The other ends of the current name's first candidates. */
-  private final long[] neighbors = new long[2 * REMEMBERED_NEIGHBORS];
-
-  private int neighborCount;
+  // The current name, and the vertex that stands for it from now on.
+  private long low;
+  private long high;
+  private long vertexLow;
+  private long vertexHigh;
 
   SettleTask(TaskContext context) {
     super(context);
@@ -26,74 +30,67 @@ final class SettleTask extends PartitionTask {
 
   @Override
   boolean advance() {
-    if (!sightings.hasRecord()) {
+    if (nameCount > 0 && sightings.isAt(low, high)) {
+      addEdge();
+    } else if (sightings.hasRecord() && !pins.isBefore(sightings.get(0), sightings.get(1))) {
+      addName(sightings);
+    } else if (pins.hasRecord()) {
+      addName(pins);
+    } else {
       return false;
-    }
-    long low = sightings.get(0);
-    long high = sightings.get(1);
-    long firstSet = sightings.get(3);
-    long previousSet = firstSet;
-    neighborCount = 0;
-    keep(true);
-    for (sightings.advance(); sightings.isAt(low, high); sightings.advance()) {
-      long order = LinkEnd.order(sightings.get(2));
-      long set = sightings.get(3);
-      boolean throughFirst = wereJoinedBefore(firstSet, set, order);
-      boolean throughPrevious =
-          previousSet != firstSet && wereJoinedBefore(previousSet, set, order);
-      if (!throughFirst && !throughPrevious && !isLoop() && !repeatsNeighbor()) {
-        keep(false);
-      }
-      previousSet = set;
     }
     return true;
   }
 
-  private void keep(boolean isFirst) {
-    long link = sightings.get(2);
-    long otherLow = sightings.get(4);
-    long otherHigh = sightings.get(5);
-    candidates.send(context.task, sightings.get(0), sightings.get(1), link, otherLow, otherHigh);
-    if (neighborCount < REMEMBERED_NEIGHBORS) {
-      neighbors[2 * neighborCount] = otherLow;
-      neighbors[2 * neighborCount++ + 1] = otherHigh;
-    }
-    long pin = LinkEnd.withMark(LinkEnd.opposite(link), isFirst);
-    if (!LinkEnd.isMarked(link)) {
-      pins.sendIfNeeded(otherLow, otherHigh, pin);
-    } else if (!isLoop()) {
-      pins.send(otherLow, otherHigh, pin); // The other end must learn that a seed was kept here.
-    }
+  @Override
+  TaskSummary finish() {
+    filterEdges();
+    return TaskSummary.ofRound(nameCount, vertexCount, weights.finish(), edgeCount);
   }
 
-  private boolean isLoop() {
-    return sightings.get(4) == sightings.get(0) && sightings.get(5) == sightings.get(1);
-  }
-
-  /** Tiny groups that repeat begin new local sets each time, and only this catches them. */
-  private boolean repeatsNeighbor() {
-    for (int i = 0; i < neighborCount; i++) {
-      if (neighbors[2 * i] == sightings.get(4) && neighbors[2 * i + 1] == sightings.get(5)) {
-        return true;
+  private void addName(RecordSorter next) {
+    low = next.get(0);
+    high = next.get(1);
+    long link = next.get(2);
+    if (pins.isAt(low, high)) {
+      vertexLow = low;
+      vertexHigh = high;
+      vertexCount++;
+      while (pins.isAt(low, high)) {
+        pins.advance();
       }
+    } else {
+      link |= LinkEnd.LEAF;
+      vertexLow = sightings.get(3);
+      vertexHigh = sightings.get(4);
+      sightings.advance();
     }
-    return false;
+    weights.add(low, high, link, vertexLow, vertexHigh, 1, low, high);
+    nameCount++;
   }
 
-  /** If that is not known, it notes that this link connects the sets. */
-  private boolean wereJoinedBefore(long a, long b, long order) {
-    if (a == b) {
-      return true;
+  private void addEdge() {
+    long otherLow = sightings.get(3);
+    long otherHigh = sightings.get(4);
+    if ((otherLow != vertexLow || otherHigh != vertexHigh)
+        && unfiltered.add(vertexLow, vertexHigh, sightings.get(2), otherLow, otherHigh)) {
+      filterEdges();
     }
-    long min = Math.min(a, b);
-    long max = Math.max(a, b);
-    int at = 3 * ((int) LinkEnd.scramble(LinkEnd.scramble(min) + max) & (joins.length / 3 - 1));
-    if (joins[at] == min && joins[at + 1] == max && joins[at + 2] < order) {
-      return true;
+    sightings.advance();
+  }
+
+  private void filterEdges() {
+    if (filter == null) {
+      filter = new CycleFilter(context, context.spec.eighthsOfMemory(2), sightings.records());
     }
-    joins[at] = min;
-    joins[at + 1] = max;
-    joins[at + 2] = order;
-    return false;
+    CycleFilter cycles = filter;
+    unfiltered.drain(
+        cycles.cache,
+        (oneLow, oneHigh, link, otherLow, otherHigh) -> {
+          if (cycles.add(oneLow, oneHigh, otherLow, otherHigh) != CycleFilter.Outcome.CYCLE) {
+            edges.send(context.task, oneLow, oneHigh, link, otherLow, otherHigh);
+            edgeCount++;
+          }
+        });
   }
 }

@@ -11,8 +11,13 @@ import java.util.List;
 
 /** Makes the tables, sorters, senders and files of one task, and closes them together. */
 final class TaskContext {
+  static final int RECORDS_PER_PREFETCH = 128;
+
   final BuildSpec spec;
   final int task;
+
+  /** What a prefetch has read goes here, or the compiler would drop the reads. */
+  long prefetched;
 
   private final DirectoryPartitioner partitioner;
   private final TaskOutput output;
@@ -36,19 +41,18 @@ final class TaskContext {
     return senders.getLast();
   }
 
-  /** It takes that many quarters of the task's memory. */
-  RecordSorter newSorter(int width, RecordSorter.Keys keys, int quarters) {
-    var sorter = new RecordSorter(width, keys, spec.memoryBytes() / 4 * quarters, output);
+  /** It takes that many eighths of the task's memory. */
+  RecordSorter newSorter(int width, RecordSorter.Keys keys, int eighths) {
+    var sorter = new RecordSorter(width, keys, spec.eighthsOfMemory(eighths), output);
     closers.add(sorter::close);
     return sorter;
   }
 
   /** For records that begin with a vertex of this partition. */
-  RecordSorter newVertexSorter(Channel channel, int keyWords, int quarters) {
+  RecordSorter newVertexSorter(Channel channel, int eighths) {
     var keys =
-        new RecordSorter.Keys(
-            keyWords, partitioner.firstLow(task), partitioner.firstLow(task + 1) - 1);
-    return newSorter(channel.width, keys, quarters);
+        new RecordSorter.Keys(2, partitioner.firstLow(task), partitioner.firstLow(task + 1) - 1);
+    return newSorter(channel.width, keys, eighths);
   }
 
   MemorySegment newMemory(long bytes) {

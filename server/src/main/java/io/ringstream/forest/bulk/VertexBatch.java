@@ -24,6 +24,7 @@ final class VertexBatch {
   static final int BYTES_PER_VERTEX = ROW_LONGS * Long.BYTES + SLOTS_PER_VERTEX * Integer.BYTES;
   static final int MAX_CAPACITY = NUMBER_MASK;
 
+  private final TaskContext context;
   private final int capacity;
   private final MemorySegment rows;
 
@@ -35,6 +36,7 @@ final class VertexBatch {
   private long firstTicket;
 
   VertexBatch(TaskContext context, int capacity) {
+    this.context = context;
     this.capacity = capacity;
     rows = context.newMemory((long) capacity * ROW_LONGS * Long.BYTES);
     slots = context.newMemory((long) capacity * SLOTS_PER_VERTEX * Integer.BYTES);
@@ -64,6 +66,20 @@ final class VertexBatch {
 
   long ticket(int number) {
     return firstTicket + number;
+  }
+
+  /** Reads ahead for the vertices whose high halves are at those places, so that misses overlap. */
+  void prefetch(long[] words, int from, int to, int stride) {
+    long sum = 0;
+    for (int at = from; at < to; at += stride) {
+      sum += slots.getAtIndex(JAVA_INT_UNALIGNED, homeSlot(words[at]));
+    }
+    for (int at = from; at < to; at += stride) {
+      int entry = slots.getAtIndex(JAVA_INT_UNALIGNED, homeSlot(words[at]));
+      int likely = Math.max(0, (entry & NUMBER_MASK) - 1);
+      sum += low(likely) + get(likely, 2);
+    }
+    context.prefetched = sum;
   }
 
   /** Returns the vertex's number. A new vertex needs room, and its first value starts at 0. */

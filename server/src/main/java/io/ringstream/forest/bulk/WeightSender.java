@@ -1,37 +1,79 @@
 package io.ringstream.forest.bulk;
 
-/** Adds up the weights that one task gives to the vertices that outlive a round, and sends them. */
+/**
+ * Adds up the weights that one task gives to the vertices that outlive a round, and sends them. For
+ * each vertex that gives its weight, it notes the ticket under which the label will come back. It
+ * takes a quarter of the task's memory.
+ */
 final class WeightSender {
+  private static final int HELD_WIDTH = 8;
+
   private final TaskContext context;
   private final VertexBatch batch;
   private final Weights weights;
   private final RecordSender sender;
+  private final RecordSender tickets;
+
+  /** The arguments of the latest calls, held back so that their misses in the batch overlap. */
+  private final long[] held = new long[TaskContext.RECORDS_PER_PREFETCH * HELD_WIDTH];
+
+  private int heldEnd;
   private long sent;
 
-  WeightSender(TaskContext context) {
+  WeightSender(TaskContext context, Channel ticketChannel) {
     this.context = context;
-    batch = new VertexBatch(context, context.spec.batchCapacity());
+    batch = new VertexBatch(context, context.spec.weightsPerBatch());
     weights = new Weights(batch);
     sender = context.newSender(Channel.WEIGHTS);
+    tickets = context.newSender(ticketChannel);
   }
 
-  /** Returns the ticket under which the vertex's label will come back. */
-  long add(long low, long high, long count, long smallestLow, long smallestHigh) {
-    if (batch.room() == 0) {
-      flush();
+  /** A vertex gives its weight to the target, which is the vertex itself if it stays. */
+  void add(
+      long low,
+      long high,
+      long link,
+      long targetLow,
+      long targetHigh,
+      long count,
+      long smallestLow,
+      long smallestHigh) {
+    int at = heldEnd;
+    held[at] = low;
+    held[at + 1] = high;
+    held[at + 2] = link;
+    held[at + 3] = targetLow;
+    held[at + 4] = targetHigh;
+    held[at + 5] = count;
+    held[at + 6] = smallestLow;
+    held[at + 7] = smallestHigh;
+    heldEnd += HELD_WIDTH;
+    if (heldEnd == held.length) {
+      addHeld();
     }
-    int number = batch.add(low, high);
-    weights.add(number, count, smallestLow, smallestHigh);
-    return batch.ticket(number);
   }
 
-  /** Returns how many records have been sent in all. */
+  /** Returns how many weights have been sent in all. */
   long finish() {
-    flush();
+    addHeld();
+    sendBatch();
     return sent;
   }
 
-  private void flush() {
+  private void addHeld() {
+    batch.prefetch(held, 4, heldEnd, HELD_WIDTH);
+    for (int at = 0; at < heldEnd; at += HELD_WIDTH) {
+      if (batch.room() == 0) {
+        sendBatch();
+      }
+      int number = batch.add(held[at + 3], held[at + 4]);
+      weights.add(number, held[at + 5], held[at + 6], held[at + 7]);
+      tickets.send(context.task, held[at], held[at + 1], held[at + 2], batch.ticket(number));
+    }
+    heldEnd = 0;
+  }
+
+  private void sendBatch() {
     for (int number = 0; number < batch.size(); number++) {
       long low = batch.low(number);
       sender.send(

@@ -17,7 +17,7 @@ final class WriteTask extends NameTask {
 
   private final RecordSorter members =
       context.newSorter(
-          Channel.MEMBERS.width, new RecordSorter.Keys(3, sizeKey(MAX_GROUP_SIZE), sizeKey(1)), 1);
+          Channel.MEMBERS.width, new RecordSorter.Keys(3, sizeKey(MAX_GROUP_SIZE), sizeKey(1)), 5);
   private final long[] member = new long[Channel.MEMBERS.width];
   private final AddressPacking packing =
       AddressPacking.of(context.spec.shards(), Collections.max(context.spec.positions()));
@@ -70,7 +70,7 @@ final class WriteTask extends NameTask {
   private void writeName() {
     readName();
     nameCount++;
-    names().add(high, low, 0, address(firstLink), isLeaf ? 1 : 0, groupHigh, groupLow, groupSize);
+    names().add(high, low, 0, address(nameLink), isLeaf ? 1 : 0, groupHigh, groupLow, groupSize);
     if (hasHook) {
       tree().addHook(low, high, address(treeLink), (int) hooks.get(3), hooks.get(4), hooks.get(5));
     }
@@ -78,7 +78,7 @@ final class WriteTask extends NameTask {
       member[0] = sizeKey(groupSize);
       member[1] = groupLow;
       member[2] = groupHigh;
-      member[3] = firstLink;
+      member[3] = nameLink;
       member[4] = treeLink;
       members.add(member, member.length);
     }

@@ -56,11 +56,11 @@ class BulkBuildTest {
   }
 
   @Test
-  void aGraphThatFitsOneTaskTakesSixSteps() {
+  void aGraphThatFitsOneTaskTakesFiveSteps() {
     var graph = new TestGraph(Shape.SHUFFLED_CHAINS, 5_000, 8, new Random(1));
     LocalBuild build = build(graph, graph.spec(8, 4 << 20), 1_000);
     build.run();
-    assertThat(build.step.number()).isEqualTo(5);
+    assertThat(build.step.number()).isEqualTo(4);
   }
 
   @ParameterizedTest
