@@ -1,0 +1,164 @@
+package io.ringstream.build;
+
+import io.ringstream.controller.protocol.BuildMessages.BlockSource;
+import io.ringstream.controller.protocol.BuildMessages.RunTask;
+import io.ringstream.forest.bulk.Channel;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.loop.LoopRpc;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pulls one task's input from the nodes that hold it. It asks several sources ahead, but gives the
+ * blocks out in the order of the sources. A source that fails is asked again without end, since the
+ * controller finds or makes another copy.
+ */
+final class BlockFetcher {
+  private static final int WINDOW_SOURCES = 8;
+  private static final int MIN_REPLY_BYTES = 1024;
+  private static final int MAX_REPLY_BYTES = 1 << 20;
+  private static final long TIMEOUT_MILLIS = 10_000;
+  private static final long RETRY_MILLIS = 100;
+
+  /** Replies shrink when they take longer than this, to leave a slow network to the ring. */
+  private static final long SLOW_REPLY_MILLIS = 500;
+
+  private final LoopRpc endpoint;
+  private final int receiver;
+  private final int maxReplyBytes;
+  private final Runnable onArrival;
+  private final List<Pull> pulls;
+  private int first;
+  private int replyBytes;
+  private boolean closed;
+
+  /** Whole records of one channel. */
+  record InputBlock(Channel channel, byte[] bytes) {}
+
+  /** The reading of one source. */
+  private static final class Pull {
+    final Deque<byte[]> buffered = new ArrayDeque<>();
+    BlockSource source;
+    @Nullable ReadBlocks inFlight;
+    long bufferedBytes;
+    int received;
+    boolean hasMore = true;
+    boolean hasFailed;
+
+    Pull(BlockSource source) {
+      this.source = source;
+    }
+  }
+
+  BlockFetcher(LoopRpc endpoint, RunTask task, Runnable onArrival) {
+    this.endpoint = endpoint;
+    this.receiver = task.step().gathers() ? ReadBlocks.ALL : task.id().task();
+    this.onArrival = onArrival;
+    this.pulls = task.sources().stream().map(Pull::new).toList();
+    this.maxReplyBytes =
+        Math.clamp(task.spec().memoryBytes() / WINDOW_SOURCES, MIN_REPLY_BYTES, MAX_REPLY_BYTES);
+    this.replyBytes = Math.max(MIN_REPLY_BYTES, maxReplyBytes / WINDOW_SOURCES);
+  }
+
+  /** The same sources, some of which may have moved to other nodes. */
+  void relocate(List<BlockSource> sources) {
+    for (int i = first; i < pulls.size(); i++) {
+      Pull pull = pulls.get(i);
+      if (!pull.source.equals(sources.get(i))) {
+        pull.source = sources.get(i);
+        pull.inFlight = null;
+        pull.hasFailed = false;
+      }
+    }
+    requestMore();
+  }
+
+  /** The next block, or null if it has yet to arrive or the input has ended. */
+  @Nullable InputBlock poll() {
+    while (!hasEnded() && !pulls.get(first).hasMore && pulls.get(first).buffered.isEmpty()) {
+      first++;
+    }
+    requestMore();
+    byte[] bytes = hasEnded() ? null : pulls.get(first).buffered.poll();
+    if (bytes == null) {
+      return null;
+    }
+    pulls.get(first).bufferedBytes -= bytes.length;
+    return new InputBlock(pulls.get(first).source.channel(), bytes);
+  }
+
+  boolean hasEnded() {
+    return first == pulls.size();
+  }
+
+  /** Whether the last request for the next block has failed. */
+  boolean isStalled() {
+    return !hasEnded() && pulls.get(first).hasFailed;
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private void requestMore() {
+    for (int i = first; !closed && i < Math.min(pulls.size(), first + WINDOW_SOURCES); i++) {
+      Pull pull = pulls.get(i);
+      long wantedBytes = i == first ? 2L * replyBytes : replyBytes;
+      if (pull.hasMore && pull.inFlight == null && pull.bufferedBytes < wantedBytes) {
+        request(pull);
+      }
+    }
+  }
+
+  private void request(Pull pull) {
+    var request = new ReadBlocks(pull.source, receiver, pull.received, replyBytes);
+    EventLoop loop = endpoint.loop();
+    long askedMillis = loop.nowMillis();
+    pull.inFlight = request;
+    loop.when(
+        endpoint.peers().call(pull.source.node(), request, TIMEOUT_MILLIS),
+        reply -> {
+          adaptTo(askedMillis);
+          if (request.equals(pull.inFlight)) {
+            received(pull, reply);
+          }
+        },
+        _ -> {
+          adaptTo(askedMillis);
+          loop.after(RETRY_MILLIS, () -> failed(pull, request));
+        });
+  }
+
+  private void received(Pull pull, ReadBlocks.Blocks reply) {
+    pull.inFlight = null;
+    pull.hasFailed = false;
+    pull.hasMore = reply.hasMore();
+    pull.received += reply.blocks().size();
+    for (byte[] block : reply.blocks()) {
+      pull.buffered.add(block);
+      pull.bufferedBytes += block.length;
+    }
+    requestMore();
+    onArrival.run();
+  }
+
+  private void failed(Pull pull, ReadBlocks request) {
+    if (request.equals(pull.inFlight)) {
+      pull.inFlight = null;
+      pull.hasFailed = true;
+      requestMore();
+      onArrival.run();
+    }
+  }
+
+  private void adaptTo(long askedMillis) {
+    boolean wasSlow = endpoint.loop().nowMillis() - askedMillis > SLOW_REPLY_MILLIS;
+    replyBytes =
+        Math.clamp(
+            wasSlow ? replyBytes / 2 : replyBytes + replyBytes / 4L,
+            MIN_REPLY_BYTES,
+            maxReplyBytes);
+  }
+}

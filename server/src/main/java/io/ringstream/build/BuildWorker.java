@@ -1,0 +1,191 @@
+package io.ringstream.build;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ringstream.controller.protocol.BuildMessages.HandOverBase;
+import io.ringstream.controller.protocol.BuildMessages.ListOutputs;
+import io.ringstream.controller.protocol.BuildMessages.OutputListing;
+import io.ringstream.controller.protocol.BuildMessages.RunTask;
+import io.ringstream.controller.protocol.BuildMessages.StoredOutput;
+import io.ringstream.controller.protocol.BuildMessages.TaskId;
+import io.ringstream.controller.protocol.BuildMessages.TaskStatus;
+import io.ringstream.directory.ForestFolders;
+import io.ringstream.forest.bulk.BuildTask;
+import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.platform.disk.DiskLedger;
+import io.ringstream.platform.loop.EventLoops;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.rpc.Rpc;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.platform.rpc.RpcRequest;
+import io.ringstream.shard.read.GenerationLinks;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the controller's requests for a bulk build. It runs one task at a time. */
+public final class BuildWorker {
+  /** A request for a task is answered when the task ends, or else with its progress after this. */
+  private static final long HOLD_MILLIS = 200;
+
+  /**
+   * Blocks that have been read are kept while the disk has this many times their size to spare.
+   * With them, a lost node's tasks are the only ones that run again.
+   */
+  private static final int SPARE_ROOM_FACTOR = 4;
+
+  private final LoopRpc endpoint;
+  private final MetadataCache metadataCache;
+  private final long memoryBytes;
+  private final GenerationLinks.Reader links;
+  private final BaseReceiver directory;
+  private final DiskLedger ledger;
+  private final OutputStore store;
+  private @Nullable TaskAttempt attempt;
+
+  /** See {@link io.ringstream.directory.DirectoryServer#handOver}. */
+  public interface BaseReceiver {
+    CompletableFuture<?> handOver(long ringEpoch, ForestFileId id, Path finished);
+  }
+
+  public BuildWorker(
+      Path data,
+      Rpc peers,
+      EventLoops loops,
+      MetadataCache metadataCache,
+      long memoryBytes,
+      GenerationLinks.Reader links,
+      BaseReceiver directory,
+      DiskLedger ledger) {
+    this.endpoint = new LoopRpc(peers, loops.build());
+    this.metadataCache = metadataCache;
+    this.memoryBytes = memoryBytes;
+    this.links = links;
+    this.directory = directory;
+    this.ledger = ledger;
+    this.store = new OutputStore(new ForestFolders(data).build());
+    endpoint.answer(ListOutputs.class, this::list);
+    endpoint.serve(RunTask.class, this::run);
+    endpoint.serve(HandOverBase.class, this::handOver);
+    new LoopRpc(peers, loops.scan()).answer(ReadBlocks.class, store::read);
+    metadataCache.watch(endpoint.loop(), this::arrange);
+  }
+
+  /** Whether the files of all builds before that metadata's are gone. Any thread may call. */
+  public boolean hasOnlyGenerationsOf(ClusterMetadata metadata) {
+    return store.hasOnlyGenerationsOf(metadata);
+  }
+
+  private OutputListing list(ListOutputs request) {
+    long generation = request.generation();
+    requireBuilding(generation);
+    request.discard().stream().filter(id -> store.find(id).isPresent()).forEach(store::discard);
+    return new OutputListing(
+        store.memoryBytes(generation, memoryBytes),
+        store.list(generation),
+        running().map(TaskAttempt::id).orElse(null));
+  }
+
+  private CompletableFuture<TaskStatus> run(RunTask request) {
+    requireBuilding(request.id().generation());
+    if (request.spec().memoryBytes() > memoryBytes) {
+      throw RpcException.declined("this node has too little memory for that task");
+    }
+    TaskId current = running().map(TaskAttempt::id).orElse(null);
+    if (!request.id().equals(current)) {
+      if (wholeOutput(request).isPresent()
+          || (current != null && !current.equals(request.replacing()))) {
+        return completedFuture(status(request));
+      }
+      running().ifPresent(TaskAttempt::abandon);
+      attempt = start(request);
+    }
+    var reply = new CompletableFuture<TaskStatus>();
+    requireNonNull(attempt).relocate(request.sources());
+    attempt.await(HOLD_MILLIS, () -> reply.complete(status(request)));
+    return reply;
+  }
+
+  private TaskAttempt start(RunTask request) {
+    TaskId id = request.id();
+    if (SPARE_ROOM_FACTOR * store.sentBytes(id.generation())
+        > ledger.availableBytes(DiskLedger.Priority.BACKGROUND)) {
+      store.deleteConsumed(id.generation(), request.spec(), request.step());
+    }
+    var output = new OutputWriter(id, store.begin(id), ledger);
+    return new TaskAttempt(
+        request,
+        endpoint.loop(),
+        store,
+        output,
+        onArrival ->
+            id.step() == 0
+                ? new LinkTaskDriver(request, metadataCache.metadata().key(), links, output)
+                : new BlockTaskDriver(
+                    BuildTask.create(request.spec(), request.step(), id.task(), output),
+                    new BlockFetcher(endpoint, request, onArrival)));
+  }
+
+  private TaskStatus status(RunTask request) {
+    return new TaskStatus(
+        running().map(TaskAttempt::status).orElse(null), wholeOutput(request).orElse(null));
+  }
+
+  private Optional<StoredOutput> wholeOutput(RunTask request) {
+    return store
+        .find(request.id())
+        .filter(output -> output.channels().size() == output.result().sent().size())
+        .filter(output -> output.hasBaseFiles() || !request.step().isLast());
+  }
+
+  private CompletableFuture<RpcRequest.Done> handOver(HandOverBase request) {
+    TaskId id = request.id();
+    requireBuilding(id.generation());
+    if (store.find(id).filter(output -> output.result().digest() == request.digest()).isEmpty()) {
+      throw RpcException.declined("this node lacks that output");
+    }
+    return CompletableFuture.allOf(
+            ForestFileId.BASE_KINDS.stream()
+                .map(kind -> OutputStore.baseFile(id, kind))
+                .map(
+                    file ->
+                        directory.handOver(
+                            request.ringEpoch(), file, store.folder(id).resolve(file.name())))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> RpcRequest.Done.DONE);
+  }
+
+  private Optional<TaskAttempt> running() {
+    return Optional.ofNullable(attempt).filter(last -> !last.hasEnded());
+  }
+
+  private void requireBuilding(long generation) {
+    if (!arrange(metadataCache.metadata()).contains(generation)) {
+      throw RpcException.declined("this node's metadata has no such build");
+    }
+  }
+
+  /**
+   * Removes all that belongs to builds that have ended, and returns the generations of the rest.
+   */
+  private Set<Long> arrange(ClusterMetadata metadata) {
+    Set<Long> building =
+        metadata.generations().stream()
+            .filter(generation -> generation.directory().awaitsBase())
+            .map(ForestGeneration::id)
+            .collect(Collectors.toSet());
+    running()
+        .filter(task -> !building.contains(task.id().generation()))
+        .ifPresent(TaskAttempt::abandon);
+    attempt = running().orElse(null);
+    store.retain(building);
+    return building;
+  }
+}

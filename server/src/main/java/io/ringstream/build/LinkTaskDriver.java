@@ -1,0 +1,79 @@
+package io.ringstream.build;
+
+import io.ringstream.controller.protocol.BuildMessages.LinksRead;
+import io.ringstream.controller.protocol.BuildMessages.RunTask;
+import io.ringstream.controller.protocol.BuildMessages.TaskId;
+import io.ringstream.forest.bulk.BuildSpec;
+import io.ringstream.forest.bulk.ContractTask;
+import io.ringstream.forest.bulk.HashedChunk;
+import io.ringstream.forest.bulk.TaskOutput;
+import io.ringstream.forest.bulk.TaskSummary;
+import io.ringstream.model.Label;
+import io.ringstream.model.NameHasher;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.shard.read.GenerationLinks;
+import io.ringstream.shard.store.PositionRange;
+
+/**
+ * Drives a task of the first step, which reads this node's replica of a shard from start to end.
+ */
+final class LinkTaskDriver implements TaskDriver {
+  private static final int MAX_SLICE_LINKS = 16_384;
+  private static final int MEMORY_BYTES_PER_SLICE_LINK = 256;
+
+  private final TaskId id;
+  private final long end;
+  private final int sliceLinks;
+  private final GenerationLinks.Reader reader;
+  private final NameHasher hasher;
+  private final ContractTask task;
+  private LinksRead read = LinksRead.NONE;
+
+  LinkTaskDriver(RunTask request, Label key, GenerationLinks.Reader reader, TaskOutput output) {
+    BuildSpec spec = request.spec();
+    this.id = request.id();
+    this.end = spec.positions().get(id.task());
+    this.sliceLinks =
+        Math.clamp(spec.memoryBytes() / MEMORY_BYTES_PER_SLICE_LINK, 1, MAX_SLICE_LINKS);
+    this.reader = reader;
+    this.hasher = new NameHasher(key);
+    this.task = new ContractTask(spec, id.task(), output);
+  }
+
+  @Override
+  public TaskDriver.Outcome advance() {
+    if (read.position() == end) {
+      return TaskDriver.Outcome.DONE;
+    }
+    GenerationLinks stored;
+    try {
+      stored =
+          reader.read(
+              id.generation(), id.task(), new PositionRange(read.position(), end), sliceLinks);
+    } catch (RpcException _) {
+      return TaskDriver.Outcome.STALLED;
+    }
+    GenerationLinks.Totals slice =
+        stored.filterInto(
+            (chunk, rows, positions) -> task.add(new HashedChunk(chunk, positions, hasher), rows));
+    read =
+        new LinksRead(
+            slice.reached(), read.links() + slice.links(), read.counts().plus(slice.counts()));
+    return TaskDriver.Outcome.WORKED;
+  }
+
+  @Override
+  public TaskSummary finish() {
+    return task.finish();
+  }
+
+  @Override
+  public LinksRead read() {
+    return read;
+  }
+
+  @Override
+  public void close() {
+    task.close();
+  }
+}

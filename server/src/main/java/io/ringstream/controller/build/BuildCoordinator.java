@@ -1,0 +1,323 @@
+package io.ringstream.controller.build;
+
+import static java.util.Objects.requireNonNull;
+
+import io.ringstream.controller.protocol.BuildMessages.HandOverBase;
+import io.ringstream.controller.protocol.BuildMessages.ListOutputs;
+import io.ringstream.controller.protocol.BuildMessages.RunningTask;
+import io.ringstream.controller.protocol.BuildMessages.StoredOutput;
+import io.ringstream.controller.protocol.BuildMessages.TaskId;
+import io.ringstream.controller.protocol.BuildMessages.TaskResult;
+import io.ringstream.controller.protocol.BuildMessages.TaskStatus;
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.forest.bulk.BuildSpec;
+import io.ringstream.forest.bulk.BuildStep;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ForestBase;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.platform.loop.LoopRpc;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives one generation's build. After every reply it works out afresh what is missing, and asks
+ * the nodes for that. So a barrier costs one round trip, and recovery is no special case.
+ */
+final class BuildCoordinator {
+  private static final Logger LOG = LoggerFactory.getLogger(BuildCoordinator.class);
+
+  /** A merge or a purge may soon give room back. */
+  private static final long NO_ROOM_MILLIS = 3_000;
+
+  /** How long a replica may take to report the files that it has been handed. */
+  private static final long REPORT_MILLIS = 5_000;
+
+  private final LoopRpc endpoint;
+  private final NodeLiveness liveness;
+  private final long startedMillis;
+  private final OutputLocations locations = new OutputLocations();
+  private final Map<Integer, WorkerClient> workers = new TreeMap<>();
+  private final Map<TaskId, HandedOver> handedOver = new HashMap<>();
+  private ClusterMetadata metadata;
+  private ForestGeneration generation;
+  private @Nullable BuildPlan plan;
+  private List<TaskId> due = List.of();
+  private @Nullable BuildStep loggedStep;
+  private boolean isScheduled;
+  private boolean closed;
+
+  private record HandedOver(int node, long ringEpoch, long atMillis) {}
+
+  BuildCoordinator(
+      LoopRpc endpoint,
+      NodeLiveness liveness,
+      ClusterMetadata metadata,
+      ForestGeneration generation) {
+    this.endpoint = endpoint;
+    this.liveness = liveness;
+    this.metadata = metadata;
+    this.generation = generation;
+    this.startedMillis = endpoint.loop().nowMillis();
+  }
+
+  long generationId() {
+    return generation.id();
+  }
+
+  /** Takes committed metadata. It must be called regularly, because nodes come and go. */
+  void update(ClusterMetadata newest, ForestGeneration same) {
+    metadata = newest;
+    generation = same;
+    schedule();
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  /** The finished base, which must be committed before its files are handed over. */
+  Optional<ForestBase> base() {
+    return Optional.ofNullable(plan).flatMap(BuildPlan::base);
+  }
+
+  Optional<BuildStatus> status() {
+    List<RunningTask> running = usable().flatMap(worker -> worker.status().stream()).toList();
+    return Optional.ofNullable(plan)
+        .map(known -> new BuildEstimate(known, running))
+        .map(
+            estimate -> new BuildStatus(estimate.progress(), estimate.counts(), nodeWithoutRoom()));
+  }
+
+  /** A node that has no room for its task, while no other task makes progress. */
+  private Optional<Integer> nodeWithoutRoom() {
+    List<WorkerClient> working =
+        usable().filter(worker -> worker.task().filter(due::contains).isPresent()).toList();
+    return working.stream()
+        .filter(worker -> worker.status().filter(RunningTask::lacksRoom).isPresent())
+        .map(WorkerClient::node)
+        .findFirst()
+        .filter(_ -> working.stream().allMatch(worker -> worker.stalledMillis() >= NO_ROOM_MILLIS));
+  }
+
+  private void schedule() {
+    if (!isScheduled) {
+      isScheduled = true;
+      endpoint.loop().execute(this::proceed);
+    }
+  }
+
+  private void proceed() {
+    isScheduled = false;
+    if (closed) {
+      return;
+    }
+    observeNodes();
+    if (hasHeardFromAll()) {
+      BuildPlan current = currentPlan();
+      current.advance();
+      findDueTasks(current);
+      handOver(current);
+      runDueTasks(current);
+    }
+    workers.values().stream()
+        .filter(worker -> liveness.isUp(worker.node()) && worker.needsListing() && !worker.isBusy())
+        .forEach(this::list);
+  }
+
+  private void observeNodes() {
+    for (int node : metadata.memberIds()) {
+      workers.computeIfAbsent(node, _ -> new WorkerClient(node, endpoint, this::schedule));
+    }
+    for (WorkerClient worker : workers.values()) {
+      if (worker.resetUnlessSame(liveness.nodeReport(worker.node())) || worker.isUnreachable()) {
+        locations.forget(worker.node());
+        handedOver.values().removeIf(files -> files.node() == worker.node());
+        worker.listAgain();
+      }
+    }
+  }
+
+  private boolean hasHeardFromAll() {
+    return usable().findAny().isPresent()
+        && workers.values().stream()
+            .noneMatch(worker -> worker.isAwaited() && !liveness.isDown(worker.node()));
+  }
+
+  /** All tasks get the memory of the smallest node, so that any node can repeat any of them. */
+  private BuildPlan currentPlan() {
+    long memoryBytes = usable().mapToLong(WorkerClient::memoryBytes).min().orElseThrow();
+    if (plan == null || memoryBytes < plan.spec().memoryBytes()) {
+      List<Long> positions = LongStream.of(committedBase().positions()).boxed().toList();
+      int partitions = generation.directory().partitions().size();
+      plan =
+          new BuildPlan(
+              generation.id(), new BuildSpec(positions, partitions, memoryBytes), locations);
+    }
+    return plan;
+  }
+
+  private void findDueTasks(BuildPlan current) {
+    boolean isCommitted = isCommitted(current);
+    Optional<BuildPlan.DueTasks> next =
+        IntStream.range(0, current.spec().partitions()).allMatch(this::isStored)
+            ? Optional.empty()
+            : current.dueTasks(
+                result -> fileHolder(result).isEmpty() && !(isCommitted && isHandedOver(result)));
+    due = next.map(BuildPlan.DueTasks::tasks).orElse(List.of());
+    if (next.isPresent() && !next.get().step().equals(loggedStep)) {
+      loggedStep = next.get().step();
+      LOG.info(
+          "The build of generation {} runs {} tasks of step {} ({}), after {} ms",
+          generation.id(),
+          due.size(),
+          loggedStep.number(),
+          loggedStep.kind().name().toLowerCase(Locale.ROOT),
+          endpoint.loop().nowMillis() - startedMillis);
+      usable().filter(worker -> !superseded(worker).isEmpty()).forEach(WorkerClient::listAgain);
+    }
+  }
+
+  private void runDueTasks(BuildPlan current) {
+    List<TaskPlacer.Slot> slots = usable().map(this::slot).toList();
+    Map<Integer, TaskId> placed = TaskPlacer.place(due, slots, this::candidates);
+    for (WorkerClient worker : usable().toList()) {
+      TaskId task = placed.get(worker.node());
+      if (task == null) {
+        worker.forgetStatus();
+      } else if (!worker.isBusy() && !worker.needsListing()) {
+        worker.run(
+            current.request(task, worker.task().orElse(null)), status -> reported(worker, status));
+      }
+    }
+  }
+
+  /** A node without room would have none for another task either, so it keeps the one it has. */
+  private TaskPlacer.Slot slot(WorkerClient worker) {
+    long stalledMillis =
+        worker.status().filter(RunningTask::lacksRoom).isPresent()
+            ? TaskPlacer.DUPLICATE_AFTER_MILLIS
+            : worker.stalledMillis();
+    return new TaskPlacer.Slot(
+        worker.node(), metadata.isSlow(worker.node()), worker.task(), stalledMillis);
+  }
+
+  private List<Integer> candidates(TaskId id) {
+    List<Integer> replicas =
+        id.step() == 0
+            ? metadata.placement(id.task()).holders()
+            : generation.directory().replicas(id.task());
+    return metadata.slowLast(replicas).stream()
+        .filter(node -> workers.containsKey(node) && workers.get(node).isUsable())
+        .sorted(
+            Comparator.comparing(
+                node -> id.step() == 0 && !liveness.hasCompleteReplica(node, id.task())))
+        .toList();
+  }
+
+  private void reported(WorkerClient worker, TaskStatus status) {
+    StoredOutput finished = status.finished();
+    RunningTask running = status.running();
+    if (finished != null) {
+      locations.add(worker.node(), finished);
+      TaskId id = finished.result().id();
+      if (due.contains(id)) {
+        boolean keepsLaterSteps = requireNonNull(plan).accept(finished.result());
+        due = due.stream().filter(other -> !other.equals(id)).toList();
+        if (!keepsLaterSteps) {
+          LOG.info(
+              "Task {} of step {} gave other records this time, so the later steps run again",
+              id.task(),
+              id.step());
+        }
+      }
+    } else if (running != null
+        && running.stalledMillis() > 0
+        && running.id().step() > 0
+        && !running.lacksRoom()) {
+      // Some node may have deleted an output, or found it damaged.
+      workers.values().forEach(WorkerClient::listAgainSoon);
+    }
+  }
+
+  private void list(WorkerClient worker) {
+    worker.list(
+        new ListOutputs(generation.id(), superseded(worker)),
+        outputs -> {
+          locations.forget(worker.node());
+          outputs.forEach(output -> locations.add(worker.node(), output));
+        });
+  }
+
+  private List<TaskId> superseded(WorkerClient worker) {
+    return plan == null
+        ? List.of()
+        : locations.resultsOn(worker.node()).stream()
+            .filter(plan::isSuperseded)
+            .map(TaskResult::id)
+            .toList();
+  }
+
+  private void handOver(BuildPlan current) {
+    if (!isCommitted(current)) {
+      return;
+    }
+    long ringEpoch = generation.ringEpoch();
+    for (TaskResult result : current.results(current.step().number()).values()) {
+      WorkerClient holder = fileHolder(result).map(workers::get).orElse(null);
+      if (holder != null && !holder.isBusy() && !holder.needsListing() && !isHandedOver(result)) {
+        holder.call(
+            new HandOverBase(result.id(), result.digest(), ringEpoch),
+            _ -> {
+              locations.add(holder.node(), new StoredOutput(result, List.of(), false));
+              handedOver.put(
+                  result.id(),
+                  new HandedOver(holder.node(), ringEpoch, endpoint.loop().nowMillis()));
+            });
+      }
+    }
+  }
+
+  private Optional<Integer> fileHolder(TaskResult result) {
+    return locations.holders(result, StoredOutput::hasBaseFiles).stream()
+        .filter(generation.directory().replicas(result.id().task())::contains)
+        .findFirst();
+  }
+
+  private boolean isHandedOver(TaskResult result) {
+    HandedOver files = handedOver.get(result.id());
+    return isStored(result.id().task())
+        || (files != null
+            && files.ringEpoch() == generation.ringEpoch()
+            && endpoint.loop().nowMillis() - files.atMillis() < REPORT_MILLIS);
+  }
+
+  private boolean isStored(int partition) {
+    return generation.directory().replicas(partition).stream()
+        .flatMap(node -> liveness.partition(node, generation.id(), partition).stream())
+        .anyMatch(replica -> replica.stagesOf(generation) > ForestBase.STAGE);
+  }
+
+  private boolean isCommitted(BuildPlan current) {
+    return committedBase().isBuilt()
+        && current.base().filter(base -> base.digest() == committedBase().digest()).isPresent();
+  }
+
+  private ForestBase committedBase() {
+    return requireNonNull(generation.directory().base());
+  }
+
+  private Stream<WorkerClient> usable() {
+    return workers.values().stream().filter(WorkerClient::isUsable);
+  }
+}

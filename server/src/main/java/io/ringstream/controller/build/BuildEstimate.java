@@ -1,0 +1,98 @@
+package io.ringstream.controller.build;
+
+import io.ringstream.controller.protocol.BuildMessages.RunningTask;
+import io.ringstream.forest.bulk.BuildStep;
+import io.ringstream.metadata.BuildProgress;
+import io.ringstream.metadata.JobMatchCounts;
+import io.ringstream.metadata.JobStep;
+import java.util.HashSet;
+import java.util.List;
+
+/**
+ * What a build has read so far, and how much of its work is left. The unit of work is the reading
+ * of one link. The later steps cost in proportion to what the first one sends.
+ */
+final class BuildEstimate {
+  /** The later steps together take as long for this many bytes as it takes to read one link. */
+  private static final int SENT_BYTES_PER_LINK = 12;
+
+  // The shares of the later steps' work at which each part begins.
+  private static final double PRUNING = 0.25;
+  private static final double JOINING = 0.4;
+  private static final double LABELLING = 0.55;
+  private static final double SCATTERING = 0.6;
+  private static final double WRITING = 0.7;
+  private static final double COPYING = 0.9;
+
+  /**
+   * Each step of a round is taken to leave this share of the joining, whose length is not known.
+   */
+  private static final double LEFT_BY_A_STEP = 0.85;
+
+  private final BuildPlan plan;
+  private JobMatchCounts counts = JobMatchCounts.NONE;
+  private long positionsRead;
+  private long sentBytes;
+
+  BuildEstimate(BuildPlan plan, List<RunningTask> running) {
+    this.plan = plan;
+    plan.results(0)
+        .forEach(
+            (shard, result) ->
+                add(plan.spec().positions().get(shard), result.counts(), result.sentBytes()));
+    var counted = new HashSet<>(plan.results(0).keySet());
+    for (RunningTask task : running) {
+      int shard = task.id().task();
+      if (task.id().equals(plan.idOf(0, shard)) && counted.add(shard)) {
+        add(task.read().position(), task.read().counts(), task.sentBytes());
+      }
+    }
+  }
+
+  /** What the jobs have matched in the links that have been read. No link is counted twice. */
+  JobMatchCounts counts() {
+    return counts;
+  }
+
+  BuildProgress progress() {
+    long positions = plan.spec().positions().stream().mapToLong(position -> position).sum();
+    double later =
+        (double) sentBytes / SENT_BYTES_PER_LINK * positions / Math.max(1, positionsRead);
+    long done = positionsRead + Math.round(later * shareOfLaterWork());
+    return new BuildProgress(jobStep(), done, positions + Math.round(later) - done);
+  }
+
+  private void add(long position, JobMatchCounts found, long bytes) {
+    positionsRead += position;
+    counts = counts.plus(found);
+    sentBytes += bytes;
+  }
+
+  private double shareOfLaterWork() {
+    BuildStep step = plan.step();
+    double ofStep = plan.results(step.number()).size() / (double) step.tasks(plan.spec());
+    return switch (step.kind()) {
+      case CONTRACT -> 0;
+      case SETTLE -> between(0, PRUNING, ofStep);
+      case PRUNE -> between(PRUNING, JOINING, ofStep);
+      case OFFER, CHOOSE, HOOK, RENAME, CORE ->
+          between(JOINING, LABELLING, 1 - Math.pow(LEFT_BY_A_STEP, step.number() + ofStep));
+      case LABEL -> LABELLING;
+      case SCATTER -> between(SCATTERING, WRITING, ofStep);
+      case WRITE -> between(WRITING, COPYING, ofStep);
+    };
+  }
+
+  private JobStep jobStep() {
+    return switch (plan.step().kind()) {
+      case CONTRACT -> JobStep.READING;
+      case SETTLE, PRUNE -> JobStep.SETTLING;
+      case OFFER, CHOOSE, HOOK, RENAME, CORE, LABEL -> JobStep.JOINING;
+      case SCATTER, WRITE -> plan.base().isPresent() ? JobStep.COPYING : JobStep.WRITING;
+    };
+  }
+
+  private static double between(double from, double to, double share) {
+    return from + (to - from) * share;
+  }
+}
