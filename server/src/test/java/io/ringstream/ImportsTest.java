@@ -53,6 +53,7 @@ class ImportsTest {
             "..job",
             "..metadata",
             "..migration",
+            "io.ringstream.build",
             "..watch")
         .check(PRODUCT);
   }

@@ -8,6 +8,7 @@ import io.ringstream.api.Job;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Roll;
 import io.ringstream.api.Status;
+import io.ringstream.controller.build.BuildReconciler;
 import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.job.JobLogger;
 import io.ringstream.controller.job.JobScheduler;
@@ -117,6 +118,7 @@ final class ActiveController implements CommitBatcher.Listener {
   private final IngestCredits throttle;
   private final RingReconciler ring;
   private final ForestRebuilder rebuilder;
+  private final BuildReconciler builds;
   private final ReplicaReconciler replicaReconciler;
   private final JobScheduler jobs;
   private final JobLogger jobLogger;
@@ -163,7 +165,8 @@ final class ActiveController implements CommitBatcher.Listener {
         new ForestRebuilder(
             liveness, ringProgress, directory, loop::nowMillis, config.replaceAfter());
     this.replicaReconciler = new ReplicaReconciler(liveness, config.replaceAfter());
-    this.jobs = new JobScheduler(liveness, ringProgress, loop::nowMillis);
+    this.builds = new BuildReconciler(endpoint, liveness);
+    this.jobs = new JobScheduler(liveness, ringProgress, builds, loop::nowMillis);
     this.jobLogger = new JobLogger(requireNonNull(machine.state()).metadata());
     this.retention = new ArchiveRetention(liveness::isUp);
     this.members = new MembershipReconciler(liveness);
@@ -193,6 +196,7 @@ final class ActiveController implements CommitBatcher.Listener {
   void end() {
     rounds.end();
     detector.stop();
+    builds.stop();
   }
 
   ChangeFence fence() {
@@ -503,6 +507,7 @@ final class ActiveController implements CommitBatcher.Listener {
       slowNodes.reconcile(pendingState);
       retention.reconcile(pendingState, jobs.purgedEverywhere());
       rebuilder.reconcile(pendingState);
+      builds.drive(rounds.state().metadata());
       ring.reconcile(pendingState);
       replicaReconciler.reconcile(pendingState);
       recovery.reconcile(pendingState);
@@ -519,6 +524,7 @@ final class ActiveController implements CommitBatcher.Listener {
     jobLogger.committed(state.metadata());
     ringProgress.committed(state);
     watches.committed();
+    builds.drive(state.metadata());
     ForestGeneration serving = state.metadata().serving();
     ringProgress
         .progress(serving)

@@ -9,6 +9,7 @@ import io.ringstream.admin.backup.BackupRestoreService;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
+import io.ringstream.build.BuildWorker;
 import io.ringstream.controller.ControllerReplica;
 import io.ringstream.controller.client.ArchiveFollower;
 import io.ringstream.controller.client.ClusterClock;
@@ -78,6 +79,7 @@ public final class Node implements ClusterApi {
   private final LocalShardReplicas shards;
   private final DirectoryServer directory;
   private final RingNode ring;
+  private final BuildWorker builds;
   private final BatchRouter dispatch;
   private final GroupQueryService groupQueries;
   private final LinkQueryService linkQueries;
@@ -156,6 +158,16 @@ public final class Node implements ClusterApi {
             world.ledger(),
             world.counters());
     new HomeServer(config, incarnation, world.peers(), loops, metadataCache, directory);
+    this.builds =
+        new BuildWorker(
+            config.data(),
+            world.peers(),
+            loops,
+            metadataCache,
+            world.forest().buildBytes(),
+            shards.generationLinks(),
+            directory::handOver,
+            world.ledger());
     this.dispatch = new BatchRouter(main, metadataCache, new SplittableRandom(random.nextLong()));
     this.groupQueries =
         new GroupQueryService(
@@ -366,6 +378,7 @@ public final class Node implements ClusterApi {
         metadata != null
                 && ring.hasOnlyGenerationsOf(metadata)
                 && directory.hasOnlyGenerationsOf(metadata)
+                && builds.hasOnlyGenerationsOf(metadata)
             ? shards.purgedThrough(metadata)
             : 0;
     List<NodeReport.ReplicaStatus> replicas =

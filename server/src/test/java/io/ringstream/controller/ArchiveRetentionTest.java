@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,7 +39,11 @@ class ArchiveRetentionTest {
   private final ControllerStateMachine machine = new ControllerStateMachine();
   private final ArchiveRetention retention = new ArchiveRetention(_ -> true);
   private final JobScheduler reconciler =
-      new JobScheduler(new NodeLiveness(() -> 0), new HeadReportTracker(() -> 0), () -> 0);
+      new JobScheduler(
+          new NodeLiveness(() -> 0),
+          new HeadReportTracker(() -> 0),
+          _ -> Optional.empty(),
+          () -> 0);
   private final List<JobAndAuditArchive> histories = new ArrayList<>();
 
   @BeforeEach

@@ -99,16 +99,23 @@ final class Disk {
     }
   }
 
-  /** Journals lose their tails, which is worse than losing only what was not synced. */
+  /**
+   * Journals and a build's files lose their tails, which is worse than losing only what was not
+   * synced.
+   */
   void losePower() {
-    for (Path journal : files(Disk::isJournal)) {
-      byte[] bytes = read(journal);
-      write(journal, Arrays.copyOf(bytes, Math.max(0, bytes.length - (int) world.around(100))));
+    for (Path file : files(path -> isJournal(path) || (isOfBuild(path) && world.chance(0.3)))) {
+      byte[] bytes = read(file);
+      write(file, Arrays.copyOf(bytes, Math.max(0, bytes.length - (int) world.around(100))));
     }
   }
 
   static boolean isJournal(Path file) {
     return file.toString().endsWith(".journal");
+  }
+
+  static boolean isOfBuild(Path file) {
+    return file.toString().contains("/build/");
   }
 
   static boolean isForestFile(Path file) {
@@ -131,7 +138,7 @@ final class Disk {
 
   /** The generations that have files here. */
   Set<Long> generations() {
-    return files(file -> isJournal(file) || isForestFile(file)).stream()
+    return files(file -> isJournal(file) || isForestFile(file) || isOfBuild(file)).stream()
         .map(file -> data.relativize(file).getName(1).toString())
         .map(name -> Long.parseLong(name.split("-")[0]))
         .collect(Collectors.toSet());
@@ -143,7 +150,10 @@ final class Disk {
    * others.
    */
   static boolean isClosed(Path file) {
-    return !isForestFile(file) && !file.endsWith("open") && !IndexRunFile.isRun(file);
+    return !isForestFile(file)
+        && !isOfBuild(file)
+        && !file.endsWith("open")
+        && !IndexRunFile.isRun(file);
   }
 
   /** Flips a bit of one file, or cuts it short. Null if there is no such file. */

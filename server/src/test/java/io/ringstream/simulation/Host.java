@@ -39,6 +39,7 @@ final class Host implements ReplicatedLog.Factory {
   private Port port;
   private Node node;
   private int stageCapacity;
+  private long filterCacheBytes = 8 * 1024;
   private DedupSettings dedup;
   private long diskFullUntilMicros;
   private SlowNode.Cause slowness;
@@ -130,7 +131,7 @@ final class Host implements ReplicatedLog.Factory {
                 new LatencyProbes.Machine(life.newLoop("probes", () -> 0), () -> 0, this::sync),
                 new Counters(),
                 // The caches are so small that they forget all the time.
-                new ForestMemoryLimits(stageCapacity, 8 * 1024, 1024, 64),
+                new ForestMemoryLimits(stageCapacity, filterCacheBytes, 1024, 64),
                 dedup));
   }
 
@@ -154,6 +155,11 @@ final class Host implements ReplicatedLog.Factory {
   /** It takes effect at the next start. */
   void setDedup(DedupSettings settings) {
     dedup = settings;
+  }
+
+  /** It takes effect at the next start. A bulk build borrows that memory. */
+  void setFilterCacheBytes(long bytes) {
+    filterCacheBytes = bytes;
   }
 
   void fillDisk(long micros) {

@@ -2,6 +2,7 @@ package io.ringstream.simulation;
 
 import static io.ringstream.simulation.World.MILLI;
 
+import io.ringstream.controller.protocol.BuildMessages.RunTask;
 import io.ringstream.controller.protocol.ControllerMessages.PollWatermark;
 import io.ringstream.directory.DirectoryMessages.LookUp;
 import io.ringstream.directory.DirectoryMessages.ReadPages;
@@ -29,7 +30,14 @@ final class Network {
   private final Set<List<?>> retirementsSeen = new HashSet<>();
   private final Map<Integer, Long> relayMicros = new HashMap<>();
   private final Map<Integer, Long> slownessMicros = new HashMap<>();
+  private final Set<List<?>> buildStepsSeen = new HashSet<>();
   private List<Integer> headAndLeader = List.of();
+  private Listener listener = (_, _, _) -> {};
+
+  /** Is told of every request that a node sends. */
+  interface Listener {
+    void heard(int from, int to, RpcRequest<?> request);
+  }
 
   /** What any of {@code from} sends to any of {@code to} does not arrive. */
   record Barrier(List<Integer> from, List<Integer> to) {}
@@ -124,6 +132,10 @@ final class Network {
     return headAndLeader;
   }
 
+  void listen(Listener next) {
+    listener = next;
+  }
+
   /** Counts what the nodes' own requests reveal. */
   void overhear(int from, int to, RpcRequest<?> request) {
     String name = request.getClass().getSimpleName();
@@ -152,7 +164,14 @@ final class Network {
     if (request instanceof FindPath walk && walk.stage().retired()) {
       world.happened(Event.PATH_ON_DISK, from);
     }
+    if (request instanceof RunTask task
+        && buildStepsSeen.add(List.of(task.id().generation(), task.id().step()))) {
+      world.happened(
+          task.step().round() > 0 ? Event.BUILD_ROUND_STEP : Event.BUILD_STEP, task.id());
+    }
+    listener.heard(from, to, request);
     switch (name) {
+      case "HandOverBase" -> world.happened(Event.BASE_HANDED_OVER, to);
       case "AddStage" -> world.happened(Event.SEAL, from);
       case "ReportJournalLost" -> world.happened(Event.STAGE_LOST, from);
       case "CopyHistory" -> world.happened(Event.HISTORY_COPIED, from);

@@ -33,7 +33,10 @@ final class Storm {
           Event.MEMBERS_CHANGED,
           Event.NEW_EPOCH,
           Event.ELECTION,
-          Event.JOURNAL_RECOVERED);
+          Event.JOURNAL_RECOVERED,
+          Event.BUILD_STEP,
+          Event.BUILD_ROUND_STEP,
+          Event.BASE_HANDED_OVER);
 
   private final World world;
   private final Fleet fleet;

@@ -1,12 +1,14 @@
 package io.ringstream.controller.job;
 
 import io.ringstream.api.Job;
+import io.ringstream.controller.build.BuildStatus;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.controller.state.PausedForests;
+import io.ringstream.metadata.BuildProgress;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.ForestProgress;
@@ -20,7 +22,9 @@ import io.ringstream.metadata.JobStep;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the jobs that change the groups. A new generation is built beside the serving one, for one
@@ -32,11 +36,21 @@ final class JobBuilds {
 
   private final NodeLiveness liveness;
   private final HeadReportTracker ringProgress;
+  private final BuildStatus.Source bases;
+  private final LongSupplier nowMillis;
+  private @Nullable WorkRate baseRate;
+  private long ratedGeneration;
 
   /** The last generation that was ready, and had to wait for the watches. */
   private long readyGeneration;
 
-  JobBuilds(NodeLiveness liveness, HeadReportTracker ringProgress) {
+  JobBuilds(
+      NodeLiveness liveness,
+      HeadReportTracker ringProgress,
+      BuildStatus.Source bases,
+      LongSupplier nowMillis) {
+    this.bases = bases;
+    this.nowMillis = nowMillis;
     this.liveness = liveness;
     this.ringProgress = ringProgress;
   }
@@ -61,6 +75,12 @@ final class JobBuilds {
       return new JobProgress(
           building == null ? JobStep.READING : JobStep.WAITING_FOR_FOREST, 0, null);
     }
+    Optional<BuildProgress> base = bases.statusOf(building).map(BuildStatus::progress);
+    if (base.isPresent()) {
+      WorkRate rate = noteRate(building, base.get());
+      return new JobProgress(
+          base.get().step(), rate.share(), rate.secondsLeft(nowMillis.getAsLong()));
+    }
     long saved = state.ledger().saved();
     ForestProgress reached = latest(building, state.savedProgress(building));
     JobStep step =
@@ -73,6 +93,13 @@ final class JobBuilds {
         step,
         Math.min(1, reached.fed() / (double) Math.max(1, saved)),
         ringProgress.secondsLeft(building, saved));
+  }
+
+  private WorkRate noteRate(ForestGeneration building, BuildProgress progress) {
+    WorkRate earlier = ratedGeneration == building.id() ? baseRate : null;
+    ratedGeneration = building.id();
+    baseRate = WorkRate.of(earlier, progress.done(), progress.left(), nowMillis.getAsLong());
+    return baseRate;
   }
 
   private static void start(NextControllerState pendingState, List<JobRecord> jobs) {
@@ -92,12 +119,16 @@ final class JobBuilds {
     ClusterMetadata metadata = pendingState.metadata();
     List<JobRecord> jobs = new JobQueue(metadata).waitingFor(building);
     ForestProgress saved = pendingState.savedProgress(building);
+    Optional<BuildStatus> base = bases.statusOf(building);
+    base.ifPresent(status -> noteRate(building, status.progress()));
+    JobMatchCounts counts = base.map(BuildStatus::counts).orElse(saved.counts());
     // Without an earlier job of the build, a cut would drop no fewer links. So its failure stands
     // whatever becomes of the others.
     for (JobRecord job : jobs) {
       Optional<Failed> failure =
           lackOfRoom(pendingState, job, building)
-              .or(() -> CountLimits.failure(job, saved.counts().of(job, building)));
+              .or(() -> base.flatMap(BuildStatus::nodeWithoutRoom).map(this::noRoomOn))
+              .or(() -> CountLimits.failure(job, counts.of(job, building)));
       if (failure.isPresent()) {
         JobScheduler.end(pendingState, job, failure.get());
         return;

@@ -4,6 +4,7 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Job;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
+import io.ringstream.controller.build.BuildStatus;
 import io.ringstream.controller.protocol.ControllerMessages;
 import io.ringstream.controller.protocol.ControllerMessages.Jobs;
 import io.ringstream.controller.protocol.NodeReport;
@@ -55,11 +56,14 @@ public final class JobScheduler {
   private int purgedEverywhere;
 
   public JobScheduler(
-      NodeLiveness liveness, HeadReportTracker ringProgress, LongSupplier nowMillis) {
+      NodeLiveness liveness,
+      HeadReportTracker ringProgress,
+      BuildStatus.Source bases,
+      LongSupplier nowMillis) {
     this.freedSpace = new FreedSpace(liveness, nowMillis);
     this.quotas = new JobSubmissionLimiter(nowMillis);
     this.liveness = liveness;
-    this.builds = new JobBuilds(liveness, ringProgress);
+    this.builds = new JobBuilds(liveness, ringProgress, bases, nowMillis);
     this.taggings = new CountingTaggings(nowMillis);
   }
 

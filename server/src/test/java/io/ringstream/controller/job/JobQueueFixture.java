@@ -24,6 +24,7 @@ import io.ringstream.service.Author;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** A controller of two members, in which each step is one committed round. */
@@ -33,7 +34,8 @@ abstract class JobQueueFixture {
   long nowMillis;
   final NodeLiveness liveness = new NodeLiveness(() -> nowMillis);
   final HeadReportTracker ring = new HeadReportTracker(() -> nowMillis);
-  final JobScheduler scheduler = new JobScheduler(liveness, ring, () -> nowMillis);
+  final JobScheduler scheduler =
+      new JobScheduler(liveness, ring, _ -> Optional.empty(), () -> nowMillis);
   private final ControllerStateMachine machine = new ControllerStateMachine();
 
   JobQueueFixture() {

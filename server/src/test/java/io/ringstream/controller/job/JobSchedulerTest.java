@@ -32,13 +32,14 @@ import io.ringstream.service.Author;
 import io.ringstream.watch.WatchState;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class JobSchedulerTest {
   private final NodeLiveness liveness = new NodeLiveness(() -> 0);
   private final JobScheduler reconciler =
-      new JobScheduler(liveness, new HeadReportTracker(() -> 0), () -> 0);
+      new JobScheduler(liveness, new HeadReportTracker(() -> 0), _ -> Optional.empty(), () -> 0);
   private final NextControllerState pendingState =
       new NextControllerState(
           new ControllerState(

@@ -24,6 +24,7 @@ import io.ringstream.watch.WatchState;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,7 +36,11 @@ class JobLimitsTest {
 
   private long nowMillis;
   private final JobScheduler reconciler =
-      new JobScheduler(new NodeLiveness(() -> 0), new HeadReportTracker(() -> 0), () -> nowMillis);
+      new JobScheduler(
+          new NodeLiveness(() -> 0),
+          new HeadReportTracker(() -> 0),
+          _ -> Optional.empty(),
+          () -> nowMillis);
   private final NextControllerState pendingState =
       new NextControllerState(
           new ControllerState(
