@@ -1,6 +1,5 @@
 package io.ringstream.forest;
 
-import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.ringstream.api.Link;
 import io.ringstream.model.Label;
 import io.ringstream.model.LinkAddress;
@@ -12,8 +11,13 @@ import io.ringstream.model.LinkAddress;
 public sealed interface GroupMemberRange {
   long size();
 
+  /** A range that cannot be expanded further. */
+  sealed interface Single extends GroupMemberRange {
+    long address();
+  }
+
   /** One member, by the end of a link that names it. */
-  record Entity(long address) implements GroupMemberRange {
+  record Entity(long address) implements Single {
     @Override
     public long size() {
       return 1;
@@ -24,17 +28,25 @@ public sealed interface GroupMemberRange {
     }
   }
 
-  /** Not a member, but the tree link that joined the list before it to the list after it. */
-  @JsonTypeName("Seam")
-  record TreeLink(long address) implements GroupMemberRange {
+  /** Not a member, but one of the group's tree links. */
+  record TreeLink(long address) implements Single {
     @Override
     public long size() {
       return 0;
     }
   }
 
-  /** A whole set, made by the newest stage before {@code before} that has its label. */
+  /**
+   * A whole set, made by the newest stage before {@code before} that has its label. If none has, it
+   * is a piece.
+   */
   record Inherited(Label label, long size, int before) implements GroupMemberRange {}
+
+  /**
+   * The last {@code size} members of a set that began whole: a group of the base, or else a piece.
+   */
+  record WholeSet(Label label, boolean inBase, long skipped, long size)
+      implements GroupMemberRange {}
 
   /**
    * The {@code size} members in a stage's list from {@code block} on. Later joins never split it.

@@ -1,8 +1,14 @@
 package io.ringstream.forest;
 
+import io.ringstream.forest.GroupMemberRange.Run;
 import io.ringstream.model.Label;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SequencedCollection;
+import java.util.TreeMap;
 
 /**
  * The result of looking up a list of labels: for each, at most one directory entry. An entry says
@@ -29,6 +35,9 @@ public final class LabelLookupResults {
   private final int[] stages;
   private final int[] blocks;
   private final long[] values;
+
+  /** By label and stage. A lookup of all entries fills only this, so no label counts as found. */
+  private final Map<Integer, NavigableMap<Integer, Run>> runs = new TreeMap<>();
 
   /** Starts with no entry for any label. */
   public LabelLookupResults(int labels) {
@@ -80,8 +89,16 @@ public final class LabelLookupResults {
     return new Label(values[WORDS * label], values[WORDS * label + 1]);
   }
 
+  /** The label's set as each stage before that one left it, the newest first. */
+  public SequencedCollection<Run> runsBefore(int label, int stage) {
+    return runs.getOrDefault(label, Collections.emptyNavigableMap())
+        .headMap(stage, false)
+        .reversed()
+        .sequencedValues();
+  }
+
   public byte[] encode() {
-    int bytes = 0;
+    int bytes = runs.values().stream().mapToInt(Map::size).sum() * (Integer.BYTES + ENTRY_BYTES);
     for (int label = 0; label < stages.length; label++) {
       bytes += isFound(label) ? Integer.BYTES + entryBytes(blocks[label]) : 0;
     }
@@ -95,6 +112,17 @@ public final class LabelLookupResults {
         }
       }
     }
+    runs.forEach(
+        (label, byStage) ->
+            byStage
+                .values()
+                .forEach(
+                    run ->
+                        out.putInt(label)
+                            .putInt(run.stage())
+                            .putInt(ROOT)
+                            .putLong(run.size())
+                            .putLong(run.block())));
     return out.array();
   }
 
@@ -114,6 +142,9 @@ public final class LabelLookupResults {
       values[WORDS * label] = in.getLong(at + 8);
       values[WORDS * label + 1] = in.getLong(at + 16);
       values[WORDS * label + 2] = hasId(label) ? in.getLong(at + 24) : 0;
+      if (range.wanted() == StageLookupRange.Wanted.ALL) {
+        moveToRuns(label);
+      }
     }
   }
 
@@ -129,6 +160,15 @@ public final class LabelLookupResults {
     stages[label] = stage;
     values[WORDS * label] = high;
     values[WORDS * label + 1] = low;
+  }
+
+  private void moveToRuns(int label) {
+    if (isRoot(label)) {
+      runs.computeIfAbsent(label, _ -> new TreeMap<>())
+          .put(stage(label), new Run(stage(label), first(label), size(label)));
+    }
+    stages[label] = NONE;
+    blocks[label] = 0;
   }
 
   private static int entryBytes(int blockField) {

@@ -1,5 +1,8 @@
 package io.ringstream.forest;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
 import io.ringstream.forest.journal.JournalFrame;
 import io.ringstream.forest.journal.JournalIndex;
 import io.ringstream.model.Label;
@@ -9,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Reads members and paths from a stage. Later joins only add to what it reads, so the result is the
@@ -29,6 +31,9 @@ public final class MemberAndPathReader {
 
   /** A tree link on a path, which crosses it from source to destination if {@code forward}. */
   public record Hop(long address, boolean forward) {}
+
+  /** A piece, the address of one of its names, and how many of its members are wanted. */
+  public record WantedPiece(GroupMemberRange.WholeSet piece, long address, long limit) {}
 
   /** A tree link from the block {@code near} to {@code far}, on the way to {@code goal}. */
   private record Crossing(Hop hop, int near, int far, int goal) {}
@@ -60,10 +65,7 @@ public final class MemberAndPathReader {
                 journalIndex.listOffset(block),
                 end);
         for (int name = skipped; name < end; name++) {
-          listedMembers.add(new GroupMemberRange.Entity(addresses[name]));
-          if (withTreeLinks) {
-            listedMembers.add(new GroupMemberRange.TreeLink(LinkAddress.linkOf(addresses[name])));
-          }
+          addName(addresses[name], withTreeLinks, listedMembers);
         }
         members += end - skipped;
         if (end < size) {
@@ -89,9 +91,27 @@ public final class MemberAndPathReader {
     return listedMembers;
   }
 
-  /** See {@link AddressLists#pieces}. */
-  public Map<Label, long[]> pieces(Set<Label> labels, long[] links) {
-    return addressLists.pieces(labels, links);
+  /** Like {@link #listMembers}, for pieces that began in this stage. */
+  public List<List<GroupMemberRange>> listPieces(List<WantedPiece> wanted, boolean withTreeLinks) {
+    Map<Label, long[]> found =
+        addressLists.pieces(
+            wanted.stream().map(one -> one.piece().label()).collect(toSet()),
+            wanted.stream().mapToLong(one -> LinkAddress.linkOf(one.address())).sorted().toArray());
+    var lists = new ArrayList<List<GroupMemberRange>>();
+    for (WantedPiece one : wanted) {
+      long[] addresses = requireNonNull(found.get(one.piece().label()), "a stage lacks its piece");
+      int end = (int) Math.min(addresses.length, one.piece().skipped() + one.limit());
+      var listed = new ArrayList<GroupMemberRange>();
+      for (int name = (int) one.piece().skipped(); name < end; name++) {
+        addName(addresses[name], withTreeLinks && name > 0, listed);
+      }
+      if (end < addresses.length) {
+        listed.add(
+            new GroupMemberRange.WholeSet(one.piece().label(), false, end, addresses.length - end));
+      }
+      lists.add(listed);
+    }
+    return lists;
   }
 
   /**
@@ -149,6 +169,13 @@ public final class MemberAndPathReader {
       hops[up + i] = crossing(blocks.neighbour(at), at).hop();
     }
     return List.of(hops);
+  }
+
+  private static void addName(long address, boolean withLinkToParent, List<GroupMemberRange> into) {
+    into.add(new GroupMemberRange.Entity(address));
+    if (withLinkToParent) {
+      into.add(new GroupMemberRange.TreeLink(LinkAddress.linkOf(address)));
+    }
   }
 
   private GroupMemberRange memberRangeOf(int block) {

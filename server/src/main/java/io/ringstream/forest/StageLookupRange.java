@@ -5,21 +5,37 @@ package io.ringstream.forest;
  *
  * @param to the stage after the last one
  */
-public record StageLookupRange(int from, int to, boolean oldest) {
+public record StageLookupRange(int from, int to, Wanted wanted) {
+  /** Which of a label's entries a lookup returns. */
+  public enum Wanted {
+    NEWEST,
+    OLDEST,
+    /** Those in which it is a root; see {@link LabelLookupResults#runsBefore}. */
+    ALL
+  }
+
   public static StageLookupRange newestBefore(int to) {
-    return new StageLookupRange(0, to, false);
+    return new StageLookupRange(0, to, Wanted.NEWEST);
   }
 
   public static StageLookupRange newestIn(int from, int to) {
-    return new StageLookupRange(from, to, false);
+    return new StageLookupRange(from, to, Wanted.NEWEST);
   }
 
   public static StageLookupRange oldestBefore(int to) {
-    return new StageLookupRange(0, to, true);
+    return new StageLookupRange(0, to, Wanted.OLDEST);
+  }
+
+  public static StageLookupRange allBefore(int to) {
+    return new StageLookupRange(0, to, Wanted.ALL);
+  }
+
+  public boolean oldest() {
+    return wanted == Wanted.OLDEST;
   }
 
   public StageLookupRange endingBy(int end) {
-    return new StageLookupRange(from, Math.min(to, end), oldest);
+    return new StageLookupRange(from, Math.min(to, end), wanted);
   }
 
   public boolean isEmpty() {
@@ -30,6 +46,6 @@ public record StageLookupRange(int from, int to, boolean oldest) {
   boolean prefers(int stage, int best) {
     return stage >= from
         && stage < to
-        && (best == LabelLookupResults.NONE || (oldest ? stage < best : stage > best));
+        && (best == LabelLookupResults.NONE || (oldest() ? stage < best : stage > best));
   }
 }

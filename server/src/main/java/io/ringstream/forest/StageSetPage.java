@@ -2,7 +2,6 @@ package io.ringstream.forest;
 
 import io.ringstream.model.Label;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * Some of one stage's sets, in columns. Each is a group unless a later stage has joined it to more.
@@ -34,22 +33,6 @@ public record StageSetPage(int[] roots, long[] labels, long[] ids, long[] sizes,
 
   public Label id(int candidate) {
     return new Label(ids[2 * candidate], ids[2 * candidate + 1]);
-  }
-
-  /** Only the candidates at those places. */
-  public StageSetPage only(int[] kept) {
-    return new StageSetPage(
-        Arrays.stream(kept).map(i -> roots[i]).toArray(),
-        only(labels, kept),
-        only(ids, kept),
-        Arrays.stream(kept).mapToLong(i -> sizes[i]).toArray(),
-        reached);
-  }
-
-  private static long[] only(long[] labels, int[] kept) {
-    return IntStream.range(0, 2 * kept.length)
-        .mapToLong(half -> labels[2 * kept[half / 2] + half % 2])
-        .toArray();
   }
 
   /** Collects up to a given number of sets. */

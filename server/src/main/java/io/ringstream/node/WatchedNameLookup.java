@@ -3,8 +3,6 @@ package io.ringstream.node;
 import com.google.common.collect.Lists;
 import io.ringstream.api.Freshness;
 import io.ringstream.forest.EntityLookup;
-import io.ringstream.forest.LabelLookupResults;
-import io.ringstream.forest.StageLookupRange;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.RingEpochId;
@@ -22,8 +20,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 
-/** Looks up watched names at the head of a ring, and in its stages. */
+/** Looks up watched names at the head of a ring, and in its stages or at their homes. */
 record WatchedNameLookup(LoopRpc endpoint, MetadataCache metadataCache) implements GroupLookup {
   /** Far longer than a client's deadline, so that a ring that lags still raises alerts. */
   private static final long TIMEOUT_MILLIS = 16_000;
@@ -68,17 +67,17 @@ record WatchedNameLookup(LoopRpc endpoint, MetadataCache metadataCache) implemen
       LookupResponse fresh, List<Label> names, SearchedStages earlier) {
     RingEpochId ringEpoch = fresh.readView().ringEpoch();
     var stages = new StageClient(endpoint, metadataCache, ringEpoch);
-    var range = StageLookupRange.newestIn(earlier.nextIn(ringEpoch.ringEpoch()), fresh.endStage());
-    var searches = new ArrayList<CompletableFuture<LabelLookupResults>>();
+    int fromStage = earlier.nextIn(ringEpoch.ringEpoch());
+    var searches = new ArrayList<CompletableFuture<IntPredicate>>();
     for (List<Label> some : Lists.partition(names, LABELS_PER_SEARCH)) {
-      searches.add(stages.lookUp(Label.flatten(some), range));
+      searches.add(stages.hasMet(Label.flatten(some), fromStage, fresh.endStage()));
     }
     return Futures.all(searches)
         .thenApply(
             results -> {
               var found = new BitSet();
               for (int i = 0; i < names.size(); i++) {
-                found.set(i, results.get(i / LABELS_PER_SEARCH).isFound(i % LABELS_PER_SEARCH));
+                found.set(i, results.get(i / LABELS_PER_SEARCH).test(i % LABELS_PER_SEARCH));
               }
               // The last stage may still be the builder.
               var searched = new SearchedStages(ringEpoch.ringEpoch(), fresh.endStage() - 1);

@@ -13,14 +13,13 @@ import io.ringstream.forest.journal.CorruptJournalException;
 import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.platform.rpc.RpcRequest;
-import io.ringstream.ring.protocol.RingMessages.FindPath;
 import io.ringstream.ring.protocol.RingMessages.FindSets;
-import io.ringstream.ring.protocol.RingMessages.FoundPath;
 import io.ringstream.ring.protocol.RingMessages.FoundSets;
-import io.ringstream.ring.protocol.RingMessages.ListMembers;
-import io.ringstream.ring.protocol.RingMessages.ListedMembers;
 import io.ringstream.ring.protocol.RingMessages.LookUpInStage;
 import io.ringstream.ring.protocol.RingMessages.StageRef;
+import io.ringstream.ring.protocol.StageReadMessages.FindPath;
+import io.ringstream.ring.protocol.StageReadMessages.ListMembers;
+import io.ringstream.ring.protocol.StageReadMessages.ListPieces;
 import io.ringstream.ring.stage.StageRunner;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -44,16 +43,10 @@ final class StageReadService {
     this.loops = loops;
     this.directory = directory;
     this.runners = runners;
-    serve(
-        ListMembers.class,
-        ListMembers::stage,
-        ask -> withReader(ask.stage(), in -> listMembers(in, ask)));
-    serve(
-        FindPath.class,
-        FindPath::stage,
-        ask ->
-            new FoundPath(
-                withReader(ask.stage(), in -> in.path(ask.from(), ask.to(), ask.limit()))));
+    var parts = new StagePartReader(this::withReader);
+    serve(ListMembers.class, ListMembers::stage, parts::listMembers);
+    serve(ListPieces.class, ListPieces::stage, parts::listPieces);
+    serve(FindPath.class, FindPath::stage, parts::findPath);
     serve(FindSets.class, FindSets::stage, ask -> new FoundSets(findSets(ask)));
     serve(
         LookUpInStage.class,
@@ -69,13 +62,6 @@ final class StageReadService {
         request ->
             (stageOf.apply(request).retired() ? loops.query() : loops.ring())
                 .submitReadOnly(() -> completedFuture(handler.apply(request))));
-  }
-
-  static ListedMembers listMembers(MemberAndPathReader reader, ListMembers ask) {
-    return new ListedMembers(
-        ask.runs().stream()
-            .map(part -> reader.listMembers(part.run(), part.limit(), ask.withTreeLinks()))
-            .toList());
   }
 
   private <T> T withReader(StageRef ref, Function<MemberAndPathReader, T> read) {

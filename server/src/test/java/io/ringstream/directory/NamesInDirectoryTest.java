@@ -80,7 +80,8 @@ class NamesInDirectoryTest {
     Label group = retired.getFirst().set().label();
 
     for (boolean oldest : List.of(false, true)) {
-      LabelLookupResults found = lookUp(new StageLookupRange(0, 2, oldest));
+      LabelLookupResults found =
+          lookUp(oldest ? StageLookupRange.oldestBefore(2) : StageLookupRange.newestBefore(2));
       assertThat(found.isRoot(0)).isTrue();
       assertThat(found.size(0)).isEqualTo(NAMES_PER_STAGE);
       assertThat(found.isRoot(1)).isFalse();

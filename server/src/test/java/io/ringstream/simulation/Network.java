@@ -8,7 +8,7 @@ import io.ringstream.directory.DirectoryMessages.LookUp;
 import io.ringstream.directory.DirectoryMessages.ReadPages;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.rpc.RpcRequest;
-import io.ringstream.ring.protocol.RingMessages.FindPath;
+import io.ringstream.ring.protocol.StageReadMessages.FindPath;
 import io.ringstream.simulation.EventCounts.Event;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,6 +1,8 @@
 package io.ringstream.query.stages;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.function.Predicate.not;
 
 import io.ringstream.api.Answer;
 import io.ringstream.forest.GroupMemberRange;
@@ -8,11 +10,13 @@ import io.ringstream.forest.GroupSizeHistogram;
 import io.ringstream.forest.StageLookupRange;
 import io.ringstream.forest.StageSetPage;
 import io.ringstream.forest.StageSetScanner;
+import io.ringstream.forest.file.ForestLayout;
 import io.ringstream.model.Label;
+import io.ringstream.query.base.BaseGroupPage;
 import io.ringstream.ring.protocol.RingMessages.FindSets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -31,11 +35,23 @@ record GroupListingScan(
   /** Bounds the messages, and what one visit costs a stage. */
   static final int MAX_CANDIDATES = 8192;
 
-  /** A group that has no name yet. */
-  record Found(Label label, long size) {}
+  /** A group that has no name yet. A search of its stage from {@code place} finds it first. */
+  record Found(Label label, Label id, long size, long place) {}
 
-  /** The groups among the next sets of one stage. */
-  CompletableFuture<StageSetPage> groups(int stage, StageSetScanner.Search search) {
+  /** Some groups of one stage, and the place from which the search goes on. */
+  record Page(List<Found> groups, long next) {
+    static final long END = BaseGroupPage.END;
+  }
+
+  /** The groups of those sizes among the next sets of one stage. A search begins at place 0. */
+  CompletableFuture<Page> groups(int stage, long from, long minSize, long maxSize, int limit) {
+    if (queryContext.stages().layout().isBase(stage)) {
+      return queryContext
+          .base()
+          .groups(minSize, maxSize, from, limit)
+          .thenCompose(found -> unchanged(pageOf(found), stage + 1));
+    }
+    var search = new StageSetScanner.Search((int) from, minSize, maxSize, limit);
     return queryContext
         .stages()
         .read(stage, at -> new FindSets(at, stage == builder ? moment : null, search))
@@ -44,70 +60,97 @@ record GroupListingScan(
               if (found.candidates() == null) {
                 throw ifForgotten.get();
               }
-              return stage == builder
-                  ? completedFuture(found.candidates())
-                  : unjoined(found.candidates(), stage);
+              return unchanged(
+                  pageOf(found.candidates()), search.isAmongPieces() ? stage : stage + 1);
             });
   }
 
-  /** A group's label is one member's fingerprint, and the first stage to know that has its name. */
+  /** A group's label is one member's fingerprint. */
   CompletableFuture<List<Answer.Listed>> name(List<Found> groups) {
-    long[] labels = Label.flatten(groups.stream().map(Found::label).toList());
-    return queryContext
-        .stages()
-        .lookUp(labels, StageLookupRange.oldestBefore(builder + 1))
-        .thenCompose(
-            found ->
-                names(
-                    IntStream.range(0, groups.size())
-                        .<GroupMemberRange>mapToObj(
-                            i -> new GroupMemberRange.Run(found.stage(i), found.block(i), 1))
-                        .toList()))
+    return addresses(groups.stream().map(Found::label).toList())
+        .thenCompose(queryContext::names)
         .thenApply(
             names ->
                 IntStream.range(0, groups.size())
                     .mapToObj(
                         i ->
                             new Answer.Listed(
-                                groups.get(i).label().text(), groups.get(i).size(), names.get(i)))
+                                groups.get(i).id().text(), groups.get(i).size(), names.get(i)))
                     .toList());
   }
 
-  /** A set enters a later stage only to be joined to something, so then it is no group. */
-  private CompletableFuture<StageSetPage> unjoined(StageSetPage sets, int stage) {
-    StageClient stages = queryContext.stages();
-    return stages
-        .lookUp(sets.labels(), StageLookupRange.newestIn(stage + 1, builder))
+  private static Page pageOf(BaseGroupPage found) {
+    return new Page(
+        found.groups().stream()
+            .map(it -> new Found(it.label(), it.label(), it.size(), it.cursor()))
+            .toList(),
+        found.next());
+  }
+
+  private static Page pageOf(StageSetPage sets) {
+    return new Page(
+        IntStream.range(0, sets.count())
+            .mapToObj(i -> new Found(sets.label(i), sets.id(i), sets.sizes()[i], sets.roots()[i]))
+            .toList(),
+        sets.reached() == StageSetPage.END ? Page.END : sets.reached());
+  }
+
+  /** A set enters a later stage only to become larger, so then it is no group. */
+  private CompletableFuture<Page> unchanged(Page sets, int fromStage) {
+    if (fromStage > builder) {
+      return completedFuture(sets);
+    }
+    return notIn(sets.groups(), StageLookupRange.newestIn(fromStage, builder), Integer.MAX_VALUE)
         .thenCompose(
-            later -> {
-              StageSetPage left = only(sets, set -> !later.isFound(set));
-              return stages
-                  .lookUp(left.labels(), StageLookupRange.newestIn(builder, builder + 1))
-                  .thenApply(
-                      last ->
-                          only(
-                              left,
-                              set -> !last.isFound(set) || last.block(set) >= moment.blocks()));
-            });
+            left -> notIn(left, StageLookupRange.newestIn(builder, builder + 1), moment.blocks()))
+        .thenApply(left -> new Page(left, sets.next()));
   }
 
-  private static StageSetPage only(StageSetPage sets, IntPredicate kept) {
-    return sets.only(IntStream.range(0, sets.count()).filter(kept).toArray());
-  }
-
-  private CompletableFuture<List<String>> names(List<GroupMemberRange> blocks) {
-    return new GroupMemberExpansion(queryContext.stages(), blocks.size(), false)
-        .expand(blocks)
+  /** The sets that are not among the first {@code blocks} blocks of any of those stages. */
+  private CompletableFuture<List<Found>> notIn(
+      List<Found> sets, StageLookupRange stages, int blocks) {
+    return queryContext
+        .stages()
+        .lookUp(Label.flatten(sets.stream().map(Found::label).toList()), stages)
         .thenApply(
-            memberRanges -> memberRanges.stream().map(GroupMemberRange.Entity.class::cast).toList())
+            later ->
+                IntStream.range(0, sets.size())
+                    .filter(set -> !later.isFound(set) || later.block(set) >= blocks)
+                    .mapToObj(sets::get)
+                    .toList());
+  }
+
+  /** An entity's address is in its name's record, or else in the first stage that met it. */
+  private CompletableFuture<List<Long>> addresses(List<Label> entities) {
+    StageClient stages = queryContext.stages();
+    ForestLayout layout = stages.layout();
+    return stages
+        .lookUp(
+            Label.flatten(entities),
+            StageLookupRange.oldestBefore(layout.hasEras() ? 0 : builder + 1))
         .thenCompose(
-            entities ->
-                queryContext
-                    .bareLinks(entities.stream().map(GroupMemberRange.Entity::address).toList())
-                    .thenApply(
-                        links ->
-                            IntStream.range(0, links.size())
-                                .mapToObj(i -> entities.get(i).nameIn(links.get(i)))
-                                .toList()));
+            found -> {
+              var ranges = new HashMap<Label, GroupMemberRange>();
+              for (int i = 0; i < entities.size(); i++) {
+                if (found.isFound(i) && !layout.isBase(found.stage(i))) {
+                  ranges.put(
+                      entities.get(i), new GroupMemberRange.Run(found.stage(i), found.block(i), 1));
+                }
+              }
+              return stages
+                  .names(entities.stream().filter(not(ranges::containsKey)).toList())
+                  .thenAccept(
+                      names ->
+                          names.forEach(
+                              name ->
+                                  ranges.put(
+                                      name.fingerprint(),
+                                      new GroupMemberRange.Entity(name.address()))))
+                  .thenApply(
+                      _ -> entities.stream().map(it -> requireNonNull(ranges.get(it))).toList());
+            })
+        .thenCompose(new GroupMemberExpansion(queryContext, entities.size(), false)::expand)
+        .thenApply(
+            ranges -> ranges.stream().map(it -> ((GroupMemberRange.Entity) it).address()).toList());
   }
 }

@@ -1,92 +1,220 @@
 package io.ringstream.query.stages;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.ringstream.forest.EntityLookup;
 import io.ringstream.forest.GroupMemberRange;
+import io.ringstream.forest.GroupMemberRange.Inherited;
+import io.ringstream.forest.GroupMemberRange.Run;
+import io.ringstream.forest.GroupMemberRange.WholeSet;
+import io.ringstream.forest.MemberAndPathReader.WantedPiece;
 import io.ringstream.forest.StageLookupRange;
+import io.ringstream.forest.file.ForestLayout;
 import io.ringstream.model.Label;
 import io.ringstream.platform.rpc.Futures;
-import io.ringstream.ring.protocol.RingMessages.ListMembers;
+import io.ringstream.ring.protocol.StageReadMessages.ListMembers;
+import io.ringstream.ring.protocol.StageReadMessages.ListPieces;
+import io.ringstream.ring.protocol.StageReadMessages.ListedMembers;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.SequencedCollection;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Breaks member ranges of a group down until the first {@code limit} members are single entities.
- * Each round has two steps. The stages list the blocks of their runs; then the directory says which
- * earlier stage made each block that is a whole set.
+ *
+ * <p>In each round the directory says which earlier stages added to each inherited set, and all
+ * those stages then list their blocks at once. A set keeps its label until it meets a smaller one,
+ * so the rounds grow with the logarithm of the group's size, and not with the number of stages.
  */
-record GroupMemberExpansion(StageClient stages, int limit, boolean withTreeLinks) {
+record GroupMemberExpansion(StageAndShardReader reader, int limit, boolean withTreeLinks) {
+  /** All members of a known entity's group. */
+  static GroupMemberRange groupOf(EntityLookup seen, StageClient stages) {
+    if (seen.stage() == EntityLookup.NONE) {
+      return new Inherited(seen.label(), seen.size(), stages.layout().firstLiveStage());
+    }
+    return stages.layout().isBase(seen.stage())
+        ? new WholeSet(seen.label(), true, 0, seen.size())
+        : new Run(seen.stage(), seen.first(), seen.size());
+  }
+
   CompletableFuture<List<GroupMemberRange>> expand(List<GroupMemberRange> memberRanges) {
-    var runsByStage = new TreeMap<Integer, List<ListMembers.Part>>();
-    var setsByStage = new TreeMap<Integer, List<GroupMemberRange.Inherited>>();
+    var round = new Round();
     long members = 0;
-    for (Iterator<GroupMemberRange> all = memberRanges.iterator();
-        all.hasNext() && members < limit; ) {
-      GroupMemberRange memberRange = all.next();
-      switch (memberRange) {
-        case GroupMemberRange.Run run ->
-            runsByStage
-                .computeIfAbsent(run.stage(), _ -> new ArrayList<>())
-                .add(new ListMembers.Part(run, limit - members));
-        case GroupMemberRange.Inherited set ->
-            setsByStage.computeIfAbsent(set.before(), _ -> new ArrayList<>()).add(set);
-        case GroupMemberRange.Entity _, GroupMemberRange.TreeLink _ -> {}
+    for (int i = 0; i < memberRanges.size() && members < limit; i++) {
+      round.add(memberRanges.get(i), limit - members);
+      members += memberRanges.get(i).size();
+    }
+    return round.wanted.isEmpty()
+        ? completedFuture(memberRanges)
+        : round
+            .locateInherited()
+            .thenCompose(
+                _ ->
+                    Futures.all(
+                        List.of(round.listRuns(), round.listPieces(), round.listBaseGroups())))
+            .thenCompose(_ -> expand(round.replaceIn(memberRanges)));
+  }
+
+  /** The reads that can be made at once. */
+  private final class Round {
+    /** How many members of each range the page has room for. */
+    private final Map<GroupMemberRange, Long> wanted = new HashMap<>();
+
+    private final List<Inherited> inherited = new ArrayList<>();
+    private final List<Run> runs = new ArrayList<>();
+    private final List<WholeSet> pieces = new ArrayList<>();
+    private final List<WholeSet> baseGroups = new ArrayList<>();
+    private final Map<GroupMemberRange, List<GroupMemberRange>> replacements = new HashMap<>();
+
+    void add(GroupMemberRange range, long room) {
+      switch (range) {
+        case Inherited set -> inherited.add(set);
+        case Run run -> runs.add(run);
+        case WholeSet set -> (set.inBase() ? baseGroups : pieces).add(set);
+        case GroupMemberRange.Single _ -> {
+          return;
+        }
       }
-      members += memberRange.size();
+      wanted.put(range, Math.min(room, range.size()));
     }
-    if (runsByStage.isEmpty() && setsByStage.isEmpty()) {
-      return completedFuture(memberRanges);
-    }
-    var replacements = new HashMap<GroupMemberRange, List<GroupMemberRange>>();
-    var reads = new ArrayList<CompletableFuture<Void>>();
-    runsByStage.forEach((stage, runs) -> reads.add(listMembers(stage, runs, replacements)));
-    setsByStage.forEach((stage, sets) -> reads.add(locate(stage, sets, replacements)));
-    return Futures.all(reads)
-        .thenCompose(
-            _ ->
-                expand(
-                    memberRanges.stream()
-                        .flatMap(old -> replacements.getOrDefault(old, List.of(old)).stream())
-                        .toList()));
-  }
 
-  private CompletableFuture<Void> listMembers(
-      int stage,
-      List<ListMembers.Part> runs,
-      Map<GroupMemberRange, List<GroupMemberRange>> replacements) {
-    return stages
-        .read(stage, at -> new ListMembers(at, runs, withTreeLinks))
-        .thenAccept(
-            listedMembers -> {
-              for (int i = 0; i < runs.size(); i++) {
-                replacements.put(runs.get(i).run(), listedMembers.runs().get(i));
-              }
-            });
-  }
-
-  private CompletableFuture<Void> locate(
-      int before,
-      List<GroupMemberRange.Inherited> sets,
-      Map<GroupMemberRange, List<GroupMemberRange>> replacements) {
-    long[] labels = Label.flatten(sets.stream().map(GroupMemberRange.Inherited::label).toList());
-    return stages
-        .lookUp(labels, StageLookupRange.newestBefore(before))
-        .thenAccept(
-            found -> {
-              for (int i = 0; i < sets.size(); i++) {
-                long size = sets.get(i).size();
-                if (!found.isRoot(i) || found.size(i) != size) {
-                  throw new IllegalStateException("no earlier stage made an inherited set");
+    CompletableFuture<Void> locateInherited() {
+      long[] labels = Label.flatten(inherited.stream().map(Inherited::label).toList());
+      int before = inherited.stream().mapToInt(Inherited::before).max().orElse(0);
+      return reader
+          .stages()
+          .lookUp(labels, StageLookupRange.allBefore(before))
+          .thenAccept(
+              found -> {
+                for (int i = 0; i < inherited.size(); i++) {
+                  unwind(inherited.get(i), found.runsBefore(i, inherited.get(i).before()));
                 }
-                replacements.put(
-                    sets.get(i),
-                    List.of(new GroupMemberRange.Run(found.stage(i), found.first(i), size)));
-              }
-            });
+              });
+    }
+
+    CompletableFuture<Void> listRuns() {
+      List<ListMembers.Part> parts =
+          runs.stream().map(run -> new ListMembers.Part(run, wantedOf(run))).toList();
+      return reader
+          .stages()
+          .readEach(
+              parts, (at, some) -> new ListMembers(at, some, withTreeLinks), ListedMembers::runs)
+          .thenAccept(listed -> replace(runs, listed));
+    }
+
+    /** The record of the name that is a piece's label says where the piece began. */
+    CompletableFuture<Void> listPieces() {
+      return reader
+          .stages()
+          .names(pieces.stream().map(WholeSet::label).toList())
+          .thenApply(
+              names ->
+                  IntStream.range(0, pieces.size())
+                      .mapToObj(
+                          i ->
+                              new ListPieces.Part(
+                                  names.get(i).era(),
+                                  new WantedPiece(
+                                      pieces.get(i),
+                                      names.get(i).address(),
+                                      wantedOf(pieces.get(i)))))
+                      .toList())
+          .thenCompose(
+              parts ->
+                  reader
+                      .stages()
+                      .readEach(
+                          parts,
+                          (at, some) -> new ListPieces(at, some, withTreeLinks),
+                          ListedMembers::runs))
+          .thenAccept(listed -> replace(pieces, listed));
+    }
+
+    CompletableFuture<Void> listBaseGroups() {
+      return Futures.all(baseGroups.stream().map(this::listBaseGroup).toList())
+          .thenAccept(listed -> replace(baseGroups, listed));
+    }
+
+    List<GroupMemberRange> replaceIn(List<GroupMemberRange> memberRanges) {
+      var replaced = new ArrayList<GroupMemberRange>();
+      for (var rest = new ArrayDeque<>(memberRanges); !rest.isEmpty(); ) {
+        GroupMemberRange range = rest.pop();
+        List<GroupMemberRange> parts =
+            range instanceof GroupMemberRange.Single ? null : replacements.get(range);
+        if (parts == null) {
+          replaced.add(range);
+        } else {
+          parts.reversed().forEach(rest::push);
+        }
+      }
+      return replaced;
+    }
+
+    /**
+     * A stage's list ends with the root's block, which is the set as the stage inherited it. So the
+     * sizes alone say how far back the page reaches.
+     */
+    private void unwind(Inherited set, SequencedCollection<Run> history) {
+      ForestLayout layout = reader.stages().layout();
+      if (history.isEmpty() && layout.hasEras()) {
+        substitute(set, new WholeSet(set.label(), false, 0, set.size()), wantedOf(set));
+        return;
+      }
+      checkState(
+          !history.isEmpty() && history.getFirst().size() == set.size(),
+          "no earlier stage made an inherited set");
+      int before = set.before();
+      for (Run run : history) {
+        long room = wantedOf(set) - (set.size() - run.size());
+        if (room <= 0) {
+          return;
+        }
+        substitute(
+            new Inherited(set.label(), run.size(), before),
+            layout.isBase(run.stage()) ? new WholeSet(set.label(), true, 0, run.size()) : run,
+            room);
+        before = run.stage();
+      }
+    }
+
+    private CompletableFuture<List<GroupMemberRange>> listBaseGroup(WholeSet set) {
+      long count = wantedOf(set);
+      return reader
+          .base()
+          .members(set.label(), set.skipped() + set.size(), set.skipped(), (int) count)
+          .thenApply(
+              found -> {
+                var listed = new ArrayList<>(found);
+                listed.removeIf(
+                    range -> !withTreeLinks && range instanceof GroupMemberRange.TreeLink);
+                if (count < set.size()) {
+                  listed.add(
+                      new WholeSet(set.label(), true, set.skipped() + count, set.size() - count));
+                }
+                return listed;
+              });
+    }
+
+    private void substitute(Inherited set, GroupMemberRange same, long room) {
+      replacements.put(set, List.of(same));
+      add(same, room);
+    }
+
+    private long wantedOf(GroupMemberRange range) {
+      return requireNonNull(wanted.get(range));
+    }
+
+    private void replace(List<? extends GroupMemberRange> old, List<List<GroupMemberRange>> parts) {
+      for (int i = 0; i < old.size(); i++) {
+        replacements.put(old.get(i), parts.get(i));
+      }
+    }
   }
 }

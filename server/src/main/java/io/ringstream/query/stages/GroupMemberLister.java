@@ -19,7 +19,8 @@ import java.util.concurrent.CompletableFuture;
  * and some are sets, which earlier stages list in turn.
  *
  * <p>Every join put two lists end to end, so between each member and the next lies one tree link.
- * With those links, the same expansion lists the spanning tree.
+ * In a growth or a piece, each name has the link to its parent. With those links, the same
+ * expansion lists the spanning tree.
  */
 final class GroupMemberLister {
   private final StageAndShardReader queryContext;
@@ -44,8 +45,7 @@ final class GroupMemberLister {
           new Answer.Tree(
               at.watermark(), at.stale(), at.mutes(), null, 0, List.of(), List.of(), null));
     }
-    List<GroupMemberRange> all =
-        List.of(new GroupMemberRange.Run(seen.stage(), seen.first(), seen.size()));
+    List<GroupMemberRange> all = List.of(GroupMemberExpansion.groupOf(seen, queryContext.stages()));
     return page(new GroupMemberCursor(ListingSnapshot.of(at), seen.id(), seen.size(), all));
   }
 
@@ -62,17 +62,18 @@ final class GroupMemberLister {
   }
 
   private CompletableFuture<Answer.Tree> page(GroupMemberCursor cursor) {
-    return new GroupMemberExpansion(queryContext.stages(), limit, withTreeLinks)
+    return new GroupMemberExpansion(queryContext, limit, withTreeLinks)
         .expand(cursor.rest())
         .thenCompose(
             memberRanges -> {
-              List<GroupMemberRange> listed =
+              List<GroupMemberRange.Single> listed =
                   memberRanges.stream()
-                      .takeWhile(memberRange -> !(memberRange instanceof GroupMemberRange.Run))
+                      .takeWhile(GroupMemberRange.Single.class::isInstance)
+                      .map(GroupMemberRange.Single.class::cast)
                       .toList();
               GroupMemberCursor after =
                   cursor.withRest(memberRanges.subList(listed.size(), memberRanges.size()));
-              List<Long> addresses = listed.stream().map(GroupMemberLister::address).toList();
+              List<Long> addresses = listed.stream().map(GroupMemberRange.Single::address).toList();
               return (withTreeLinks
                       ? queryContext.links(addresses, cursor.listingSnapshot().watermark())
                       : queryContext.bareLinks(addresses))
@@ -80,14 +81,8 @@ final class GroupMemberLister {
             });
   }
 
-  private static long address(GroupMemberRange listed) {
-    return listed instanceof GroupMemberRange.TreeLink treeLink
-        ? treeLink.address()
-        : ((GroupMemberRange.Entity) listed).address();
-  }
-
   private Answer.Tree answer(
-      List<GroupMemberRange> listed, List<Link> fetched, GroupMemberCursor after) {
+      List<GroupMemberRange.Single> listed, List<Link> fetched, GroupMemberCursor after) {
     var members = new ArrayList<String>();
     var links = new ArrayList<Link>();
     for (int i = 0; i < listed.size(); i++) {

@@ -64,7 +64,10 @@ final class JoiningStageFinder {
   }
 
   /** Advances the chain whose next step comes first, until both have the same label. */
-  Join join(Label a, Label b) {
+  Optional<Join> join(Label a, Label b) {
+    if (a.equals(b)) {
+      return Optional.empty();
+    }
     Label from = a;
     Label to = b;
     while (true) {
@@ -85,7 +88,7 @@ final class JoiningStageFinder {
         toBlock = toStep.block();
       }
       if (from.equals(to)) {
-        return new Join(stage, fromBlock, toBlock);
+        return Optional.of(new Join(stage, fromBlock, toBlock));
       }
     }
   }

@@ -6,11 +6,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.ringstream.api.Answer;
 import io.ringstream.api.Refusal;
 import io.ringstream.forest.GroupSizeHistogram;
-import io.ringstream.forest.StageSetPage;
-import io.ringstream.forest.StageSetScanner;
 import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcRequest.Done;
 import io.ringstream.query.stages.GroupListingScan.Found;
+import io.ringstream.query.stages.GroupListingScan.Page;
 import io.ringstream.ring.protocol.RingMessages.ReadView;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -67,8 +66,8 @@ final class LargestGroupsQuery {
     return nextStage < 0 ? completedFuture(Done.DONE) : search(nextStage--, 0);
   }
 
-  private CompletableFuture<Done> search(int stage, int fromBlock) {
-    if (fromBlock == StageSetPage.END) {
+  private CompletableFuture<Done> search(int stage, long from) {
+    if (from == Page.END) {
       stagesLeft--;
       return takeStage();
     }
@@ -76,23 +75,17 @@ final class LargestGroupsQuery {
       return completedFuture(Done.DONE);
     }
     return groupScan
-        .groups(
-            stage,
-            new StageSetScanner.Search(
-                fromBlock, minSize(), maxSize(), GroupListingScan.MAX_CANDIDATES))
+        .groups(stage, from, minSize(), maxSize(), GroupListingScan.MAX_CANDIDATES)
         .thenCompose(
-            groups -> {
-              keepBest(groups);
-              return search(stage, groups.reached());
+            page -> {
+              keepBest(page.groups());
+              return search(stage, page.next());
             });
   }
 
-  private void keepBest(StageSetPage groups) {
-    Stream<Found> more =
-        IntStream.range(0, groups.count())
-            .mapToObj(i -> new Found(groups.label(i), groups.sizes()[i]));
+  private void keepBest(List<Found> groups) {
     best =
-        Stream.concat(best.stream(), more)
+        Stream.concat(best.stream(), groups.stream())
             .sorted(comparingLong(Found::size).reversed())
             .limit(wanted)
             .toList();

@@ -7,17 +7,15 @@ import io.ringstream.api.Answer;
 import io.ringstream.api.Link;
 import io.ringstream.forest.EntityLookup;
 import io.ringstream.forest.MemberAndPathReader;
-import io.ringstream.model.Label;
 import io.ringstream.model.NameHasher;
-import io.ringstream.platform.rpc.Futures;
-import io.ringstream.ring.protocol.RingMessages.FindPath;
-import io.ringstream.ring.protocol.RingMessages.FoundPath;
+import io.ringstream.query.base.BaseReader;
 import io.ringstream.ring.protocol.RingMessages.ReadView;
+import io.ringstream.ring.protocol.StageReadMessages.FindPath;
+import io.ringstream.ring.protocol.StageReadMessages.FoundPath;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /**
  * Finds the chain of tree links between two entities. The stage that first joined them knows the
@@ -25,6 +23,12 @@ import java.util.stream.Stream;
  * the next leave from another; each such gap is a smaller question, for an earlier stage.
  */
 final class PathFinder {
+  /** A path that has taken this many rounds is likely to take one for each stage. */
+  private static final int ROUNDS_BEFORE_WHOLE_TREE = 8;
+
+  /** Reading this many members of a tree takes about as long as a round. */
+  private static final int MEMBERS_PER_ROUND = 256;
+
   private final StageAndShardReader queryContext;
   private final int limit;
 
@@ -33,6 +37,9 @@ final class PathFinder {
   private record Gap(String from, String to) implements Leg {}
 
   private record Found(Link link) implements Leg {}
+
+  /** What stays the same through all rounds. */
+  private record Search(Gap whole, EntityLookup group, HopFinder hopFinder) {}
 
   PathFinder(StageAndShardReader queryContext, int limit) {
     this.queryContext = queryContext;
@@ -65,46 +72,56 @@ final class PathFinder {
    * be the builder, of which only the entity lookups tell how it stood at the watermark.
    */
   private CompletableFuture<List<Leg>> start(Gap whole, EntityLookup a, EntityLookup b) {
-    int sealed = a.block() == EntityLookup.NONE ? a.stage() + 1 : a.stage();
-    var joins = new JoiningStageFinder(queryContext.stages(), sealed);
-    if (a.block() == b.block()) {
-      return bridge(List.of(whole), joins);
+    boolean isRetired = a.block() == EntityLookup.NONE || b.block() == EntityLookup.NONE;
+    int sealed = isRetired ? a.stage() + 1 : a.stage();
+    var search = new Search(whole, a, new HopFinder(queryContext, sealed));
+    if (isRetired || a.block() == b.block()) {
+      return bridge(List.of(whole), search, 0);
     }
-    return walk(new JoiningStageFinder.Join(a.stage(), a.block(), b.block()), limit)
-        .thenCompose(hops -> splice(List.of(whole), List.of(hops)))
-        .thenCompose(legs -> bridge(legs, joins));
+    return queryContext
+        .stages()
+        .readEach(
+            List.of(new FindPath.Part(a.stage(), a.block(), b.block(), limit)),
+            FindPath::new,
+            FoundPath::hops)
+        .thenCompose(hops -> splice(List.of(whole), hops))
+        .thenCompose(legs -> bridge(legs, search, 1));
   }
 
   /** Bridges the gaps among the first {@code limit} legs, round by round, until none is left. */
-  private CompletableFuture<List<Leg>> bridge(List<Leg> legs, JoiningStageFinder joins) {
+  private CompletableFuture<List<Leg>> bridge(List<Leg> legs, Search search, int round) {
     var fingerprints = new NameHasher(queryContext.metadata().key());
-    List<Label> ends =
-        legs.stream()
-            .limit(limit)
-            .flatMap(
-                leg -> leg instanceof Gap gap ? Stream.of(gap.from(), gap.to()) : Stream.empty())
-            .map(fingerprints::of)
-            .toList();
-    if (ends.isEmpty()) {
+    var gaps = new ArrayList<BaseReader.Gap>();
+    for (int i = 0; i < Math.min(limit, legs.size()); i++) {
+      if (legs.get(i) instanceof Gap gap) {
+        int maxHops = Math.min(limit - i, share(gaps.size()));
+        gaps.add(
+            new BaseReader.Gap(fingerprints.of(gap.from()), fingerprints.of(gap.to()), maxHops));
+      }
+    }
+    if (gaps.isEmpty()) {
       return completedFuture(legs);
     }
-    return joins
-        .load(ends)
-        .thenCompose(
-            _ -> {
-              var walks = new ArrayList<CompletableFuture<List<MemberAndPathReader.Hop>>>();
-              for (int i = 0; i < Math.min(limit, legs.size()); i++) {
-                if (legs.get(i) instanceof Gap) {
-                  int gap = walks.size();
-                  JoiningStageFinder.Join join =
-                      joins.join(ends.get(2 * gap), ends.get(2 * gap + 1));
-                  walks.add(walk(join, Math.min(limit - i, share(gap))));
-                }
-              }
-              return Futures.all(walks);
-            })
+    long size = search.group().size();
+    if (size <= WholeTreePath.MAX_GROUP_SIZE
+        && round >= ROUNDS_BEFORE_WHOLE_TREE + size / MEMBERS_PER_ROUND) {
+      return readWholeTree(search);
+    }
+    return search
+        .hopFinder()
+        .split(gaps)
         .thenCompose(hops -> splice(legs, hops))
-        .thenCompose(longer -> bridge(longer, joins));
+        .thenCompose(longer -> bridge(longer, search, round + 1));
+  }
+
+  private CompletableFuture<List<Leg>> readWholeTree(Search search) {
+    return new WholeTreePath(queryContext, search.group())
+        .find(search.whole().from(), search.whole().to())
+        .thenCompose(
+            path ->
+                queryContext.links(
+                    path.stream().limit(limit + 1L).toList(), queryContext.readView().watermark()))
+        .thenApply(links -> links.stream().<Leg>map(Found::new).toList());
   }
 
   /**
@@ -114,14 +131,6 @@ final class PathFinder {
    */
   private static int share(int gapsBefore) {
     return Math.ceilDiv(MAX_CHAIN, gapsBefore + 1);
-  }
-
-  private CompletableFuture<List<MemberAndPathReader.Hop>> walk(
-      JoiningStageFinder.Join join, int maxHops) {
-    return queryContext
-        .stages()
-        .read(join.stage(), stage -> new FindPath(stage, join.from(), join.to(), maxHops))
-        .thenApply(FoundPath::hops);
   }
 
   /** Every leg is at least one link, so whatever lands beyond the limit need not be looked at. */

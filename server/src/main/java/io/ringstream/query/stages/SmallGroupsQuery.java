@@ -5,10 +5,9 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Refusal;
 import io.ringstream.forest.GroupSizeHistogram;
-import io.ringstream.forest.StageSetPage;
-import io.ringstream.forest.StageSetScanner;
 import io.ringstream.model.CursorSigner;
 import io.ringstream.query.stages.GroupListingScan.Found;
+import io.ringstream.query.stages.GroupListingScan.Page;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +28,7 @@ final class SmallGroupsQuery {
    * Where the listing goes on.
    *
    * <pre>
-   * snapshot | stage i32 | block i32 | left i64 | builder i32 | its blocks i32 | its joins i32
+   * snapshot | stage i32 | place in it i64 | left i64 | builder i32 | its blocks i32 | its joins i32
    * | its zones of pieces i32 | its changes i64
    * </pre>
    *
@@ -38,7 +37,7 @@ final class SmallGroupsQuery {
   private record Place(
       ListingSnapshot listingSnapshot,
       int stage,
-      int block,
+      long from,
       long left,
       int builder,
       GroupSizeHistogram.SnapshotPoint moment) {
@@ -46,15 +45,15 @@ final class SmallGroupsQuery {
       return stage < 0 || left == 0;
     }
 
-    Place at(int nextBlock, int listed) {
-      return nextBlock == StageSetPage.END
+    Place at(long next, int listed) {
+      return next == Page.END
           ? new Place(listingSnapshot, stage - 1, 0, left - listed, builder, moment)
-          : new Place(listingSnapshot, stage, nextBlock, left - listed, builder, moment);
+          : new Place(listingSnapshot, stage, next, left - listed, builder, moment);
     }
 
     byte[] encode() {
-      var out = ByteBuffer.allocate(ListingSnapshot.BYTES + 40);
-      listingSnapshot.write(out).putInt(stage).putInt(block).putLong(left).putInt(builder);
+      var out = ByteBuffer.allocate(ListingSnapshot.BYTES + 44);
+      listingSnapshot.write(out).putInt(stage).putLong(from).putLong(left).putInt(builder);
       out.putInt(moment.blocks()).putInt(moment.joins()).putInt(moment.pieceZones());
       return out.putLong(moment.changes()).array();
     }
@@ -63,7 +62,7 @@ final class SmallGroupsQuery {
       return new Place(
           ListingSnapshot.read(in),
           in.getInt(),
-          in.getInt(),
+          in.getLong(),
           in.getLong(),
           in.getInt(),
           new GroupSizeHistogram.SnapshotPoint(
@@ -111,7 +110,7 @@ final class SmallGroupsQuery {
       return answer(groupScan, place);
     }
     return groupScan
-        .groups(place.stage(), new StageSetScanner.Search(place.block(), 1, maxSize, candidates))
+        .groups(place.stage(), place.from(), 1, maxSize, candidates)
         .thenCompose(
             groups -> {
               Place after = take(groups, place);
@@ -121,12 +120,11 @@ final class SmallGroupsQuery {
             });
   }
 
-  private Place take(StageSetPage groups, Place place) {
-    int taken = Math.min(groups.count(), limit - page.size());
-    for (int i = 0; i < taken; i++) {
-      page.add(new Found(groups.label(i), groups.sizes()[i]));
-    }
-    return place.at(taken < groups.count() ? groups.roots()[taken] : groups.reached(), taken);
+  private Place take(Page found, Place place) {
+    List<Found> groups = found.groups();
+    int taken = Math.min(groups.size(), limit - page.size());
+    page.addAll(groups.subList(0, taken));
+    return place.at(taken < groups.size() ? groups.get(taken).place() : found.next(), taken);
   }
 
   private CompletableFuture<Answer.Groups> answer(GroupListingScan groupScan, Place after) {

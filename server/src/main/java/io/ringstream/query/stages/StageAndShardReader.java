@@ -12,6 +12,7 @@ import io.ringstream.model.LinkAddress;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcRequest;
+import io.ringstream.query.base.BaseReader;
 import io.ringstream.ring.protocol.RingMessages.ReadView;
 import io.ringstream.service.ReplyMemory;
 import io.ringstream.shard.protocol.ShardMessages.Fetch;
@@ -26,6 +27,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 
 /** Gives one answer access to the stages and shards that hold its members and links. */
 record StageAndShardReader(
@@ -66,6 +68,24 @@ record StageAndShardReader(
                 link.time(),
                 "",
                 List.of()));
+  }
+
+  BaseReader base() {
+    return stages.base(this::bareLinks);
+  }
+
+  /** The names at those ends of links, in the same order. */
+  CompletableFuture<List<String>> names(List<Long> addresses) {
+    return bareLinks(addresses)
+        .thenApply(
+            links ->
+                IntStream.range(0, links.size())
+                    .mapToObj(
+                        i ->
+                            LinkAddress.isDst(addresses.get(i))
+                                ? links.get(i).dst()
+                                : links.get(i).src())
+                    .toList());
   }
 
   private CompletableFuture<List<Link>> fetchAll(

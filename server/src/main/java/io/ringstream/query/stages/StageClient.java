@@ -1,21 +1,45 @@
 package io.ringstream.query.stages;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import io.ringstream.api.Link;
 import io.ringstream.directory.DirectoryMessages.LookedUp;
 import io.ringstream.directory.LabelLookupClient;
 import io.ringstream.forest.LabelLookupResults;
+import io.ringstream.forest.NameLookupResults;
+import io.ringstream.forest.NameRecord;
 import io.ringstream.forest.StageLookupRange;
+import io.ringstream.forest.file.ForestLayout;
+import io.ringstream.home.HomeClient;
+import io.ringstream.metadata.DirectoryAssignment;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.RingEpochId;
+import io.ringstream.model.Label;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
+import io.ringstream.query.base.BaseReader;
+import io.ringstream.query.base.DirectoryBaseSource;
 import io.ringstream.ring.protocol.RingMessages.LookUpInStage;
 import io.ringstream.ring.protocol.RingMessages.StageRef;
+import io.ringstream.ring.protocol.StageReadMessages.InStage;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -27,6 +51,9 @@ public record StageClient(LoopRpc endpoint, MetadataCache metadataCache, RingEpo
 
   /** A replica that is silent leaves time to ask another. */
   private static final long REPLICA_TIMEOUT_MILLIS = 1_500;
+
+  /** Bounds the files that one request opens. */
+  private static final int STAGES_PER_REQUEST = 64;
 
   <R> CompletableFuture<R> read(int stage, Function<StageRef, RpcRequest<R>> request) {
     ForestGeneration generation = generation();
@@ -40,11 +67,60 @@ public record StageClient(LoopRpc endpoint, MetadataCache metadataCache, RingEpo
         REPLICA_TIMEOUT_MILLIS);
   }
 
+  /** Reads parts of any stages at once, in few requests, and returns a result for each part. */
+  <P extends InStage, R, T> CompletableFuture<List<T>> readEach(
+      List<P> parts,
+      BiFunction<StageRef, List<P>, RpcRequest<R>> request,
+      Function<R, List<T>> results) {
+    Map<Integer, List<P>> byStage =
+        parts.stream().collect(groupingBy(InStage::stage, TreeMap::new, toList()));
+    var found = new IdentityHashMap<P, T>();
+    var reads = new ArrayList<CompletableFuture<Void>>();
+    for (List<Integer> stages : storedTogether(byStage.keySet())) {
+      List<P> some =
+          stages.stream().flatMap(stage -> requireNonNull(byStage.get(stage)).stream()).toList();
+      reads.add(
+          read(stages.getFirst(), at -> request.apply(at, some))
+              .thenApply(results)
+              .thenAccept(all -> Streams.forEachPair(some.stream(), all.stream(), found::put)));
+    }
+    return Futures.all(reads)
+        .thenApply(_ -> parts.stream().map(part -> requireNonNull(found.get(part))).toList());
+  }
+
+  BaseReader base(Function<List<Long>, CompletableFuture<List<Link>>> links) {
+    return new BaseReader(new DirectoryBaseSource(directory(), generation(), links));
+  }
+
+  public ForestLayout layout() {
+    return generation().directory().layout();
+  }
+
+  /** The records of names that the answer's graph has. Without eras, they must be in the base. */
+  CompletableFuture<List<NameRecord>> names(List<Label> fingerprints) {
+    return lookUpNames(Label.flatten(fingerprints), 0)
+        .thenApply(
+            found -> {
+              checkState(found.foundCount() == fingerprints.size(), "a member has no record");
+              return IntStream.range(0, fingerprints.size())
+                  .mapToObj(i -> found.record(i, fingerprints.get(i)))
+                  .toList();
+            });
+  }
+
+  /** Which of some names the forest has met in those stages. It may tell of other stages too. */
+  public CompletableFuture<IntPredicate> hasMet(long[] fingerprints, int fromStage, int toStage) {
+    return layout().hasEras()
+        ? lookUpNames(fingerprints, fromStage).thenApply(found -> found::isFound)
+        : lookUp(fingerprints, StageLookupRange.newestIn(fromStage, toStage))
+            .thenApply(found -> found::isFound);
+  }
+
   /**
    * Looks labels up in a range of stages, on disk and in memory at once. What a builder says of a
    * label's set may be newer than the answer's watermark; the label's block never changes.
    */
-  public CompletableFuture<LabelLookupResults> lookUp(long[] labels, StageLookupRange range) {
+  CompletableFuture<LabelLookupResults> lookUp(long[] labels, StageLookupRange range) {
     ForestGeneration generation = generation();
     int retired = generation.directory().retired();
     List<CompletableFuture<LookedUp>> inMemory =
@@ -60,6 +136,28 @@ public record StageClient(LoopRpc endpoint, MetadataCache metadataCache, RingEpo
               replies.forEach(reply -> found.merge(reply.entries(), places, range));
               return found;
             });
+  }
+
+  private CompletableFuture<NameLookupResults> lookUpNames(long[] fingerprints, int fromEra) {
+    return layout().hasEras()
+        ? new HomeClient(endpoint).lookUpNames(generation(), fingerprints, fromEra)
+        : directory().lookUpNames(ringEpoch.generation(), fingerprints, layout().firstLiveStage());
+  }
+
+  /** A stage in memory is by itself, and the retired stages of a partition are together. */
+  private List<List<Integer>> storedTogether(Set<Integer> stages) {
+    DirectoryAssignment directory = generation().directory();
+    return stages.stream()
+        .collect(
+            groupingBy(
+                stage ->
+                    stage < directory.retired() ? ~directory.partitioning().ofStage(stage) : stage,
+                TreeMap::new,
+                toList()))
+        .values()
+        .stream()
+        .flatMap(together -> Lists.partition(together, STAGES_PER_REQUEST).stream())
+        .toList();
   }
 
   private <R> CompletableFuture<R> readInMemory(

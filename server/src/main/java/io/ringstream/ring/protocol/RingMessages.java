@@ -1,13 +1,10 @@
 package io.ringstream.ring.protocol;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.ringstream.api.Freshness;
 import io.ringstream.directory.DirectoryMessages.LookedUp;
 import io.ringstream.forest.EntityLookup;
-import io.ringstream.forest.GroupMemberRange;
 import io.ringstream.forest.GroupSizeHistogram;
-import io.ringstream.forest.MemberAndPathReader;
 import io.ringstream.forest.StageSetPage;
 import io.ringstream.forest.StageSetScanner;
 import io.ringstream.forest.StageStats;
@@ -158,22 +155,6 @@ public final class RingMessages {
 
   /** A stage, which is read from a replica's disk if it is retired, and else from its host. */
   public record StageRef(RingEpochId ringEpoch, int index, boolean retired) {}
-
-  /** See {@link MemberAndPathReader#listMembers}. */
-  public record ListMembers(
-      StageRef stage, List<Part> runs, @JsonProperty("withSeams") boolean withTreeLinks)
-      implements RpcRequest<ListedMembers> {
-    /** A run, and how many of its members are wanted. */
-    public record Part(GroupMemberRange.Run run, long limit) {}
-  }
-
-  public record ListedMembers(List<List<GroupMemberRange>> runs) {}
-
-  /** See {@link MemberAndPathReader#path}. */
-  public record FindPath(StageRef stage, int from, int to, int limit)
-      implements RpcRequest<FoundPath> {}
-
-  public record FoundPath(List<MemberAndPathReader.Hop> hops) {}
 
   /** See {@link StageSetScanner#find}. Without a snapshot point, it asks about a sealed stage. */
   public record FindSets(

@@ -2,30 +2,53 @@ package io.ringstream.query.stages;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.KnownBug;
+import io.ringstream.api.Answer;
 import io.ringstream.api.Link;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ManyStagesTest {
-  @Test
-  @ExpectedToFail(
-      value = "Members, trees and paths visit the stages that they cross one after another",
-      withExceptions = KnownBug.class)
-  void aPageOfAGroupThatGrewInEveryStageTakesFewerVisitsThanThereAreStages() throws IOException {
-    List<Link> star =
-        IntStream.range(0, 200)
-            .mapToObj(i -> new Link("hub", "e" + i, Instant.EPOCH, "", List.of()))
-            .toList();
-    try (var ring = new TinyRing(2, star, List.of())) {
-      ring.await(
-          new GroupMemberLister(ring.queryContext(), "hub", 1_000, false).first(ring.sight("hub")));
+  @ParameterizedTest
+  @EnumSource(names = {"STAGED", "ERAS"})
+  void aPageOfAGroupThatGrewInEveryStageTakesFewerVisitsThanThereAreStages(TinyRing.Kind kind)
+      throws IOException {
+    try (var ring = new TinyRing(kind, 2, links(_ -> "hub"), List.of())) {
+      ring.retireUpTo(ring.stages() - 3);
+      Answer.Tree page =
+          ring.await(
+              new GroupMemberLister(ring.queryContext(), "hub", 1_000, false)
+                  .first(ring.sight("hub")));
 
-      KnownBug.showsIn(() -> assertThat(ring.visits).isLessThan(ring.stages()));
+      assertThat(page.members()).hasSize(201);
+      assertThat(ring.visits).isLessThan(ring.stages());
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STAGED", "ERAS"})
+  void aPathAlongAChainThatGrewInEveryStageTakesFewerVisitsThanThereAreStages(TinyRing.Kind kind)
+      throws IOException {
+    List<Link> chain = links(i -> "e" + (i - 1));
+    try (var ring = new TinyRing(kind, 2, chain, List.of())) {
+      ring.retireUpTo(ring.stages() - 3);
+      Answer.Chain path =
+          ring.await(
+              new PathFinder(ring.queryContext(), 1_000)
+                  .find("e-1", "e199", List.of(ring.sight("e-1"), ring.sight("e199"))));
+
+      assertThat(path.links()).isEqualTo(chain);
+      assertThat(ring.visits).isLessThan(ring.stages());
+    }
+  }
+
+  private static List<Link> links(IntFunction<String> src) {
+    return IntStream.range(0, 200)
+        .mapToObj(i -> new Link(src.apply(i), "e" + i, Instant.EPOCH, "", List.of()))
+        .toList();
   }
 }

@@ -12,8 +12,10 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Link;
 import io.ringstream.api.Refusal;
+import io.ringstream.forest.EntityLookup;
 import io.ringstream.forest.GroupSizeHistogram;
 import io.ringstream.model.LinkAddress;
+import io.ringstream.model.NameHasher;
 import io.ringstream.service.ReplyMemory;
 import java.io.IOException;
 import java.time.Instant;
@@ -22,6 +24,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -38,11 +41,11 @@ import net.jqwik.api.RandomDistribution;
 import net.jqwik.api.constraints.IntRange;
 
 /** Holds the questions that visit stages to a naive model, while the ring goes on building. */
-@PropertyDefaults(tries = 100)
+@PropertyDefaults(tries = 200)
 class ShapeTest {
-  record Story(int capacity, List<Link> before, List<Link> meanwhile) {
+  record Story(TinyRing.Kind kind, int capacity, List<Link> before, List<Link> meanwhile) {
     TinyRing ring() {
-      return new TinyRing(capacity, before, meanwhile);
+      return new TinyRing(kind, capacity, before, meanwhile);
     }
   }
 
@@ -54,6 +57,7 @@ class ShapeTest {
               Arbitrary<Integer> name = Arbitraries.randomValue(random -> random.nextInt(names));
               Arbitrary<Link> link = Combinators.combine(name, name).as(ShapeTest::link);
               return Combinators.combine(
+                      Arbitraries.of(TinyRing.Kind.class),
                       Arbitraries.of(2, 5, 16, 70, 500),
                       link.list()
                           .ofMinSize(1)
@@ -147,6 +151,7 @@ class ShapeTest {
       Answer.Tree page = ring.await(pages.first(ring.sight(entity)));
       for (; page.next() != null; page = ring.await(pages.next(page.next(), Freshness.FRESH))) {
         assertThat(page.members()).hasSize(limit);
+        assertThat(page.group()).isEqualTo(idOf(groups(story.before()).get(entity)));
         members.addAll(page.members());
         links.addAll(page.links());
       }
@@ -160,8 +165,35 @@ class ShapeTest {
     assertThat(groups(links).getOrDefault(entity, Set.of(entity))).isEqualTo(group);
   }
 
+  @Property
+  void aPathIsTheStartOfAChainOfStoredLinksThatVisitsNoEntityTwice(
+      @ForAll("stories") Story story, @ForAll Random random) throws IOException {
+    String from = story.before().get(random.nextInt(story.before().size())).src();
+    List<String> group = groups(story.before()).get(from).stream().sorted().toList();
+    String to = group.get(random.nextInt(group.size()));
+    try (TinyRing ring = story.ring()) {
+      List<EntityLookup> seen = List.of(ring.sight(from), ring.sight(to));
+      List<Link> links =
+          ring.await(new PathFinder(ring.queryContext(), 1_000).find(from, to, seen)).links();
+      int limit = 1 + random.nextInt(links.size() + 1);
+      Answer.Chain start =
+          ring.await(new PathFinder(ring.queryContext(), limit).find(from, to, seen));
+
+      var visited = new ArrayList<>(List.of(from));
+      for (Link link : links) {
+        assertThat(visited.getLast()).isIn(link.src(), link.dst());
+        visited.add(link.src().equals(visited.getLast()) ? link.dst() : link.src());
+      }
+      assertThat(visited).endsWith(to).doesNotHaveDuplicates();
+      assertThat(links).isSubsetOf(story.before());
+      assertThat(start.links()).isEqualTo(links.stream().limit(limit).toList());
+      assertThat(start.truncated()).isEqualTo(limit < links.size());
+    }
+  }
+
   @Property(tries = 30)
   void aPathFollowsAChainHoweverThatGrew(
+      @ForAll TinyRing.Kind kind,
       @ForAll boolean atOneEnd,
       @ForAll boolean inOneStage,
       @ForAll boolean backwards,
@@ -171,7 +203,7 @@ class ShapeTest {
     List<Link> sent =
         IntStream.range(0, 600).mapToObj(i -> chain.get(atOneEnd ? i : i * 373 % 600)).toList();
     List<String> ends = backwards ? List.of("e600", "e0") : List.of("e0", "e600");
-    try (var ring = new TinyRing(inOneStage ? 1_000 : 200, sent, List.of())) {
+    try (var ring = new TinyRing(kind, inOneStage ? 1_000 : 200, sent, List.of())) {
       Answer.Chain path =
           ring.await(
               new PathFinder(ring.queryContext(), limit)
@@ -285,7 +317,12 @@ class ShapeTest {
     Map<String, Set<String>> groups = groups(story.before());
     assertThat(listed.stream().map(group -> groups.get(group.member()))).doesNotHaveDuplicates();
     listed.forEach(group -> assertThat(groups.get(group.member())).hasSize((int) group.size()));
+    listed.forEach(group -> assertThat(group.group()).isEqualTo(idOf(groups.get(group.member()))));
     return listed.stream().map(Answer.Listed::size).toList();
+  }
+
+  private static String idOf(Set<String> members) {
+    return TinyHomes.smallestOf(members.stream().map(new NameHasher(TinyRing.KEY)::of)).text();
   }
 
   private static List<Long> sizes(Story story) {

@@ -2,6 +2,7 @@ package io.ringstream.query.stages;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import com.google.common.jimfs.Jimfs;
 import io.ringstream.api.Link;
 import io.ringstream.directory.DirectoryMessages.LookUp;
@@ -9,24 +10,37 @@ import io.ringstream.directory.DirectoryMessages.LookedUp;
 import io.ringstream.forest.BloomFilterCache;
 import io.ringstream.forest.Bundle;
 import io.ringstream.forest.BundleBuilder;
+import io.ringstream.forest.BundleLabelResolver;
 import io.ringstream.forest.DirectoryPartitioner;
 import io.ringstream.forest.DirectoryRun;
 import io.ringstream.forest.EntityLookup;
 import io.ringstream.forest.ForestTotals;
 import io.ringstream.forest.GroupSizeHistogram;
+import io.ringstream.forest.LabelCache;
 import io.ringstream.forest.LabelLookupResults;
 import io.ringstream.forest.MemberAndPathReader;
+import io.ringstream.forest.NameLookupResults;
+import io.ringstream.forest.NameRecord;
+import io.ringstream.forest.NameRun;
 import io.ringstream.forest.RetiredStageFile;
 import io.ringstream.forest.SealedStageWriter;
 import io.ringstream.forest.Stage;
 import io.ringstream.forest.StageLookupRange;
 import io.ringstream.forest.StageSetScanner;
 import io.ringstream.forest.StageStats;
+import io.ringstream.forest.bulk.BuildSpec;
+import io.ringstream.forest.bulk.HashedChunk;
+import io.ringstream.forest.bulk.LocalBuild;
 import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.forest.file.PagedFile;
 import io.ringstream.forest.journal.StageJournal;
+import io.ringstream.home.HomeMessages.LookUpAtHome;
+import io.ringstream.home.HomeMessages.NameRecords;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
+import io.ringstream.metadata.ForestBase;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.HomeAssignment;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.MetadataUpdate;
 import io.ringstream.metadata.RingAssignment;
@@ -43,15 +57,17 @@ import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.platform.rpc.RpcRequest;
-import io.ringstream.ring.protocol.RingMessages.FindPath;
+import io.ringstream.query.base.BaseRequest;
+import io.ringstream.ring.StagePartReader;
 import io.ringstream.ring.protocol.RingMessages.FindSets;
-import io.ringstream.ring.protocol.RingMessages.FoundPath;
 import io.ringstream.ring.protocol.RingMessages.FoundSets;
-import io.ringstream.ring.protocol.RingMessages.ListMembers;
-import io.ringstream.ring.protocol.RingMessages.ListedMembers;
 import io.ringstream.ring.protocol.RingMessages.LookUpInStage;
 import io.ringstream.ring.protocol.RingMessages.ReadView;
 import io.ringstream.ring.protocol.RingMessages.StageRef;
+import io.ringstream.ring.protocol.StageReadMessages.FindPath;
+import io.ringstream.ring.protocol.StageReadMessages.FoundPath;
+import io.ringstream.ring.protocol.StageReadMessages.ListMembers;
+import io.ringstream.ring.protocol.StageReadMessages.ListPieces;
 import io.ringstream.service.ReplyMemory;
 import io.ringstream.shard.protocol.ShardMessages.Fetch;
 import io.ringstream.shard.protocol.ShardMessages.Fetched;
@@ -70,6 +86,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Real stages of a few blocks each, in one thread. One more link is built in before every visit to
@@ -81,14 +99,22 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
   /** A tagging gives every link a tag at the watermark after this one. */
   static final long WATERMARK = 7;
 
-  private static final Label KEY = new Label(1, 2);
+  static final Label KEY = new Label(1, 2);
   private static final DirectoryPartitioner PARTITIONING = new DirectoryPartitioner(2);
-  private static final int MAX_STAGES = 250;
+  private static final int MAX_STAGES = 2_500;
 
   private final FileSystem disk = Jimfs.newFileSystem();
   private final int capacity;
   private final Iterator<Link> later;
+  private final Kind kind;
+  private final TinyHomes homes = new TinyHomes(new NameHasher(KEY), this::throughRetired);
+  private final StagePartReader parts = new StagePartReader(this::withReader);
+  private final List<NameRun> baseNames = new ArrayList<>();
+  private ForestTotals baseTotals = ForestTotals.EMPTY;
+
+  /** With a base, the first stays empty. */
   private final List<Stage> stages = new ArrayList<>();
+
   private final List<Link> stored = new ArrayList<>();
   private final Deque<Runnable> tasks = new ArrayDeque<>();
   private final List<List<DirectoryRun>> runsByStage = new ArrayList<>();
@@ -100,11 +126,36 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
   long fetchedBytes;
   int visits;
 
+  /** A base has the first half of the links. */
+  enum Kind {
+    STAGED,
+    STAGED_OVER_BASE,
+    ERAS,
+    ERAS_OVER_BASE;
+
+    boolean hasBase() {
+      return this == STAGED_OVER_BASE || this == ERAS_OVER_BASE;
+    }
+
+    boolean hasEras() {
+      return this == ERAS || this == ERAS_OVER_BASE;
+    }
+  }
+
   TinyRing(int capacity, List<Link> now, List<Link> later) {
+    this(Kind.STAGED, capacity, now, later);
+  }
+
+  TinyRing(Kind kind, int capacity, List<Link> now, List<Link> later) {
+    this.kind = kind;
     this.capacity = capacity;
     this.later = later.iterator();
     open();
-    now.forEach(this::build);
+    if (kind.hasBase()) {
+      buildBase(now.subList(0, now.size() / 2));
+    }
+    Lists.partition(now.subList(stored.size(), now.size()), kind.hasEras() ? 1 + capacity / 3 : 1)
+        .forEach(this::build);
     sealedAtStart = stages.size() - 1;
     retireUpTo(Math.ceilDiv(sealedAtStart, 2));
   }
@@ -136,23 +187,33 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
   }
 
   GroupSizeHistogram histogram() {
-    List<StageStats> allStats = stages.stream().map(Stage::stats).toList();
-    return GroupSizeHistogram.of(ForestTotals.EMPTY.plus(allStats), stages.getLast().mark());
+    List<StageStats> allStats =
+        stages.stream().skip(baseTotals.stages()).map(Stage::stats).toList();
+    return GroupSizeHistogram.of(baseTotals.plus(allStats), stages.getLast().mark());
   }
 
   /** As the head would: through the directory, and then through the stages in memory. */
   EntityLookup sight(String entity) {
-    EntityLookup seen = EntityLookup.of(new NameHasher(KEY).of(entity));
-    LabelLookupResults found = lookUp(Label.flatten(List.of(seen.label())), retiredStages());
-    for (; found.isFound(0) && !found.isRoot(0); ) {
-      seen = EntityLookup.of(found.parent(0));
-      found = lookUp(Label.flatten(List.of(seen.label())), retiredStages());
-    }
-    seen = found.isFound(0) ? EntityLookup.ofRoot(seen.label(), found, 0) : seen;
+    Label name = new NameHasher(KEY).of(entity);
+    EntityLookup seen =
+        throughRetired(
+            kind.hasEras()
+                ? EntityLookup.ofFirstSet(homes.names.get(name).set())
+                : EntityLookup.of(name));
     for (Stage stage : stages.subList(runsByStage.size(), stages.size())) {
       seen = stage.pass(seen);
     }
     return seen;
+  }
+
+  private EntityLookup throughRetired(EntityLookup seen) {
+    LabelLookupResults found = lookUp(Label.flatten(List.of(seen.label())), retiredStages());
+    if (!found.isFound(0)) {
+      return seen;
+    }
+    return found.isRoot(0)
+        ? EntityLookup.ofRoot(seen.label(), found, 0)
+        : throughRetired(EntityLookup.of(found.parent(0)));
   }
 
   <T> T await(CompletableFuture<T> answer) {
@@ -166,7 +227,7 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
   @SuppressWarnings("unchecked")
   public <R> CompletableFuture<R> call(int node, RpcRequest<R> request, long timeoutMillis) {
     if (later.hasNext()) {
-      build(later.next());
+      build(List.of(later.next()));
     }
     visits++;
     if (runsByStage.size() < Math.min(sealedAtStart + 1, stages.size() - 1)) {
@@ -177,8 +238,15 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
 
   private Object reply(Object request) {
     return switch (request) {
-      case ListMembers ask -> withReader(ask.stage(), reader -> listMembers(reader, ask));
-      case FindPath ask -> withReader(ask.stage(), reader -> walk(reader, ask));
+      case ListMembers ask -> parts.listMembers(ask);
+      case ListPieces ask -> parts.listPieces(ask);
+      case FindPath ask -> walk(ask);
+      case LookUpAtHome ask -> new NameRecords(findNames(ask.fingerprints()).encode());
+      case BaseRequest<?> ask -> {
+        try (var file = new PagedFile(disk.getPath(ask.file().exportName()), ask.file())) {
+          yield ask.readFrom(file);
+        }
+      }
       case FindSets ask when ask.stage().retired() ->
           onDisk(ask.stage(), file -> new FoundSets(file.find(ask.search(), ask.moment())));
       case FindSets ask -> {
@@ -190,7 +258,8 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
       case LookUp ask -> {
         long[] labels = new long[ask.labels().length / Long.BYTES];
         ByteBuffer.wrap(ask.labels()).asLongBuffer().get(labels);
-        yield new LookedUp(lookUp(labels, ask.range()).encode());
+        yield new LookedUp(
+            ask.names() ? findNames(labels).encode() : lookUp(labels, ask.range()).encode());
       }
       case Fetch ask -> fetch(ask);
       default -> throw new AssertionError(request);
@@ -207,16 +276,20 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
     return new Fetched(links);
   }
 
-  private static ListedMembers listMembers(MemberAndPathReader reader, ListMembers ask) {
-    return new ListedMembers(
-        ask.runs().stream()
-            .map(part -> reader.listMembers(part.run(), part.limit(), ask.withTreeLinks()))
-            .toList());
+  private NameLookupResults findNames(long[] fingerprints) {
+    var found = new NameLookupResults(fingerprints.length / 2);
+    for (int i = 0; i < fingerprints.length / 2; i++) {
+      NameRecord name = homes.names.get(new Label(fingerprints[2 * i], fingerprints[2 * i + 1]));
+      Label set = name.set().label();
+      found.put(
+          i, name.era(), name.address(), name.depth(), set.high(), set.low(), name.set().size());
+    }
+    return found;
   }
 
-  private FoundPath walk(MemberAndPathReader reader, FindPath ask) {
-    var walked = new FoundPath(reader.path(ask.from(), ask.to(), ask.limit()));
-    hopsWalked += walked.hops().size();
+  private FoundPath walk(FindPath ask) {
+    FoundPath walked = parts.findPath(ask);
+    hopsWalked += walked.hops().stream().mapToInt(List::size).sum();
     return walked;
   }
 
@@ -240,19 +313,21 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
 
   private LabelLookupResults lookUp(long[] labels, StageLookupRange range) {
     var found = new LabelLookupResults(labels.length / 2);
-    for (List<DirectoryRun> runs : range.oldest() ? runsByStage : runsByStage.reversed()) {
-      for (DirectoryRun run : runs) {
-        int[] places =
-            IntStream.range(0, labels.length / 2)
-                .filter(i -> PARTITIONING.ofLabel(labels[2 * i + 1]) == run.id().partition())
-                .toArray();
-        run.lookUp(labels, places, range, found);
+    int[][] places = PARTITIONING.sortedPlaces(labels);
+    List<Integer> numbers = IntStream.range(range.from(), range.to()).boxed().toList();
+    for (int stage : range.oldest() ? numbers : numbers.reversed()) {
+      for (int partition = 0; partition < places.length; partition++) {
+        if (stage == 0 && kind.hasBase()) {
+          baseNames.get(partition).lookUpAsStage(labels, places[partition], found);
+        } else {
+          runsByStage.get(stage).get(partition).lookUp(labels, places[partition], range, found);
+        }
       }
     }
     return found;
   }
 
-  private void retireUpTo(int end) {
+  private void export(int end) {
     for (int stage = runsByStage.size(); stage < end; stage++) {
       try (SealedStageWriter export = stages.get(stage).export(1, PARTITIONING, disk.getPath(""))) {
         while (!export.step()) {}
@@ -264,13 +339,26 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
       }
       runsByStage.add(runs);
     }
+  }
+
+  void retireUpTo(int atLeast) {
+    export(atLeast);
+    int end = runsByStage.size();
+    var directory = new DirectoryAssignment(List.of(List.of(0), List.of(0)), 0, 0);
+    directory = kind.hasBase() ? directory.withBase(ForestBase.unbuilt(new long[1])) : directory;
+    directory = kind.hasEras() ? directory.withEras() : directory;
+    var hosts =
+        new HomeAssignment(
+            Collections.nCopies(2, new HomeAssignment.Host(0, 0)), List.of(), capacity);
     ClusterMetadata metadata = ClusterMetadata.founding(TestMetadata.members(1), KEY);
     var assignment = new StageAssignment(0, 0, List.of());
     ForestGeneration serving =
         metadata
             .serving()
-            .with(new RingAssignment(assignment, 0, Collections.nCopies(MAX_STAGES, assignment)))
-            .with(new DirectoryAssignment(List.of(List.of(0), List.of(0)), end, end));
+            .with(
+                new RingAssignment(assignment, 0, Collections.nCopies(MAX_STAGES, assignment))
+                    .with(hosts))
+            .with(directory.withSealed(end).withRetired(end, 0));
     metadataCache.adopt(MetadataUpdate.of(metadata.with(serving).withVersion(1 + end), 0));
   }
 
@@ -280,13 +368,72 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
     return link.withTags(tags);
   }
 
+  private void buildBase(List<Link> links) {
+    stored.addAll(links);
+    var rows = new BitSet();
+    rows.set(0, links.size());
+    var hasher = new NameHasher(KEY);
+    var spec = new BuildSpec(List.of((long) links.size()), PARTITIONING.partitions(), 4_096);
+    baseTotals =
+        new LocalBuild(
+                spec,
+                disk.getPath(""),
+                (task, _) -> {
+                  if (!links.isEmpty()) {
+                    task.add(
+                        new HashedChunk(
+                            Chunks.of(links), LongStream.range(0, links.size()).toArray(), hasher),
+                        rows);
+                  }
+                })
+            .run();
+    List<Label> names =
+        links.stream()
+            .flatMap(link -> Stream.of(link.src(), link.dst()))
+            .distinct()
+            .map(hasher::of)
+            .toList();
+    var found = new NameLookupResults(names.size());
+    for (int[] places : PARTITIONING.sortedPlaces(Label.flatten(names))) {
+      var id = ForestFileId.ofStage(1, baseNames.size(), ForestFileId.Kind.NAMES, 0);
+      baseNames.add(new NameRun(disk.getPath(id.exportName()), id, filters));
+      baseNames.getLast().lookUp(Label.flatten(names), places, 1, found);
+    }
+    for (int i = 0; i < names.size(); i++) {
+      homes.names.put(names.get(i), found.record(i, names.get(i)));
+    }
+    runsByStage.add(List.of());
+    open();
+  }
+
+  private void build(List<Link> links) {
+    if (!kind.hasEras()) {
+      links.forEach(this::build);
+      return;
+    }
+    byte[] window = homes.window(links, stored.size(), stages.size() - 1);
+    stored.addAll(links);
+    // The newest retired stage is still in the ring.
+    stages.stream()
+        .skip(Math.max(baseTotals.stages(), runsByStage.size() - 1))
+        .forEach(stage -> stage.passWindow(window));
+    if (stages.getLast().stats().blocks() >= capacity) {
+      stages.getLast().seal();
+      open();
+      export(stages.size() / 2);
+    }
+  }
+
   private void build(Link link) {
     var bundler = new BundleBuilder(1).begin(KEY, LinkAddress.of(0, stored.size()), 1);
     bundler.add(
         Chunks.of(List.of(link)), BitSet.valueOf(new long[] {1}), new long[] {stored.size()});
     stored.add(link);
     Bundle bundle = bundler.bundle();
-    for (int stage = 0; bundle.links() > 0; stage++) {
+    if (kind.hasBase()) {
+      resolveThroughBase(bundle);
+    }
+    for (int stage = baseTotals.stages(); bundle.links() > 0; stage++) {
       if (stage == stages.size()) {
         open();
       }
@@ -294,9 +441,22 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
     }
   }
 
+  private void resolveThroughBase(Bundle bundle) {
+    try (var cache = new LabelCache(1)) {
+      var resolver = new BundleLabelResolver(List.of(bundle), cache, 1);
+      for (long[] labels; (labels = resolver.nextLookup()).length > 0; ) {
+        resolver.accept(lookUp(labels, StageLookupRange.newestBefore(1)));
+      }
+      resolver.finish();
+    }
+  }
+
   private void open() {
     stages.add(
-        new Stage(stages.size(), capacity, new StageJournal(disk.getPath("j" + stages.size()))));
+        new Stage(
+            stages.size(),
+            kind.hasEras() ? 2 * capacity + 2 : capacity,
+            new StageJournal(disk.getPath("j" + stages.size()))));
   }
 
   @Override
