@@ -17,11 +17,10 @@ final class BuildEstimate {
   private static final int SENT_BYTES_PER_LINK = 12;
 
   // The shares of the later steps' work at which each part begins.
-  private static final double PRUNING = 0.25;
-  private static final double JOINING = 0.4;
+  private static final double JOINING = 0.45;
   private static final double LABELLING = 0.55;
   private static final double SCATTERING = 0.6;
-  private static final double WRITING = 0.7;
+  private static final double WRITING = 0.65;
   private static final double COPYING = 0.9;
 
   /**
@@ -73,8 +72,7 @@ final class BuildEstimate {
     double ofStep = plan.results(step.number()).size() / (double) step.tasks(plan.spec());
     return switch (step.kind()) {
       case CONTRACT -> 0;
-      case SETTLE -> between(0, PRUNING, ofStep);
-      case PRUNE -> between(PRUNING, JOINING, ofStep);
+      case SETTLE -> between(0, JOINING, ofStep);
       case OFFER, CHOOSE, HOOK, RENAME, CORE ->
           between(JOINING, LABELLING, 1 - Math.pow(LEFT_BY_A_STEP, step.number() + ofStep));
       case LABEL -> LABELLING;
@@ -86,7 +84,7 @@ final class BuildEstimate {
   private JobStep jobStep() {
     return switch (plan.step().kind()) {
       case CONTRACT -> JobStep.READING;
-      case SETTLE, PRUNE -> JobStep.SETTLING;
+      case SETTLE -> JobStep.SETTLING;
       case OFFER, CHOOSE, HOOK, RENAME, CORE, LABEL -> JobStep.JOINING;
       case SCATTER, WRITE -> plan.base().isPresent() ? JobStep.COPYING : JobStep.WRITING;
     };
