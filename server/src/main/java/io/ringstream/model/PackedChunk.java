@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * A chunk as it is sent and stored. The gateway packs it once, and the three replicas keep its
@@ -29,10 +30,11 @@ import java.util.Objects;
  * numbers    = width u8 | the lowest byte of every number | the next byte of every number | ...
  * </pre>
  *
- * Version 0 ends after the times. Times are counted in milliseconds from the earliest, and {@code
- * received} in seconds from the first second. A column whose numbers are all 0 has width 0, so a
- * batch's sender and arrival cost nothing per link. Numbers are split into planes because their
- * high bytes barely vary, and so compress to almost nothing.
+ * Version 0 ends after the times, and version 2 is a {@link SplitChunk}. Times are counted in
+ * milliseconds from the earliest, and {@code received} in seconds from the first second. A column
+ * whose numbers are all 0 has width 0, so a batch's sender and arrival cost nothing per link.
+ * Numbers are split into planes because their high bytes barely vary, and so compress to almost
+ * nothing.
  */
 public record PackedChunk(byte[] bytes) {
   public static final int HEADER_BYTES = 22;
@@ -55,9 +57,6 @@ public record PackedChunk(byte[] bytes) {
   private static final ThreadLocal<ByteBuffer> SCRATCH =
       ThreadLocal.withInitial(() -> ByteBuffer.allocate(MAX_PLAIN_BYTES));
 
-  private static final ThreadLocal<ChunkBuilder> BUILDER =
-      ThreadLocal.withInitial(ChunkBuilder::new);
-
   public int links() {
     return ByteBuffer.wrap(bytes).getChar(0);
   }
@@ -77,6 +76,50 @@ public record PackedChunk(byte[] bytes) {
 
   /** Packs a chunk of at least one link. */
   public static PackedChunk of(Chunk chunk) {
+    return split(chunk).map(SplitChunk::pack).orElseGet(() -> ofColumns(chunk));
+  }
+
+  /**
+   * Its late links and the others, if it has a few. One from an earlier release is packed again.
+   */
+  public Optional<SplitChunk> split() {
+    if (isSplit()) {
+      return Optional.of(SplitChunk.read(this));
+    }
+    return links() > 0 && latestMillis() - earliestMillis() > SplitChunk.LATE_MILLIS
+        ? split(unpack())
+        : Optional.empty();
+  }
+
+  private static Optional<SplitChunk> split(Chunk chunk) {
+    BitSet late = SplitChunk.lateRowsOf(chunk);
+    if (late.isEmpty()) {
+      return Optional.empty();
+    }
+    var onTime = (BitSet) late.clone();
+    onTime.flip(0, chunk.size());
+    return Optional.of(
+        new SplitChunk(
+            ofColumns(ChunkRows.select(chunk, onTime)),
+            ofColumns(ChunkRows.select(chunk, late)),
+            late));
+  }
+
+  boolean isSplit() {
+    return bytes[VERSION_AT] == SplitChunk.VERSION;
+  }
+
+  /** A buffer that holds a header, and has room for exactly the rest. */
+  static ByteBuffer withHeader(
+      int bodyBytes, int links, long earliest, long latest, int version, int plainBytes) {
+    return ByteBuffer.allocate(HEADER_BYTES + bodyBytes)
+        .putChar((char) links)
+        .putLong(earliest)
+        .putLong(latest)
+        .putInt(version << PLAIN_LENGTH_BITS | plainBytes);
+  }
+
+  private static PackedChunk ofColumns(Chunk chunk) {
     long earliest = Long.MAX_VALUE;
     long latest = Long.MIN_VALUE;
     for (long time : chunk.timeMillis()) {
@@ -113,11 +156,7 @@ public record PackedChunk(byte[] bytes) {
       }
     }
     return new PackedChunk(
-        ByteBuffer.allocate(HEADER_BYTES + bodyLength)
-            .putChar((char) chunk.size())
-            .putLong(earliest)
-            .putLong(latest)
-            .putInt(VERSION << PLAIN_LENGTH_BITS | plainLength)
+        withHeader(bodyLength, chunk.size(), earliest, latest, VERSION, plainLength)
             .put(body, 0, bodyLength)
             .array());
   }
@@ -125,7 +164,7 @@ public record PackedChunk(byte[] bytes) {
   /** Throws {@link IllegalArgumentException} if the bytes are no chunk. */
   public Chunk unpack() {
     try {
-      return read();
+      return isSplit() ? SplitChunk.read(this).unpack() : read();
     } catch (IndexOutOfBoundsException
         | BufferUnderflowException
         | NegativeArraySizeException
@@ -139,10 +178,7 @@ public record PackedChunk(byte[] bytes) {
     if (rows.cardinality() == links()) {
       return this;
     }
-    Chunk all = unpack();
-    ChunkBuilder builder = BUILDER.get();
-    rows.stream().forEach(row -> builder.add(all, row));
-    return of(builder.take());
+    return of(ChunkRows.select(unpack(), rows));
   }
 
   private Chunk read() {

@@ -20,6 +20,8 @@ import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.shard.dedup.DedupSettings;
 import io.ringstream.shard.dedup.FetchProducers;
 import io.ringstream.shard.dedup.ProducerMaintenance;
+import io.ringstream.shard.index.IndexCopier;
+import io.ringstream.shard.index.IndexService;
 import io.ringstream.shard.index.Indexer;
 import io.ringstream.shard.protocol.BatchCoalescer;
 import io.ringstream.shard.protocol.ShardMessages.Save;
@@ -129,6 +131,8 @@ public final class LocalShardReplicas {
             forest);
     new ScanService(new LoopRpc(peers, loops.query()), this::reader, config.budget().scanBytes());
     new LoopRpc(peers, loops.scan()).answer(FetchProducers.class, this::serveProducers);
+    new IndexService(
+        main, new LoopRpc(peers, loops.scan()), metadataCache, shard -> machine(shard).index());
     main.serve(Save.class, this::save);
     main.serve(SaveAll.class, all -> BatchCoalescer.arrive(all, this::save));
     metadataCache.watch(main.loop(), this::arrange);
@@ -352,6 +356,7 @@ public final class LocalShardReplicas {
                         replica.replicaHandle,
                         taken,
                         config.scrubEvery(),
+                        indexSettings(),
                         ledger,
                         migrations);
                 replica.producerMaintenance = maintainProducers(shard, replica, taken);
@@ -362,17 +367,24 @@ public final class LocalShardReplicas {
                   && metadataCache.metadata().migration().hasBegun()
                   && !awaitsMigration(shard, taken.machine())) {
                 replica.hasIndexer = true;
-                new Indexer(
-                    indexLoop,
-                    taken.machine().store(),
-                    taken.machine().index(),
-                    Indexer.Settings.of(
-                        WatermarkLinkReader.seedOf(metadataCache.metadata()),
-                        config.budget().indexBytes()),
-                    ledger);
+                startIndexing(shard, taken);
               }
             });
     shardLeader(shard, replica).ifPresent(ShardLeader::tick);
+  }
+
+  private Indexer.Settings indexSettings() {
+    return Indexer.Settings.of(
+        WatermarkLinkReader.seedOf(metadataCache.metadata()), config.budget().indexBytes());
+  }
+
+  private void startIndexing(
+      int shard, RaftReplicaHandle.Open<List<AppendResult>, ShardStateMachine> taken) {
+    var replica =
+        new IndexCopier.Replica(
+            shard, taken.machine().store(), taken.machine().index(), taken.log()::isReadableIn);
+    var copier = new IndexCopier(replica, maintenance, metadataCache, indexSettings(), ledger);
+    new Indexer(indexLoop, replica.store(), replica.index(), indexSettings(), ledger, copier);
   }
 
   /** A sole member elects itself, so it must be sure that its group has not grown since. */

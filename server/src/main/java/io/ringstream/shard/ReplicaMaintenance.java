@@ -12,6 +12,8 @@ import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.raft.RaftReplicaHandle;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.shard.index.IndexPurge;
+import io.ringstream.shard.index.Indexer;
 import io.ringstream.shard.protocol.ShardMessages.FetchRange;
 import io.ringstream.shard.protocol.ShardMessages.RangeResponse;
 import io.ringstream.shard.read.ReadFilter;
@@ -19,7 +21,6 @@ import io.ringstream.shard.state.AppendResult;
 import io.ringstream.shard.state.ReplicaMigration;
 import io.ringstream.shard.state.ShardStateMachine;
 import io.ringstream.shard.store.LinkStore;
-import io.ringstream.shard.store.MissingLinksException;
 import io.ringstream.shard.store.PositionRange;
 import io.ringstream.shard.store.SegmentInfo;
 import io.ringstream.shard.store.SetAsideLinks;
@@ -31,24 +32,20 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Maintains one replica of a shard, in small steps: it fills gaps from the other replicas or from
  * what it has set aside, purges what cuts have dropped and writes in what taggings have added,
- * repacks small chunks, and scrubs for damage.
+ * repacks small chunks and old formats, and scrubs for damage.
  */
 final class ReplicaMaintenance {
-  private static final Logger LOG = LoggerFactory.getLogger(ReplicaMaintenance.class);
   private static final long IDLE_MILLIS = 300;
   private static final long NO_ROOM_MILLIS = 1_000;
   private static final long FETCH_RANGE_MILLIS = 20_000;
   private static final long RANGE_BYTES = 2 << 20;
-  private static final long REINDEX_MILLIS = 3_000;
 
-  /** About half of what a quiet node manages for each of three replicas. */
-  private static final long REINDEX_LINKS_PER_MILLI = 100;
+  /** Segments of an earlier release are converted in at most a tenth of the time. */
+  private static final int REST_PER_CONVERSION = 9;
 
   private final int shard;
   private final LoopRpc maintenance;
@@ -58,30 +55,18 @@ final class ReplicaMaintenance {
   private final LinkStore store;
   private final SetAsideLinks setAside;
   private final ReplicaMigration migration;
-  private final long scrubEveryMillis;
+  private final ReplicaScrubber scrubber;
+  private final IndexPurge.Context purgeContext;
   private final BooleanSupplier isCurrent;
   private final StepReservation room;
   private final AtomicLong purgeSteps = new AtomicLong();
-  private @Nullable Purge purge;
-  private long scrubbedTo = Long.MAX_VALUE;
-  private long nextScrubMillis;
+  private @Nullable ReplicaPurge purge;
+  private boolean isLogErasedForPurge;
+  private long nextTidyMillis;
+  private long nextConversionMillis;
   private int lender;
   private boolean isOldLogErased;
   private long replacedDamagedBytes;
-
-  /** The purge of the cuts and taggings among the first {@code through} jobs. */
-  private static final class Purge {
-    final int through;
-    final ReadFilter rules;
-    boolean logErased;
-    long purgedTo;
-    @Nullable Long reindexedByMillis;
-
-    Purge(int through, ReadFilter rules) {
-      this.through = through;
-      this.rules = rules;
-    }
-  }
 
   ReplicaMaintenance(
       int shard,
@@ -91,6 +76,7 @@ final class ReplicaMaintenance {
       RaftReplicaHandle<List<AppendResult>, ShardStateMachine> replicaHandle,
       RaftReplicaHandle.Open<List<AppendResult>, ShardStateMachine> taken,
       Duration scrubEvery,
+      Indexer.Settings indexing,
       DiskLedger ledger,
       ReplicaMigration.Factory migrations) {
     this.room = new StepReservation(ledger);
@@ -103,8 +89,14 @@ final class ReplicaMaintenance {
     this.setAside = new SetAsideLinks(folder.resolve(RaftReplicaHandle.ASIDE));
     this.isCurrent = () -> replicaHandle.taken().orElse(null) == taken;
     this.migration = migrations.open(shard, folder, machine, isCurrent);
-    this.scrubEveryMillis = scrubEvery.toMillis();
-    this.nextScrubMillis = maintenance.loop().nowMillis() + scrubEveryMillis;
+    long nowMillis = maintenance.loop().nowMillis();
+    this.scrubber = new ReplicaScrubber(shard, machine, scrubEvery, nowMillis);
+    // A node's three replicas purge at the same time.
+    this.purgeContext =
+        new IndexPurge.Context(
+            store, machine.index(), ledger, indexing.seed(), indexing.builderBytes() / 3);
+    nextTidyMillis = nowMillis;
+    nextConversionMillis = nowMillis;
     maintenance.loop().execute(this::step);
   }
 
@@ -118,6 +110,7 @@ final class ReplicaMaintenance {
   private void step() {
     room.release();
     if (!isCurrent.getAsBoolean()) {
+      endPurge();
       return;
     }
     ClusterMetadata metadata = metadataCache.metadata();
@@ -162,12 +155,29 @@ final class ReplicaMaintenance {
         rest();
       }
     } else {
-      if (!room.tryTake(Priority.FOREST, store.bytesToCompact()) || !store.compactOnce()) {
-        scrub();
-      }
-      store.discardDamaged();
+      tidy();
+      convertOldSegment();
       discardAside(metadata);
       rest();
+    }
+  }
+
+  private void tidy() {
+    if (!room.tryTake(Priority.FOREST, store.bytesToCompact()) || !store.compactOnce()) {
+      scrubber.step(maintenance.loop().nowMillis());
+    }
+    room.release();
+    nextTidyMillis = maintenance.loop().nowMillis() + IDLE_MILLIS;
+  }
+
+  private void convertOldSegment() {
+    long startMillis = maintenance.loop().nowMillis();
+    SegmentInfo old =
+        startMillis < nextConversionMillis ? null : store.nextToConvert().orElse(null);
+    if (old != null && room.tryTake(Priority.BACKGROUND, 2 * old.bytes())) {
+      store.convert(old);
+      long endMillis = maintenance.loop().nowMillis();
+      nextConversionMillis = endMillis + REST_PER_CONVERSION * (endMillis - startMillis);
     }
   }
 
@@ -306,45 +316,65 @@ final class ReplicaMaintenance {
 
   private void purge(ClusterMetadata metadata) {
     if (purge == null) {
+      isLogErasedForPurge = false;
       purge =
           ReadFilter.toPurge(metadata, metadataCache.archive(), shard, machine.purgedThrough())
-              .map(rules -> new Purge(rules.jobsThrough(), rules))
+              .map(rules -> new ReplicaPurge(shard, rules, purgeContext, maintenance.loop()))
               .orElse(null);
     }
     if (purge == null) {
       rest();
       return;
     }
-    Purge now = purge;
-    long end = now.rules.end();
+    long end = purge.rules().end();
     if (store.end() < end) {
       rest();
-    } else if (end > 0 && (!now.logErased || store.closedEnd() < end)) {
-      eraseLog(() -> now.logErased = true);
+    } else if (end > 0 && (!isLogErasedForPurge || store.closedEnd() < end)) {
+      eraseLog(() -> isLogErasedForPurge = true);
     } else {
-      nextToPurge(now)
-          .ifPresentOrElse(segment -> purgeSegment(now, segment), () -> finishPurge(now, metadata));
+      continuePurge(purge, metadata);
     }
   }
 
-  private void finishPurge(Purge now, ClusterMetadata metadata) {
-    long end = now.rules.end();
-    if (!purgeIndex(now)) {
-      purgeSteps.incrementAndGet();
-      rest();
-    } else if (end > 0 && !store.discardDamaged()) {
+  private void continuePurge(ReplicaPurge now, ClusterMetadata metadata) {
+    if (maintenance.loop().nowMillis() >= nextTidyMillis) {
+      tidy();
+    }
+    switch (now.step()) {
+      case WORKED -> {
+        purgeSteps.incrementAndGet();
+        maintenance.loop().execute(this::step);
+      }
+      case LACKS_ROOM -> maintenance.loop().after(NO_ROOM_MILLIS, this::step);
+      case AWAITS_INDEXER -> rest();
+      case DONE -> finishPurge(now, metadata);
+    }
+  }
+
+  private void endPurge() {
+    scrubber.closeFiles();
+    if (purge != null) {
+      purge.close();
+      purge = null;
+    }
+  }
+
+  private void finishPurge(ReplicaPurge now, ClusterMetadata metadata) {
+    long end = now.rules().end();
+    if (end > 0 && !store.discardDamaged()) {
       // A damaged file may hold dropped links, and also the last copy of others. So it stays, and
       // the cut is not purged, until another replica has replaced it or an operator has removed it.
       noteRetiredJobs(now, metadata);
       rest();
-    } else if (now.rules.cutsEnd() > 0 && !deleteAsideIf(() -> !mayNeedAside(metadata))) {
+    } else if (now.rules().cutsEnd() > 0 && !deleteAsideIf(() -> !mayNeedAside(metadata))) {
       // What was set aside may hold dropped links, and also the last copy of those in a gap.
       noteRetiredJobs(now, metadata);
       rest();
     } else {
       migration.purgeReport();
-      machine.notePurged(now.through);
-      purge = null;
+      endPurge();
+      machine.notePurged(now.rules().jobsThrough());
+      now.logCost();
       rest();
     }
   }
@@ -353,78 +383,11 @@ final class ReplicaMaintenance {
    * Files that are only kept hold back no retired job, or the sound segments would never be served.
    * Such a job already counts as purged, and {@link #restore} applies it to all that it recovers.
    */
-  private void noteRetiredJobs(Purge now, ClusterMetadata metadata) {
-    int retired = Math.min(now.through, metadata.retiredJobs());
+  private void noteRetiredJobs(ReplicaPurge now, ClusterMetadata metadata) {
+    int retired = Math.min(now.rules().jobsThrough(), metadata.retiredJobs());
     if (machine.purgedThrough() < retired) {
+      endPurge();
       machine.notePurged(retired);
-      purge = null;
-    }
-  }
-
-  private Optional<SegmentInfo> nextToPurge(Purge now) {
-    long end = now.rules.end();
-    return store.segments().stream()
-        .filter(segment -> segment.span().to() > now.purgedTo && segment.span().from() < end)
-        .filter(now.rules::mayChange)
-        .findFirst();
-  }
-
-  private void purgeSegment(Purge now, SegmentInfo segment) {
-    try {
-      if (!room.tryTakeForPurge(store, segment, now.rules)) {
-        maintenance.loop().after(NO_ROOM_MILLIS, this::step);
-        return;
-      }
-      store.replaceChunks(segment, now.rules::purged);
-      now.purgedTo = segment.span().to();
-    } catch (MissingLinksException _) {
-      LOG.warn(
-          "Shard {} has a damaged segment at {}, which another replica will replace",
-          shard,
-          segment.span());
-    }
-    room.release();
-    purgeSteps.incrementAndGet();
-    maintenance.loop().execute(this::step);
-  }
-
-  /**
-   * True once the index holds no dropped name. Its obsolete runs serve questions while they are
-   * built again, but a node that is too busy for that must not keep the names for long.
-   */
-  private boolean purgeIndex(Purge now) {
-    long obsolete =
-        machine
-            .index()
-            .purge(
-                now.through,
-                run ->
-                    now.rules.mayDrop(run.span().from(), run.earliestMillis(), run.latestMillis()));
-    long nowMillis = maintenance.loop().nowMillis();
-    if (now.reindexedByMillis == null) {
-      now.reindexedByMillis = nowMillis + REINDEX_MILLIS + obsolete / REINDEX_LINKS_PER_MILLI;
-    } else if (nowMillis >= now.reindexedByMillis) {
-      machine.index().deleteObsolete();
-    }
-    return obsolete == 0;
-  }
-
-  private void scrub() {
-    if (scrubbedTo == Long.MAX_VALUE && maintenance.loop().nowMillis() >= nextScrubMillis) {
-      scrubbedTo = 0;
-      nextScrubMillis = maintenance.loop().nowMillis() + scrubEveryMillis;
-    }
-    if (scrubbedTo < Long.MAX_VALUE) {
-      Optional<SegmentInfo> next =
-          store.segments().stream().filter(segment -> segment.span().to() > scrubbedTo).findFirst();
-      scrubbedTo = next.map(segment -> segment.span().to()).orElse(Long.MAX_VALUE);
-      next.filter(segment -> !store.scrub(segment))
-          .ifPresent(
-              segment ->
-                  LOG.warn(
-                      "Shard {} has a damaged segment at {}, which another replica will replace",
-                      shard,
-                      segment.span()));
     }
   }
 

@@ -152,7 +152,7 @@ final class Disk {
   static boolean isClosed(Path file) {
     return !isForestFile(file)
         && !isOfBuild(file)
-        && !file.endsWith("open")
+        && !file.getFileName().toString().startsWith("open")
         && !IndexRunFile.isRun(file);
   }
 

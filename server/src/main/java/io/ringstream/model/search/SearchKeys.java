@@ -33,6 +33,9 @@ public final class SearchKeys {
   static final byte IPV4 = 2;
   static final byte IPV6 = 3;
 
+  /** The first byte of every second key is below this, and that of no name is. */
+  public static final byte AFTER_SECOND_KEYS = 4;
+
   private static final byte[] HOST = "host:".getBytes(US_ASCII);
   private static final byte[] DOMAIN = "domain:".getBytes(US_ASCII);
   private static final byte[] ACCOUNT = "account:".getBytes(US_ASCII);
@@ -65,6 +68,10 @@ public final class SearchKeys {
     return Stream.concat(Stream.ofNullable(first), ipv6.stream())
         .sorted(Arrays::compareUnsigned)
         .toList();
+  }
+
+  public static boolean isSecondKey(byte[] key) {
+    return Byte.toUnsignedInt(key[0]) < AFTER_SECOND_KEYS;
   }
 
   /** The name that has this key. */

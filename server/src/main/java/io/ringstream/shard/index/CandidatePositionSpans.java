@@ -42,7 +42,9 @@ public final class CandidatePositionSpans {
   public static List<PositionRange> firstSpans(
       IndexRun run, IndexRunCursor cursor, byte[] name, int limit) throws IOException {
     var spans = new ArrayList<PositionRange>();
-    if (cursor.seek(name) && cursor.compareKeyTo(name, 0, name.length) == 0) {
+    for (boolean more = cursor.seek(name);
+        more && cursor.compareKeyTo(name, 0, name.length) == 0;
+        more = spans.size() < limit && cursor.next()) {
       for (int bucket; spans.size() < limit && (bucket = cursor.nextBucket()) >= 0; ) {
         spans.add(run.positionsOf(bucket, bucket + 1));
       }
@@ -81,7 +83,7 @@ public final class CandidatePositionSpans {
   private void begin(IndexRun next) {
     run = next;
     common = new BitSet();
-    common.set(0, mayMatch.test(next) ? next.bucketOf(next.span().to() - 1) + 1 : 0);
+    common.set(0, mayMatch.test(next) ? next.buckets() : 0);
     ofSet = new BitSet();
     set = 0;
     nextName = 0;

@@ -1,79 +1,22 @@
 package io.ringstream.shard.index;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.List;
 
 /**
- * A position among the entries of a {@link IndexRunFile}. It only moves forward, and keeps the
- * blocks from the root to its leaf, so a series of ascending seeks reads each block at most once.
+ * A position among the entries of a run, in its main file and its late file together. It only moves
+ * forward. A key's entries in the main file come first, so its buckets may not ascend from one
+ * entry to the next.
  */
 public final class IndexRunCursor {
   public static final int NO_BUCKET = -1;
 
-  private final IndexRunFile file;
+  private final List<IndexFileCursor> files;
+  private IndexFileCursor lowest;
 
-  /** The root is first. */
-  private final Block[] path;
-
-  private final Block leaf;
-  private boolean started;
-  private boolean ended;
-  private int bucket;
-
-  private static final class Block {
-    final byte[] entries = new byte[IndexRunFile.MAX_BLOCK_BYTES];
-    final byte[] key = new byte[IndexRunFile.MAX_KEY_BYTES];
-    int length;
-    int keyLength;
-
-    /** The next unread byte of the current entry's value. */
-    int at;
-
-    int valueEnd;
-
-    boolean first(int entryBytes) {
-      length = entryBytes;
-      valueEnd = 0;
-      return next();
-    }
-
-    boolean next() {
-      if (valueEnd == length) {
-        return false;
-      }
-      at = valueEnd;
-      int shared = varint();
-      int rest = varint();
-      int valueLength = varint();
-      System.arraycopy(entries, at, key, shared, rest);
-      keyLength = shared + rest;
-      at += rest;
-      valueEnd = at + valueLength;
-      return true;
-    }
-
-    int compareTo(byte[] other, int from, int to) {
-      return Arrays.compareUnsigned(key, 0, keyLength, other, from, to);
-    }
-
-    int varint() {
-      int number = 0;
-      for (int shift = 0; ; shift += 7) {
-        byte next = entries[at++];
-        number |= (next & 0x7f) << shift;
-        if (next >= 0) {
-          return number;
-        }
-      }
-    }
-  }
-
-  IndexRunCursor(IndexRunFile file) {
-    this.file = file;
-    path = new Block[file.height()];
-    Arrays.setAll(path, _ -> new Block());
-    leaf = path[path.length - 1];
+  IndexRunCursor(List<IndexRunFile> files) {
+    this.files = files.stream().map(IndexFileCursor::new).toList();
+    lowest = this.files.getFirst();
   }
 
   /** Moves on to the first entry whose key is not below {@code key}. False if there is none. */
@@ -82,73 +25,36 @@ public final class IndexRunCursor {
   }
 
   boolean seek(byte[] key, int from, int to) throws IOException {
-    boolean moved = !started;
-    if (!started) {
-      started = true;
-      ended = !path[0].first(file.readRoot(path[0].entries));
+    for (IndexFileCursor file : files) {
+      file.seek(key, from, to);
     }
-    for (int level = 0; level < path.length && !ended; level++) {
-      if (moved && level > 0) {
-        descendTo(level);
-      }
-      // An inner entry has the last key of its child, so only the root can run out.
-      while (!ended && path[level].compareTo(key, from, to) < 0) {
-        ended = !path[level].next();
-        moved = true;
-      }
-    }
-    bucket = moved ? 0 : bucket;
-    return !ended;
+    return findLowest();
   }
 
   /** Moves to the next entry, which may have the same key. False if there is none. */
   public boolean next() throws IOException {
-    int level = path.length - 1;
-    while (level >= 0 && !path[level].next()) {
-      level--;
-    }
-    ended = level < 0;
-    while (!ended && ++level < path.length) {
-      descendTo(level);
-    }
-    bucket = 0;
-    return !ended;
+    lowest.next();
+    return findLowest();
   }
 
   /** A copy of the current entry's key. */
   public byte[] key() {
-    return Arrays.copyOf(leaf.key, leaf.keyLength);
+    return lowest.key();
   }
 
   /** The current entry's next bucket, or {@link #NO_BUCKET}. */
   int nextBucket() {
-    if (leaf.at == leaf.valueEnd) {
-      return NO_BUCKET;
-    }
-    bucket += leaf.varint();
-    return bucket;
+    return lowest.nextBucket();
   }
 
   int compareKeyTo(byte[] key, int from, int to) {
-    return leaf.compareTo(key, from, to);
+    return lowest.compareKeyTo(key, from, to);
   }
 
-  int compareKeyTo(IndexRunCursor other) {
-    return leaf.compareTo(other.leaf.key, 0, other.leaf.keyLength);
-  }
-
-  /** The array that holds the current key until the cursor moves. */
-  byte[] keyBytes() {
-    return leaf.key;
-  }
-
-  int keyLength() {
-    return leaf.keyLength;
-  }
-
-  private void descendTo(int level) throws IOException {
-    Block parent = path[level - 1];
-    ByteBuffer child = ByteBuffer.wrap(parent.entries, parent.at, parent.valueEnd - parent.at);
-    path[level].first(file.readBlock(child.getLong(), child.getInt(), path[level].entries));
+  private boolean findLowest() {
+    IndexFileCursor main = files.getFirst();
+    IndexFileCursor late = files.getLast();
+    lowest = main.hasEnded() || (!late.hasEnded() && late.compareKeyTo(main) < 0) ? late : main;
+    return !lowest.hasEnded();
   }
 }

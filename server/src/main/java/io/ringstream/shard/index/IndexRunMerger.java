@@ -1,134 +1,97 @@
 package io.ringstream.shard.index;
 
+import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.shard.store.PositionRange;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
-/** Merges adjacent runs into one, a few thousand entries at a time. */
+/**
+ * Merges adjacent runs into one, in short steps: first their main files, and then their late files.
+ */
 final class IndexRunMerger implements AutoCloseable {
-  private static final int STEP_ENTRIES = 32_768;
-
   private final LinkIndex index;
   private final List<IndexRun> inputs;
-  private final IndexRunWriter writer;
-  private final List<IndexRunFile> files = new ArrayList<>();
-
-  /** A binary heap, by key and then by position, of the inputs that have entries left. */
-  private final Input[] heap;
-
-  private int heapSize;
-  private final byte[] lastKey = new byte[IndexRunFile.MAX_KEY_BYTES];
-  private int lastKeyLength;
-
-  /** {@code firstBucket} is the number, in the merged run, of this run's bucket 0. */
-  private record Input(IndexRun run, IndexRunCursor cursor, int firstBucket) {
-    boolean precedes(Input other) {
-      int order = cursor.compareKeyTo(other.cursor);
-      return order != 0 ? order < 0 : run.span().from() < other.run.span().from();
-    }
-  }
+  private final RunDraft draft;
+  private final Queue<IndexLayer> layersLeft;
+  private @Nullable IndexFileMerger merger;
+  private long finishedBytes;
 
   IndexRunMerger(LinkIndex index, List<IndexRun> inputs) throws IOException {
     this.index = index;
     this.inputs = inputs;
-    heap = new Input[inputs.size()];
-    writer =
-        index.create(
+    draft =
+        index.startDraft(
             new IndexRun(
                 index.nextSerial(),
                 new PositionRange(inputs.getFirst().span().from(), inputs.getLast().span().to()),
                 inputs.stream().mapToInt(index::purgedThrough).min().orElseThrow(),
                 inputs.stream().mapToLong(IndexRun::earliestMillis).min().orElseThrow(),
-                inputs.stream().mapToLong(IndexRun::latestMillis).max().orElseThrow()));
+                inputs.stream().mapToLong(IndexRun::latestMillis).max().orElseThrow(),
+                inputs.stream().anyMatch(run -> run.layers().contains(IndexLayer.LATE))
+                    ? IndexRun.Layout.LATE_LINKS_APART
+                    : IndexRun.Layout.NO_LATE_LINKS));
+    layersLeft = new ArrayDeque<>(draft.run().layers());
   }
 
   long writtenBytes() {
-    return writer.writtenBytes();
+    return finishedBytes + (merger == null ? 0 : merger.writtenBytes());
   }
 
   /** Whether a purge has made this merge obsolete. */
   boolean isObsolete() {
-    return index.isObsolete(writer.run());
+    return index.isObsolete(draft.run());
   }
 
   /** Does some more of the work. True once the merged run has replaced its inputs. */
   boolean step() throws IOException {
-    if (files.isEmpty()) {
-      openInputs();
-    }
-    for (int i = 0; i < STEP_ENTRIES && heapSize > 0; i++) {
-      Input first = heap[0];
-      copyEntry(first);
-      boolean more;
-      try {
-        more = first.cursor().next();
-      } catch (IOException failure) {
-        index.discard(first.run(), failure);
-        throw failure;
+    try {
+      IndexFileMerger current = merger == null ? start(layersLeft.remove()) : merger;
+      if (!current.step()) {
+        return false;
       }
-      if (!more) {
-        heap[0] = heap[--heapSize];
-      }
-      siftDown();
+      finishedBytes += current.writtenBytes();
+      current.close();
+      merger = null;
+    } catch (CorruptFileException | NoSuchFileException failure) {
+      index.discardDamaged(inputs);
+      throw failure;
     }
-    if (heapSize == 0) {
-      index.publish(writer);
+    if (layersLeft.isEmpty()) {
+      index.publish(draft);
     }
-    return heapSize == 0;
+    return layersLeft.isEmpty();
   }
 
   /** Leaves no temporary file behind, whether or not the merge was finished. */
   @Override
   public void close() throws IOException {
-    for (IndexRunFile file : files) {
-      file.close();
+    if (merger != null) {
+      merger.close();
     }
-    index.abandon(writer);
+    draft.close();
   }
 
-  private void openInputs() throws IOException {
+  private IndexFileMerger start(IndexLayer layer) throws IOException {
+    var counts = new ArrayList<LinkCounts>();
     for (IndexRun run : inputs) {
-      try {
-        files.add(index.open(run));
-        var cursor = new IndexRunCursor(files.getLast());
-        if (cursor.seek(new byte[0])) {
-          heap[heapSize++] = new Input(run, cursor, writer.run().bucketOf(run.span().from()));
-        }
-      } catch (IOException failure) {
-        index.discard(run, failure);
-        throw failure;
+      counts.add(
+          run.layers().contains(layer)
+              ? index.counts(run, layer)
+              : index.counts(run, IndexLayer.MAIN).withoutLinks());
+    }
+    merger = new IndexFileMerger(draft.startFile(layer, LinkCounts.merged(draft.run(), counts)));
+    for (IndexRun run : inputs) {
+      if (run.layers().contains(layer)) {
+        int firstBucket = draft.run().bucketOf(run.span().from());
+        merger.add(index.open(run, layer), IndexFileMerger.Role.ADDS, firstBucket, new BitSet());
       }
     }
-    Arrays.sort(heap, 0, heapSize, (one, other) -> one.precedes(other) ? -1 : 1);
-  }
-
-  private void copyEntry(Input input) throws IOException {
-    IndexRunCursor cursor = input.cursor();
-    if (cursor.compareKeyTo(lastKey, 0, lastKeyLength) != 0) {
-      lastKeyLength = cursor.keyLength();
-      System.arraycopy(cursor.keyBytes(), 0, lastKey, 0, lastKeyLength);
-      writer.addKey(lastKey, 0, lastKeyLength);
-    }
-    for (int bucket; (bucket = cursor.nextBucket()) != IndexRunCursor.NO_BUCKET; ) {
-      writer.addBucket(input.firstBucket() + bucket);
-    }
-  }
-
-  private void siftDown() {
-    Input moving = heap[0];
-    int at = 0;
-    for (int child = 1; child < heapSize; child = 2 * at + 1) {
-      if (child + 1 < heapSize && heap[child + 1].precedes(heap[child])) {
-        child++;
-      }
-      if (!heap[child].precedes(moving)) {
-        break;
-      }
-      heap[at] = heap[child];
-      at = child;
-    }
-    heap[at] = moving;
+    return merger;
   }
 }

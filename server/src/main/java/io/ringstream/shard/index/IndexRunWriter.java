@@ -13,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a {@link IndexRunFile} from keys in ascending order, with one block of each level in
@@ -22,6 +23,8 @@ final class IndexRunWriter implements AutoCloseable {
   private static final int MAX_VARINT_BYTES = 5;
 
   private final IndexRun run;
+  private final IndexLayer layer;
+  private final boolean isScratch;
   private final FileChannel channel;
   private final ByteBuffer out = ByteBuffer.allocate(128 * 1024);
   private final List<Block> levels = new ArrayList<>(List.of(new Block()));
@@ -54,17 +57,21 @@ final class IndexRunWriter implements AutoCloseable {
     }
   }
 
-  IndexRunWriter(IndexRun run, FileChannel channel) {
+  /** A file without {@code counts} is a scratch file, which is not synced. */
+  IndexRunWriter(IndexRun run, IndexLayer layer, @Nullable LinkCounts counts, FileChannel channel)
+      throws IOException {
     this.run = run;
+    this.layer = layer;
     this.channel = channel;
+    isScratch = counts == null;
+    if (counts != null) {
+      FileIo.write(channel, IndexRunFile.beginning(counts));
+      flushedBytes = channel.position();
+    }
   }
 
   long writtenBytes() {
     return flushedBytes;
-  }
-
-  IndexRun run() {
-    return run;
   }
 
   /** Starts the entry of the next key, which must not be empty. */
@@ -74,8 +81,19 @@ final class IndexRunWriter implements AutoCloseable {
     System.arraycopy(bytes, from, key, 0, keyLength);
   }
 
-  /** Adds to the last key's buckets, which must not descend. A repeat is ignored. */
-  void addBucket(int bucket) throws IOException {
+  /** Gives the last key its buckets, which are sorted first if need be. A repeat is ignored. */
+  void addBuckets(int[] all, int count) throws IOException {
+    for (int i = 1; i < count; i++) {
+      if (all[i - 1] > all[i]) {
+        Arrays.sort(all, 0, count);
+      }
+    }
+    for (int i = 0; i < count; i++) {
+      addBucket(all[i]);
+    }
+  }
+
+  private void addBucket(int bucket) throws IOException {
     if (bucketBytes > 0 && bucket == lastBucket) {
       return;
     }
@@ -93,8 +111,15 @@ final class IndexRunWriter implements AutoCloseable {
       endBlock(level);
     }
     long rootOffset = write(levels.getLast());
-    IndexRunFile.putFooter(out, run, rootOffset, levels.size());
+    IndexRunFile.putFooter(out, run, layer, rootOffset, levels.size());
+    flushedBytes += out.position();
     FileIo.write(channel, out.flip());
+    if (!isScratch) {
+      sync(channel);
+    }
+  }
+
+  static void sync(FileChannel channel) {
     try {
       channel.force(true);
     } catch (IOException failure) {

@@ -7,18 +7,19 @@ import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.MissingLinksException;
 import io.ringstream.shard.store.PositionRange;
-import io.ringstream.shard.store.StoredChunk;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one replica's index complete and compact, a short step at a time. Every replica indexes its
- * own links, so the loss of a node leaves two indexes that are ready.
+ * Keeps one replica's index complete and compact, a short step at a time. It leaves out what an
+ * {@link IndexCopier} brings from another replica.
  */
 public final class Indexer {
   private static final Logger LOG = LoggerFactory.getLogger(Indexer.class);
@@ -33,6 +34,7 @@ public final class Indexer {
   private final LinkIndex index;
   private final Settings settings;
   private final DiskLedger ledger;
+  private final Copies copies;
 
   private @Nullable Merge merge;
   private long tailSinceMillis;
@@ -55,9 +57,28 @@ public final class Indexer {
     }
   }
 
+  /** What other replicas supply. Any thread may ask. */
+  public interface Copies {
+    /** Whether another replica does all the building and merging for this one. */
+    default boolean suffice() {
+      return false;
+    }
+
+    /** The spans whose runs are about to be copied. */
+    default List<PositionRange> expected() {
+      return List.of();
+    }
+  }
+
   /** Works on {@code loop} until the index is closed. It waits while the disk has no room. */
   public Indexer(
-      EventLoop loop, LinkStore store, LinkIndex index, Settings settings, DiskLedger ledger) {
+      EventLoop loop,
+      LinkStore store,
+      LinkIndex index,
+      Settings settings,
+      DiskLedger ledger,
+      Copies copies) {
+    this.copies = copies;
     this.ledger = ledger;
     this.loop = loop;
     this.store = store;
@@ -79,8 +100,8 @@ public final class Indexer {
       if (merge != null && merge.merger().isObsolete()) {
         endMerge();
       }
-      boolean built = build();
-      boolean merged = merge(built);
+      boolean built = !copies.suffice() && build();
+      boolean merged = (merge != null || !copies.suffice()) && merge(built);
       pauseMillis = built || merged ? 0 : IDLE_MILLIS;
     } catch (LinkIndex.Superseded | MissingLinksException _) {
       pauseMillis = IDLE_MILLIS;
@@ -109,28 +130,18 @@ public final class Indexer {
   private void writeRun(PositionRange span, int purgedThrough) throws IOException {
     var builder =
         new IndexRunBuilder(settings.seed(), index.nextSerial(), span.from(), purgedThrough);
-    for (long at = span.from(); at < span.to() && !isFull(builder); ) {
-      for (StoredChunk chunk : store.read(new PositionRange(at, span.to()), READ_LINKS)) {
-        if (!isFull(builder)) {
-          builder.add(chunk, span.to());
-        }
-      }
+    long heapBytes = settings.builderBytes();
+    for (long at = span.from(); at < span.to() && !builder.isFull(heapBytes); ) {
+      builder.add(store.read(new PositionRange(at, span.to()), READ_LINKS), span.to(), heapBytes);
       at = builder.run().span().to();
     }
-    IndexRunWriter writer = index.create(builder.run());
-    try {
-      builder.writeTo(writer);
-      index.publish(writer);
-    } finally {
-      index.abandon(writer);
+    try (RunDraft draft = index.startDraft(builder.run())) {
+      builder.writeTo(draft);
+      index.publish(draft);
     }
   }
 
-  private boolean isFull(IndexRunBuilder builder) {
-    return builder.run().span().length() > 0 && builder.heapBytes() >= settings.builderBytes();
-  }
-
-  /** What readers must scan comes first, and then what only obsolete runs cover. */
+  /** What readers must scan comes first, and then what only outdated runs cover. */
   private Optional<PositionRange> nextSpan() {
     long end = store.end();
     List<IndexRun> runs = index.runs();
@@ -145,8 +156,12 @@ public final class Indexer {
       wanted.add(new PositionRange(indexedEnd, end));
     }
     wanted.addAll(LinkIndex.holes(runs, indexedEnd));
-    wanted.addAll(LinkIndex.holes(current(runs), indexedEnd));
-    List<PositionRange> gaps = store.gaps();
+    wanted.addAll(
+        LinkIndex.holes(runs.stream().filter(run -> !run.isOutdated()).toList(), indexedEnd));
+    List<PositionRange> gaps =
+        Stream.concat(store.gaps().stream(), copies.expected().stream())
+            .sorted(Comparator.comparingLong(PositionRange::from))
+            .toList();
     return wanted.stream().flatMap(span -> firstStoredPart(span, gaps).stream()).findFirst();
   }
 
@@ -207,7 +222,7 @@ public final class Indexer {
   }
 
   private List<IndexRun> current(List<IndexRun> runs) {
-    return runs.stream().filter(run -> !index.isObsolete(run)).toList();
+    return runs.stream().filter(run -> !run.isOutdated() && !index.isObsolete(run)).toList();
   }
 
   private Reservation reserve(long bytes) throws IOException {

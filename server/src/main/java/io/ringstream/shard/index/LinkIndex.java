@@ -1,22 +1,18 @@
 package io.ringstream.shard.index;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import io.ringstream.platform.disk.CorruptFileException;
-import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.shard.store.PositionRange;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,17 +20,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The runs of one shard replica. The directory's listing is the only manifest. Runs may overlap,
- * after a crash or during a purge, and any run that covers a position is right about it.
+ * The runs of one shard replica. Runs may overlap, after a crash or a copy from another replica,
+ * and any run that covers a position is right about it.
  *
- * <p>A purge makes runs <em>obsolete</em>. They go on serving readers until the {@link Indexer} has
- * indexed their spans again from the purged segments.
+ * <p>A purge makes runs <em>obsolete</em>. They go on serving readers while an {@link IndexPurge}
+ * filters them.
  */
 public final class LinkIndex implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LinkIndex.class);
 
-  private final Path directory;
-  private final Set<IndexRun> unpublished = new HashSet<>();
+  private final IndexDirectory directory;
+  private final Set<RunDraft> drafts = new HashSet<>();
+  private final Map<IndexRun, Integer> filteredThrough = new ConcurrentHashMap<>();
   private volatile List<IndexRun> runs = List.of();
   private volatile Purge purge;
   private long lastSerial;
@@ -57,29 +54,13 @@ public final class LinkIndex implements AutoCloseable {
    * @param end where the replica's links end; runs that reach beyond it are deleted
    * @param purgedThrough the last purge that the replica has completed
    */
-  public LinkIndex(Path directory, long end, int purgedThrough) {
-    this.directory = directory;
+  public LinkIndex(Path folder, long end, int purgedThrough) {
+    directory = new IndexDirectory(folder);
     purge = new Purge(purgedThrough, purgedThrough, _ -> false);
-    DurableFiles.createDirectories(directory);
-    // A merged run's name must be durable before its inputs are deleted.
-    DurableFiles.syncDirectory(directory);
-    var found = new ArrayList<IndexRun>();
-    try (Stream<Path> files = Files.list(directory)) {
-      for (Path file : files.sorted().toList()) {
-        IndexRun run = describe(file);
-        if (run == null || run.span().to() > end) {
-          Files.delete(file);
-        } else {
-          found.add(run);
-        }
-      }
-    } catch (IOException failure) {
-      throw new UncheckedIOException("Cannot open " + directory, failure);
-    }
-    found.sort(Comparator.comparingLong(IndexRun::serial));
+    List<IndexRun> found = directory.recover(end);
     found.forEach(this::add);
     lastSerial = found.isEmpty() ? 0 : found.getLast().serial();
-    DurableFiles.syncDirectory(directory);
+    directory.sync();
   }
 
   // For readers.
@@ -103,8 +84,10 @@ public final class LinkIndex implements AutoCloseable {
 
   /** Reads a run. False if it has been replaced or is damaged: then ask for another source. */
   public boolean read(IndexRun run, Reading reading) {
-    try (IndexRunFile file = open(run)) {
-      reading.from(new IndexRunCursor(file));
+    try (IndexRunFile main = open(run, IndexLayer.MAIN);
+        IndexRunFile late =
+            run.layers().contains(IndexLayer.LATE) ? open(run, IndexLayer.LATE) : null) {
+      reading.from(new IndexRunCursor(late == null ? List.of(main) : List.of(main, late)));
       return true;
     } catch (IOException failure) {
       discard(run, failure);
@@ -129,26 +112,21 @@ public final class LinkIndex implements AutoCloseable {
       purge = new Purge(purge.doneThrough(), through, earlier.or(mayHoldDropped));
     }
     long left =
-        Stream.concat(runs.stream(), unpublished.stream())
+        Stream.concat(runs.stream(), drafts.stream().map(RunDraft::run))
             .filter(this::isObsolete)
             .mapToLong(run -> run.span().length())
             .sum();
     if (left == 0 && !closed) {
-      DurableFiles.syncDirectory(directory);
+      directory.sync();
       purge = new Purge(purge.through(), purge.through(), _ -> false);
     }
     return left;
   }
 
-  /** Deletes the obsolete runs without waiting for their replacements. */
-  public synchronized void deleteObsolete() {
-    runs.stream().filter(this::isObsolete).forEach(this::remove);
-  }
-
   /** Deletes the runs over links that are about to change. No {@link Indexer} may be running. */
   public synchronized void deleteRunsIn(PositionRange span) {
     runs.stream().filter(run -> run.span().overlaps(span)).forEach(this::remove);
-    DurableFiles.syncDirectory(directory);
+    directory.sync();
   }
 
   /** No file is created or deleted after this, so the directory may be. */
@@ -171,7 +149,8 @@ public final class LinkIndex implements AutoCloseable {
 
   boolean isObsolete(IndexRun run) {
     Purge now = purge;
-    return Math.max(run.purgedThrough(), now.doneThrough()) < now.through()
+    return Math.max(filteredThrough.getOrDefault(run, run.purgedThrough()), now.doneThrough())
+            < now.through()
         && now.mayHoldDropped().test(run);
   }
 
@@ -185,6 +164,22 @@ public final class LinkIndex implements AutoCloseable {
     return isObsolete(run) || !runs.contains(run)
         ? run.purgedThrough()
         : Math.max(run.purgedThrough(), purge.through());
+  }
+
+  /** The runs that are purged at least that far, each marked with how far it is. */
+  synchronized List<IndexRun> runsPurgedThrough(int jobs) {
+    return runs.stream()
+        .filter(run -> !isObsolete(run))
+        .map(run -> run.withPurgedThrough(purgedThrough(run)))
+        .filter(run -> run.purgedThrough() >= jobs)
+        .toList();
+  }
+
+  /** Ends a run's time as obsolete. */
+  synchronized void notePurged(IndexRun run) {
+    if (runs.contains(run)) {
+      filteredThrough.put(run, purge.through());
+    }
   }
 
   synchronized long nextSerial() {
@@ -207,49 +202,79 @@ public final class LinkIndex implements AutoCloseable {
     return holes;
   }
 
-  IndexRunFile open(IndexRun run) throws IOException {
-    IndexRunFile file = IndexRunFile.open(fileOf(run));
-    if (!file.run().equals(run)) {
+  IndexRunFile open(IndexRun run, IndexLayer layer) throws IOException {
+    IndexRunFile file = IndexRunFile.open(fileOf(run, layer));
+    if (!file.is(run, layer)) {
       file.close();
-      throw new CorruptFileException(fileOf(run), "another run has taken its place");
+      throw new CorruptFileException(fileOf(run, layer), "another run has taken its place");
     }
     return file;
   }
 
-  /** Starts a run's file, which must end in {@link #abandon} even if it has been published. */
-  synchronized IndexRunWriter create(IndexRun run) throws IOException {
+  LinkCounts counts(IndexRun run, IndexLayer layer) throws IOException {
+    try (IndexRunFile file = open(run, layer)) {
+      return file.counts();
+    }
+  }
+
+  /** The draft must be closed, even if it has been published. */
+  synchronized RunDraft startDraft(IndexRun run) throws Superseded {
     if (closed || run.purgedThrough() < purge.through()) {
       throw new Superseded();
     }
-    var writer = new IndexRunWriter(run, FileChannel.open(temporaryFileOf(run), CREATE_NEW, WRITE));
-    unpublished.add(run);
-    return writer;
+    var draft = new RunDraft(this, run);
+    drafts.add(draft);
+    return draft;
   }
 
-  /** Finishes a run, and deletes the runs that it makes redundant. */
-  void publish(IndexRunWriter writer) throws IOException {
-    writer.finish();
-    synchronized (this) {
-      if (closed) {
-        throw new Superseded();
-      }
-      Files.move(temporaryFileOf(writer.run()), fileOf(writer.run()), ATOMIC_MOVE);
-      unpublished.remove(writer.run());
-      DurableFiles.syncDirectory(directory);
-      add(writer.run());
+  /** Adds a run whose files are finished, and deletes the runs that it makes redundant. */
+  synchronized void publish(RunDraft draft) throws IOException {
+    requireOpen();
+    directory.admit(draft);
+    add(draft.run());
+  }
+
+  /** Puts a draft's files in place of a listed run's. Readers may see either, or one of each. */
+  synchronized void replaceFiles(IndexRun run, RunDraft draft) throws IOException {
+    if (!runs.contains(run)) {
+      throw new Superseded();
+    }
+    directory.admit(draft);
+  }
+
+  synchronized void forget(RunDraft draft, Collection<Path> files) {
+    deleteTemporaryFiles(files);
+    drafts.remove(draft);
+  }
+
+  synchronized void deleteTemporaryFiles(Collection<Path> files) {
+    if (!closed) {
+      files.forEach(IndexDirectory::delete);
     }
   }
 
-  synchronized void abandon(IndexRunWriter writer) throws IOException {
-    writer.close();
-    if (!closed && unpublished.contains(writer.run())) {
-      delete(temporaryFileOf(writer.run()));
-      unpublished.remove(writer.run());
+  void requireOpen() throws Superseded {
+    if (closed) {
+      throw new Superseded();
+    }
+  }
+
+  /** Reads those runs whole, and deletes the damaged ones. */
+  void discardDamaged(List<IndexRun> suspects) {
+    for (IndexRun run : suspects) {
+      try {
+        for (IndexLayer layer : run.layers()) {
+          open(run, layer).close();
+          IndexRunFile.check(fileOf(run, layer));
+        }
+      } catch (IOException failure) {
+        discard(run, failure);
+      }
     }
   }
 
   /** Deletes a run that could not be read, unless it has been replaced meanwhile. */
-  synchronized void discard(IndexRun run, IOException why) {
+  synchronized void discard(IndexRun run, Exception why) {
     if (runs.contains(run)) {
       LOG.warn("{} of the index is built again: {}", run.span(), why.getMessage());
       remove(run);
@@ -257,7 +282,23 @@ public final class LinkIndex implements AutoCloseable {
   }
 
   long fileBytes(IndexRun run) throws IOException {
-    return Files.size(fileOf(run));
+    long bytes = 0;
+    for (Path file : filesOf(run)) {
+      bytes += Files.size(file);
+    }
+    return bytes;
+  }
+
+  Path fileOf(IndexRun run, IndexLayer layer) {
+    return directory.fileOf(run, layer);
+  }
+
+  List<Path> filesOf(IndexRun run) {
+    return directory.filesOf(run);
+  }
+
+  Path nextTemporaryFile() {
+    return directory.nextTemporaryFile();
   }
 
   /** The index was closed or purged while a run was being built for it. */
@@ -271,49 +312,28 @@ public final class LinkIndex implements AutoCloseable {
         Stream.concat(earlier.stream(), Stream.of(added))
             .sorted(Comparator.comparingLong(run -> run.span().from()))
             .toList();
-    List<PositionRange> toIndex =
-        holes(runs.stream().filter(run -> !isObsolete(run)).toList(), Long.MAX_VALUE);
     for (IndexRun run : earlier) {
-      boolean redundant =
-          isObsolete(run)
-              ? toIndex.stream().noneMatch(run.span()::overlaps)
-              : added.span().covers(run.span()) && !isObsolete(added);
-      if (redundant) {
+      if (added.span().covers(run.span())
+          || (added.span().overlaps(run.span()) && isCoveredByNewerRuns(run))) {
         remove(run);
       }
     }
+    // The indexer and a copy may have been at work on the same links.
+    if (runs.stream()
+        .anyMatch(
+            run -> !run.equals(added) && !run.isOutdated() && run.span().covers(added.span()))) {
+      remove(added);
+    }
+  }
+
+  private boolean isCoveredByNewerRuns(IndexRun run) {
+    List<IndexRun> newer = runs.stream().filter(other -> other.serial() > run.serial()).toList();
+    return holes(newer, Long.MAX_VALUE).stream().noneMatch(run.span()::overlaps);
   }
 
   private void remove(IndexRun run) {
     runs = runs.stream().filter(other -> !other.equals(run)).toList();
-    delete(fileOf(run));
-  }
-
-  private @Nullable IndexRun describe(Path file) throws IOException {
-    if (!IndexRunFile.isRun(file)) {
-      return null;
-    }
-    try (IndexRunFile opened = IndexRunFile.open(file)) {
-      return opened.isCurrentVersion() && fileOf(opened.run()).equals(file) ? opened.run() : null;
-    } catch (CorruptFileException damage) {
-      LOG.warn("{}. That part of the index is built again.", damage.getMessage());
-      return null;
-    }
-  }
-
-  private Path fileOf(IndexRun run) {
-    return directory.resolve(run.span().from() + "-" + run.serial() + IndexRunFile.SUFFIX);
-  }
-
-  private Path temporaryFileOf(IndexRun run) {
-    return directory.resolve(run.serial() + DurableFiles.TEMPORARY_SUFFIX);
-  }
-
-  private static void delete(Path file) {
-    try {
-      Files.deleteIfExists(file);
-    } catch (IOException failure) {
-      throw new UncheckedIOException("Cannot delete " + file, failure);
-    }
+    filteredThrough.remove(run);
+    filesOf(run).forEach(IndexDirectory::delete);
   }
 }

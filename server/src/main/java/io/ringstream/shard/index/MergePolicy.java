@@ -1,5 +1,6 @@
 package io.ringstream.shard.index;
 
+import io.ringstream.shard.store.PositionRange;
 import java.util.List;
 
 /** Decides which runs to merge next. It has no side effects. */
@@ -34,8 +35,8 @@ final class MergePolicy {
       long longest = 0;
       for (int last = first; last < Math.min(runs.size(), first + MAX_INPUTS); last++) {
         IndexRun run = runs.get(last);
-        long limit = run.span().to() > closedEnd ? MAX_UNSYNCED_POSITIONS : MAX_POSITIONS;
-        if (run.span().from() != to || run.span().to() - from > limit) {
+        if (run.span().from() != to
+            || !mayKeep(new PositionRange(from, run.span().to()), closedEnd)) {
           break;
         }
         to = run.span().to();
@@ -49,5 +50,9 @@ final class MergePolicy {
       }
     }
     return List.of();
+  }
+
+  static boolean mayKeep(PositionRange merged, long closedEnd) {
+    return merged.length() <= (merged.to() > closedEnd ? MAX_UNSYNCED_POSITIONS : MAX_POSITIONS);
   }
 }

@@ -80,7 +80,7 @@ public final class ReadFilter {
   }
 
   /** The rows to which a tagging has added its tag. */
-  private record Addition(int order, String tag, BitSet rows) {}
+  record Addition(int order, String tag, BitSet rows) {}
 
   /**
    * A stored chunk after the rules.
@@ -194,18 +194,12 @@ public final class ReadFilter {
 
   /** What a purge stores in place of a chunk, which is the chunk itself if nothing changes. */
   public List<StoredChunk> purged(StoredChunk stored) {
-    if (stored.links() == 0
-        || !mayChange(
-            stored.from(), stored.chunk().earliestMillis(), stored.chunk().latestMillis())) {
-      return List.of(stored);
-    }
-    var added = new ArrayList<Addition>();
-    BitSet rows = applyFilter(stored, stored.chunk().unpack(), stored.span(), added::add).rows();
-    if (added.isEmpty()) {
-      rows.flip(0, stored.links());
-      return List.of(stored.without(rows));
-    }
-    return stored.rewrittenAs(with(stored.chunk().unpack(), added), rows);
+    var purge = new ChunkPurge(this, stored);
+    boolean isDone;
+    do {
+      isDone = purge.takeTurn();
+    } while (!isDone);
+    return purge.result();
   }
 
   /**
@@ -270,6 +264,12 @@ public final class ReadFilter {
 
   private Filtered applyFilterForOneTurn(
       StoredChunk stored, Chunk links, PositionRange span, List<LinkPredicate> takers) {
+    return applyFilter(stored, links, oneTurnOf(stored, links, span, takers), _ -> {});
+  }
+
+  /** The start of the span that these rules and {@code takers} get through in one turn. */
+  PositionRange oneTurnOf(
+      StoredChunk stored, Chunk links, PositionRange span, List<LinkPredicate> takers) {
     PackedChunk packed = stored.chunk();
     Stream<LinkPredicate> ofRules =
         rules.stream()
@@ -289,10 +289,10 @@ public final class ReadFilter {
       int next = rowsBefore(positions, span.from()) + (int) rows;
       to = next < positions.length ? Math.min(to, positions[next]) : to;
     }
-    return applyFilter(stored, links, new PositionRange(span.from(), to), _ -> {});
+    return new PositionRange(span.from(), to);
   }
 
-  private Filtered applyFilter(
+  Filtered applyFilter(
       StoredChunk stored, Chunk links, PositionRange span, Consumer<Addition> additions) {
     if (span.from() < unreadableEnd && stored.from() < unreadableEnd) {
       throw RpcException.declined("this replica has yet to purge some old jobs");
@@ -301,14 +301,6 @@ public final class ReadFilter {
     var rows = new BitSet();
     rows.set(rowsBefore(positions, span.from()), rowsBefore(positions, span.to()));
     return applyRules(stored, links, rows, span, additions);
-  }
-
-  private static Chunk with(Chunk stored, List<Addition> added) {
-    Chunk links = stored;
-    for (Addition addition : added) {
-      links = MaterializedTags.add(links, addition.rows(), addition.order(), addition.tag());
-    }
-    return links;
   }
 
   /** Clears the {@code rows} that those rules drop. */
@@ -373,7 +365,7 @@ public final class ReadFilter {
         .anyMatch(rule -> rule.isCut() && rule.mayTouch(from, earliestMillis, latestMillis));
   }
 
-  private boolean mayChange(long from, long earliestMillis, long latestMillis) {
+  boolean mayChange(long from, long earliestMillis, long latestMillis) {
     return rules.stream().anyMatch(rule -> rule.mayTouch(from, earliestMillis, latestMillis));
   }
 

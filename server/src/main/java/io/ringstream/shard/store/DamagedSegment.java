@@ -1,6 +1,7 @@
 package io.ringstream.shard.store;
 
 import io.ringstream.platform.disk.CorruptFileException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -37,10 +38,17 @@ record DamagedSegment(Path path, SegmentName name, long limit) {
     }
     var span = new PositionRange(wanted.from(), Math.min(wanted.to(), limit));
     var page = new ReadResultBuilder(span, maxLinks);
-    try (SegmentFile file = SegmentFile.open(path)) {
+    try (SegmentFile file = SegmentFile.open(path);
+        SegmentFile side = hasSide(file) ? SegmentFile.open(sidePath()) : null) {
       BlockIndex index = indexOf(file);
-      if (span.from() < index.to()) {
-        page.addFrom(new SegmentReader(file, index, file::read, span.from()));
+      BlockIndex sideIndex = side == null ? index : indexOf(side);
+      long end = Math.min(span.to(), Math.min(index.to(), sideIndex.to()));
+      if (span.from() < end) {
+        page = new ReadResultBuilder(new PositionRange(span.from(), end), maxLinks);
+        page.addFrom(
+            new SegmentReader(
+                file.reader(index, span.from()),
+                side == null ? null : side.reader(sideIndex, span.from())));
       }
     } catch (CorruptFileException _) {
       // The chunks before the damage are sound.
@@ -60,6 +68,19 @@ record DamagedSegment(Path path, SegmentName name, long limit) {
   /** The name under which it is read only before that position. */
   Path limitedTo(long position) {
     return path.resolveSibling(name.in(path).getFileName() + "." + position + SUFFIX);
+  }
+
+  /** A side file keeps its name when its segment is found damaged. */
+  Path sidePath() {
+    return name.sideNextTo(path);
+  }
+
+  private boolean hasSide(SegmentFile file) {
+    try {
+      return file.readFooter().hasSide();
+    } catch (CorruptFileException _) {
+      return Files.exists(sidePath());
+    }
   }
 
   private BlockIndex indexOf(SegmentFile file) {

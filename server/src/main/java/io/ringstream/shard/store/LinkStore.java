@@ -1,14 +1,17 @@
 package io.ringstream.shard.store;
 
 import io.ringstream.model.PackedChunk;
+import io.ringstream.model.SplitChunk;
 import io.ringstream.platform.disk.CorruptFileException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,7 @@ public final class LinkStore implements AutoCloseable {
   // Readers share it. Closing waits for them, since the folder may be deleted next.
   private final ReadWriteLock use = new ReentrantReadWriteLock();
   private boolean isShut;
+  private @Nullable SegmentPurge purge;
   private volatile boolean isMigrated;
 
   private LinkStore(SegmentDirectory directory, long end) {
@@ -106,6 +110,9 @@ public final class LinkStore implements AutoCloseable {
     try {
       isShut = true;
       open.close();
+      if (purge != null) {
+        purge.close();
+      }
     } finally {
       use.writeLock().unlock();
     }
@@ -228,7 +235,45 @@ public final class LinkStore implements AutoCloseable {
    */
   public boolean replaceChunks(
       SegmentInfo segment, Function<StoredChunk, List<StoredChunk>> change) {
-    return rewriter.rewrite(segment.span(), change);
+    try (var rewrite = rewriter.startPurge(segment.span(), _ -> SegmentPurge.Reach.UNLIMITED)) {
+      for (var chunk = rewrite.next(); chunk.isPresent(); chunk = rewrite.next()) {
+        rewrite.replace(change.apply(chunk.get()));
+      }
+      return rewrite.finish() > 0;
+    }
+  }
+
+  /**
+   * Starts to drop or tag links of a segment. The last purge must have been closed.
+   *
+   * @param mayChange is asked about the main file, which is not read if it cannot change
+   */
+  public SegmentPurge startPurge(SegmentInfo segment, Predicate<SegmentInfo> mayChange) {
+    purge =
+        rewriter.startPurge(
+            segment.span(),
+            found ->
+                mayChange.test(found.describeMainFile())
+                    ? SegmentPurge.Reach.BOTH_FILES
+                    : SegmentPurge.Reach.SIDE_FILE);
+    return purge;
+  }
+
+  /** The newest segment of an earlier release that may have late links among the others. */
+  public Optional<SegmentInfo> nextToConvert() {
+    return closed.segments().reversed().stream()
+        .filter(segment -> !segment.main().keepsLateLinksApart())
+        .map(ClosedSegment::describe)
+        .filter(
+            old ->
+                old.links() > 0
+                    && old.latestMillis() - old.earliestMillis() > SplitChunk.LATE_MILLIS)
+        .findFirst();
+  }
+
+  /** Writes a segment again with the same links, in the current format. */
+  public void convert(SegmentInfo segment) {
+    rewriter.repack(segment.span());
   }
 
   /** The size of the segments that {@link #compactOnce} would rewrite next. */
@@ -257,10 +302,8 @@ public final class LinkStore implements AutoCloseable {
   public boolean discardDamaged() {
     // A file is listed only after its gap has opened, so the list must be read before the gaps.
     List<Path> files = directory.damagedFiles();
-    if (!files.isEmpty() && gaps().isEmpty()) {
-      directory.deleteDamaged(files);
-    }
-    return directory.damagedFiles().isEmpty();
+    directory.deleteDamaged(!files.isEmpty() && gaps().isEmpty() ? files : List.of());
+    return !directory.keepsDamaged();
   }
 
   private void restartAt(long position) {

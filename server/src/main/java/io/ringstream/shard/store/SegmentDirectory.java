@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,9 +25,12 @@ import org.slf4j.LoggerFactory;
 final class SegmentDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentDirectory.class);
   private static final String OPEN_SEGMENT = "open";
+  private static final String OPEN_SIDE = "open-side";
 
   private final Path path;
   private final AtomicLong lastSerial = new AtomicLong();
+  private final AtomicLong lastDraft = new AtomicLong();
+  private final RecentTimes arrivals = new RecentTimes();
   private final Set<Path> damaged = ConcurrentHashMap.newKeySet();
 
   SegmentDirectory(Path path) {
@@ -56,21 +60,30 @@ final class SegmentDirectory {
     // A new file must not take a damaged one's name, and later its place.
     damagedSegments().forEach(old -> lastSerial.accumulateAndGet(old.name().serial(), Math::max));
     List<ClosedSegment> segmentSet = keepNewest(found);
+    deleteUnusedSides(segmentSet);
     sync();
     return segmentSet;
   }
 
   SegmentWriter startOpenSegment(long from) {
-    return new SegmentWriter(path.resolve(OPEN_SEGMENT), SegmentSummary.startingAt(from, false));
+    return new SegmentWriter(
+        path.resolve(OPEN_SEGMENT),
+        path.resolve(OPEN_SIDE),
+        SegmentSummary.startingAt(from, false),
+        arrivals);
   }
 
   void deleteOpenSegment() {
     delete(path.resolve(OPEN_SEGMENT));
+    delete(path.resolve(OPEN_SIDE));
   }
 
-  /** Starts the one temporary file that maintenance may be writing. */
   SegmentWriter startTemporaryFile(SegmentSummary empty) {
-    return new SegmentWriter(path.resolve("draft" + DurableFiles.TEMPORARY_SUFFIX), empty);
+    return new SegmentWriter(nextDraft(), nextDraft(), empty, new RecentTimes());
+  }
+
+  Path nextDraft() {
+    return path.resolve("draft-" + lastDraft.incrementAndGet() + DurableFiles.TEMPORARY_SUFFIX);
   }
 
   long nextSerial() {
@@ -86,8 +99,13 @@ final class SegmentDirectory {
     return segment.name().in(path);
   }
 
+  Path sideFileOf(ClosedSegment segment) {
+    return segment.name().sideIn(path);
+  }
+
   void delete(ClosedSegment segment) {
     delete(fileOf(segment));
+    delete(sideFileOf(segment));
   }
 
   /** Quarantines a damaged file, and keeps it: there may be no other replica to replace it. */
@@ -99,7 +117,7 @@ final class SegmentDirectory {
 
   private static boolean isAnother(Path file, ClosedSegment expected) {
     try (SegmentFile found = SegmentFile.open(file)) {
-      return !found.readFooter().contents().equals(expected.contents());
+      return !found.readFooter().contents().equals(expected.main().contents());
     } catch (CorruptFileException _) {
       return false;
     }
@@ -109,6 +127,7 @@ final class SegmentDirectory {
   private void condemn(Path file, String limit, CorruptFileException damage) {
     LOG.warn("{}. Its links must come from another replica.", damage.getMessage());
     if (!Files.exists(file)) {
+      SegmentName.of(file).ifPresent(name -> delete(name.sideIn(path)));
       return;
     }
     Path aside = file.resolveSibling(file.getFileName() + limit + DamagedSegment.SUFFIX);
@@ -184,10 +203,24 @@ final class SegmentDirectory {
     return bytes;
   }
 
+  /** Deletes those damaged files, and the side files of all that are gone, whoever removed them. */
   void deleteDamaged(List<Path> files) {
     files.forEach(SegmentDirectory::delete);
-    sync();
-    files.forEach(damaged::remove);
+    List<Path> gone = damaged.stream().filter(Files::notExists).toList();
+    if (!gone.isEmpty()) {
+      List<Path> needed = damagedSegments().stream().map(DamagedSegment::sidePath).toList();
+      gone.stream()
+          .flatMap(file -> DamagedSegment.of(file).stream())
+          .map(DamagedSegment::sidePath)
+          .filter(side -> !needed.contains(side))
+          .forEach(SegmentDirectory::delete);
+      sync();
+      gone.forEach(damaged::remove);
+    }
+  }
+
+  boolean keepsDamaged() {
+    return !damaged.isEmpty();
   }
 
   void sync() {
@@ -198,10 +231,32 @@ final class SegmentDirectory {
     lastSerial.accumulateAndGet(name.serial(), Math::max);
     try (SegmentFile segment = SegmentFile.open(file)) {
       SegmentFile.Footer footer = segment.readFooter();
-      sound.add(new ClosedSegment(name.serial(), footer.fileBytes(), footer.contents()));
+      sound.add(
+          new ClosedSegment(
+              name.serial(), footer, footer.hasSide() ? sideFooter(name, footer) : null));
     } catch (CorruptFileException damage) {
       condemn(file, "", damage);
     }
+  }
+
+  private SegmentFile.Footer sideFooter(SegmentName name, SegmentFile.Footer main)
+      throws CorruptFileException {
+    try (SegmentFile side = SegmentFile.open(name.sideIn(path))) {
+      SegmentFile.Footer footer = side.readFooter();
+      if (!footer.contents().span().equals(main.contents().span())) {
+        throw side.damaged("it belongs to another segment");
+      }
+      return footer;
+    }
+  }
+
+  private void deleteUnusedSides(List<ClosedSegment> kept) {
+    var needed = new HashSet<Path>();
+    kept.forEach(segment -> needed.add(sideFileOf(segment)));
+    damagedSegments().forEach(segment -> needed.add(segment.sidePath()));
+    list().stream()
+        .filter(file -> SegmentFile.isSideFile(file) && !needed.contains(file))
+        .forEach(SegmentDirectory::delete);
   }
 
   /** Finishes any replacement that a crash interrupted, by deleting the files it replaced. */
@@ -228,7 +283,9 @@ final class SegmentDirectory {
   }
 
   private static boolean isUnfinished(Path file) {
-    return file.endsWith(OPEN_SEGMENT) || file.toString().endsWith(DurableFiles.TEMPORARY_SUFFIX);
+    return file.endsWith(OPEN_SEGMENT)
+        || file.endsWith(OPEN_SIDE)
+        || file.toString().endsWith(DurableFiles.TEMPORARY_SUFFIX);
   }
 
   private static void delete(Path file) {

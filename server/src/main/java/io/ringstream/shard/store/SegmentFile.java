@@ -14,9 +14,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The bytes of a segment. The open segment is only frames; closing it adds the rest.
+ * The bytes of a segment's main file, or of its side file (see {@link ChunkParts}). The open
+ * segment is only frames; closing it adds the rest.
  *
  * <pre>
  * frame | frame | ... | index | footer | trailer
@@ -24,27 +26,43 @@ import java.util.function.Consumer;
  * frame   = length of the frame i32 | from i64 | to i64 | length of survivors i32
  *           | survivors | packed chunk | CRC32C
  * index   = first position of each block i64 ... | offset of each block i64 ... | CRC32C
- * footer  = from i64 | to i64 | links i64 | earliest i64 | latest i64 | chunks i32 | repacked u8
+ * footer  = from i64 | to i64 | links i64 | earliest i64 | latest i64 | chunks i32 | flags u8
  *           | blocks i32 | length of all frames i64 | CRC32C
  * trailer = magic i32 | version i32 | CRC32C
  * </pre>
  *
  * Each checksum covers its own part, and together they cover every byte. The trailer has its own so
  * that any release can tell a newer format from damage. Version 2 differs from 1 only in that its
- * chunks may be of a version that the first release cannot read.
+ * chunks may be of a version that the first release cannot read. Version 3 may have a side file.
+ *
+ * <p>The flags are 1 for a repacked segment and 2 for a main file that has a side file. Both files
+ * cover the whole span. A main file's footer describes only its own chunks, and a side file's the
+ * whole segment.
  *
  * <p>The static methods that are public serve tools, which look at the files of a stopped node.
  */
 public final class SegmentFile implements AutoCloseable {
   private static final int MAGIC = 0x52535347; // "RSSG"
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+  private static final int REPACKED = 1;
+  private static final int HAS_SIDE = 2;
   private static final int CHECKSUM_BYTES = Integer.BYTES;
   private static final int FRAME_OVERHEAD_BYTES = 24 + CHECKSUM_BYTES;
   private static final int MAX_FRAME_BYTES = 1024 * 1024;
   private static final int FOOTER_BYTES = 57 + CHECKSUM_BYTES;
+  private static final int FLAGS_AT = 44;
   private static final int TRAILER_BYTES = 8 + CHECKSUM_BYTES;
 
-  record Footer(SegmentSummary contents, int blocks, long frameBytes) {
+  record Footer(
+      SegmentSummary contents, int blocks, long frameBytes, boolean hasSide, int version) {
+    static Footer of(SegmentSummary contents, BlockIndex index, boolean hasSide) {
+      return new Footer(contents, index.blocks(), index.frameBytes(), hasSide, VERSION);
+    }
+
+    boolean keepsLateLinksApart() {
+      return version >= 3;
+    }
+
     long fileBytes() {
       return frameBytes + indexBytes(blocks) + FOOTER_BYTES + TRAILER_BYTES;
     }
@@ -63,21 +81,47 @@ public final class SegmentFile implements AutoCloseable {
     return SegmentName.of(path).isPresent();
   }
 
-  /** Verifies every byte of a closed segment, and describes it. */
+  /** Whether the file is named as a side file, which {@link #check} verifies with its main file. */
+  public static boolean isSideFile(Path path) {
+    return path.toString().endsWith(SegmentName.SIDE_SUFFIX);
+  }
+
+  /** Verifies every byte of a closed segment, in both its files, and describes it. */
   public static SegmentInfo check(Path path) throws CorruptFileException {
     try (SegmentFile file = open(path)) {
       Footer footer = file.readFooter();
-      SegmentSummary claimed = footer.contents();
-      var reader = new SegmentReader(file, file.readIndex(footer), file::read, claimed.from());
-      SegmentSummary found = SegmentSummary.startingAt(claimed.from(), claimed.repacked());
-      while (reader.hasNext()) {
-        found = found.plus(reader.next());
+      try (SegmentFile side = footer.hasSide() ? open(file.sidePath()) : null) {
+        return file.check(footer, side);
       }
-      if (!found.equals(claimed)) {
-        throw file.damaged("its footer does not describe its chunks");
-      }
-      return new ClosedSegment(0, footer.fileBytes(), found).describe();
     }
+  }
+
+  private SegmentInfo check(Footer footer, @Nullable SegmentFile side) throws CorruptFileException {
+    long from = footer.contents().from();
+    var segment = new ClosedSegment(0, footer, side == null ? null : side.readFooter());
+    var reader =
+        new SegmentReader(
+            reader(readIndex(footer), from),
+            side == null ? null : side.reader(side.readIndex(side.readFooter()), from));
+    SegmentSummary inMain = SegmentSummary.startingAt(from, footer.contents().repacked());
+    SegmentSummary inBoth = inMain;
+    while (reader.hasNext()) {
+      ChunkParts parts = reader.nextParts();
+      inMain = inMain.plus(parts.main());
+      inBoth = inBoth.plus(parts.whole());
+    }
+    if (!inMain.equals(footer.contents()) || !inBoth.equals(segment.contents())) {
+      throw damaged("its footer does not describe its chunks");
+    }
+    return segment.describe();
+  }
+
+  private Path sidePath() throws CorruptFileException {
+    return SegmentName.of(path).orElseThrow(() -> damaged("it has been renamed")).sideNextTo(path);
+  }
+
+  SegmentFileReader reader(BlockIndex index, long position) {
+    return new SegmentFileReader(this, index, this::read, position);
   }
 
   /**
@@ -153,7 +197,8 @@ public final class SegmentFile implements AutoCloseable {
   }
 
   /** Returns all bytes that follow the frames. */
-  static ByteBuffer ending(SegmentSummary contents, BlockIndex index) {
+  static ByteBuffer ending(Footer described, BlockIndex index) {
+    SegmentSummary contents = described.contents();
     int blocks = index.blocks();
     ByteBuffer out = ByteBuffer.allocate(indexBytes(blocks) + FOOTER_BYTES + TRAILER_BYTES);
     out.asLongBuffer().put(index.positions(), 0, blocks).put(index.offsets(), 0, blocks);
@@ -162,7 +207,8 @@ public final class SegmentFile implements AutoCloseable {
     int footer = out.position();
     out.putLong(contents.from()).putLong(contents.to()).putLong(contents.links());
     out.putLong(contents.earliestMillis()).putLong(contents.latestMillis());
-    out.putInt(contents.chunks()).put((byte) (contents.repacked() ? 1 : 0));
+    int flags = (contents.repacked() ? REPACKED : 0) | (described.hasSide() ? HAS_SIDE : 0);
+    out.putInt(contents.chunks()).put((byte) flags);
     putChecksum(out.putInt(blocks).putLong(index.frameBytes()), footer);
 
     int trailer = out.position();
@@ -173,8 +219,9 @@ public final class SegmentFile implements AutoCloseable {
   Footer readFooter() throws CorruptFileException {
     long size = size();
     ByteBuffer tail = read(size - FOOTER_BYTES - TRAILER_BYTES, FOOTER_BYTES + TRAILER_BYTES);
-    checkTrailer(verified(tail.slice(FOOTER_BYTES, TRAILER_BYTES), "the trailer"));
+    int version = versionIn(verified(tail.slice(FOOTER_BYTES, TRAILER_BYTES), "the trailer"));
     ByteBuffer in = verified(tail.slice(0, FOOTER_BYTES), "the footer");
+    byte flags = in.get(FLAGS_AT);
     var contents =
         new SegmentSummary(
             in.getLong(),
@@ -183,8 +230,8 @@ public final class SegmentFile implements AutoCloseable {
             in.getLong(),
             in.getLong(),
             in.getInt(),
-            in.get() == 1);
-    var footer = new Footer(contents, in.getInt(), in.getLong());
+            (in.get() & REPACKED) != 0);
+    var footer = new Footer(contents, in.getInt(), in.getLong(), (flags & HAS_SIDE) != 0, version);
     if (footer.blocks() < 1
         || footer.blocks() > footer.frameBytes() / FRAME_OVERHEAD_BYTES
         || footer.frameBytes() > size) {
@@ -289,7 +336,7 @@ public final class SegmentFile implements AutoCloseable {
     return length;
   }
 
-  private void checkTrailer(ByteBuffer trailer) throws CorruptFileException {
+  private int versionIn(ByteBuffer trailer) throws CorruptFileException {
     if (trailer.getInt() != MAGIC) {
       throw damaged("it is not a segment");
     }
@@ -297,6 +344,7 @@ public final class SegmentFile implements AutoCloseable {
     if (version < 1 || version > VERSION) {
       throw new NewerFormatException(path, version, VERSION);
     }
+    return version;
   }
 
   private ByteBuffer verified(ByteBuffer part, String what) throws CorruptFileException {

@@ -5,8 +5,13 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The name of a closed segment's file, such as {@code 000000000001048576-17.segment}. */
+/**
+ * The name of a closed segment's main file, such as {@code 000000000001048576-17.segment}. Its side
+ * file ends in {@code .side} instead.
+ */
 record SegmentName(long from, long serial) {
+  static final String SIDE_SUFFIX = ".side";
+
   private static final int POSITION_DIGITS = 18;
   private static final Pattern FORM = Pattern.compile("(\\d{18})-(\\d{1,18})\\.segment");
 
@@ -18,8 +23,21 @@ record SegmentName(long from, long serial) {
   }
 
   Path in(Path directory) {
+    return directory.resolve(stem() + ".segment");
+  }
+
+  Path sideIn(Path directory) {
+    return directory.resolve(stem() + SIDE_SUFFIX);
+  }
+
+  /** The side file in the folder of that other file. */
+  Path sideNextTo(Path file) {
+    return file.resolveSibling(stem() + SIDE_SUFFIX);
+  }
+
+  private String stem() {
     String digits = Long.toString(from);
     String padding = "0".repeat(POSITION_DIGITS - digits.length());
-    return directory.resolve(padding + digits + "-" + serial + ".segment");
+    return padding + digits + "-" + serial;
   }
 }

@@ -1,67 +1,55 @@
 package io.ringstream.shard.store;
 
+import static java.util.Objects.requireNonNull;
+
 import io.ringstream.platform.disk.CorruptFileException;
-import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Walks one segment's chunks from a position on, verifying each, with one block in memory.
- *
- * <p>It has a descriptor of its own. So it reads on if the file is renamed or replaced, and an
- * interrupt, which closes a channel, harms nobody else.
- */
+/** Walks one segment's chunks from a position on, in its main file and its side file together. */
 final class SegmentReader implements AutoCloseable {
+  private final SegmentFileReader main;
+  private final @Nullable SegmentFileReader side;
+  private @Nullable StoredChunk sideChunk;
 
-  /** Where blocks come from. The open segment has its latest bytes in memory. */
-  interface Blocks {
-    ByteBuffer read(long offset, int length) throws CorruptFileException;
-  }
-
-  private final SegmentFile file;
-  private final BlockIndex index;
-  private final Blocks blocks;
-  private final long start;
-  private ByteBuffer block = ByteBuffer.allocate(0);
-  private int nextBlock;
-  private long position;
-
-  SegmentReader(SegmentFile file, BlockIndex index, Blocks blocks, long start) {
-    this.file = file;
-    this.index = index;
-    this.blocks = blocks;
-    this.start = start;
-    nextBlock = index.blockOf(start);
-    position = index.positions()[nextBlock];
+  /** Both readers must start at the same position. */
+  SegmentReader(SegmentFileReader main, @Nullable SegmentFileReader side) {
+    this.main = main;
+    this.side = side;
   }
 
   boolean hasNext() {
-    return position < index.to();
+    return main.hasNext();
   }
 
   StoredChunk next() throws CorruptFileException {
-    ByteBuffer frame;
-    do {
-      frame = nextFrame();
-    } while (position <= start);
-    return SegmentFile.chunkIn(frame);
+    return nextParts().whole();
   }
 
-  private ByteBuffer nextFrame() throws CorruptFileException {
-    if (!block.hasRemaining() && nextBlock < index.blocks()) {
-      block = blocks.read(index.offsets()[nextBlock], index.bytesOf(nextBlock));
-      nextBlock++;
+  ChunkParts nextParts() throws CorruptFileException {
+    StoredChunk chunk = main.next();
+    // The side file of the open segment ends with its last link.
+    if (side != null && side.hasNext() && (sideChunk == null || sideChunk.to() <= chunk.from())) {
+      sideChunk = side.next();
+      if (sideChunk.links() > 0) {
+        if (!sideChunk.span().equals(chunk.span())) {
+          throw side.damaged("its chunk " + sideChunk.span() + " is not one of the segment's");
+        }
+        return new ChunkParts(chunk, sideChunk);
+      }
     }
-    ByteBuffer frame = file.takeFrame(block);
-    PositionRange span = SegmentFile.spanOf(frame);
-    // A write that landed in the wrong place has a valid checksum.
-    if (span.from() != position || span.to() > index.to()) {
-      throw file.damaged("chunk " + span + " is where position " + position + " belongs");
-    }
-    position = span.to();
-    return frame;
+    return new ChunkParts(chunk, StoredChunk.vacant(chunk.span()));
+  }
+
+  /** A reader of the side file alone, to use in place of this one. There must be such a file. */
+  SegmentReader sideOnly() {
+    return new SegmentReader(requireNonNull(side), null);
   }
 
   @Override
   public void close() {
-    file.close();
+    main.close();
+    if (side != null) {
+      side.close();
+    }
   }
 }

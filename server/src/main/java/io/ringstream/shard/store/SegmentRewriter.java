@@ -3,10 +3,11 @@ package io.ringstream.shard.store;
 import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.os.PageCache;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Makes every change to closed segments, on one thread. Each change writes a new file, makes its
@@ -38,13 +39,47 @@ final class SegmentRewriter {
     }
   }
 
-  boolean rewrite(PositionRange span, Function<StoredChunk, List<StoredChunk>> change) {
-    if (!segmentSet.at(span.from()).span().equals(span)) {
+  SegmentPurge startPurge(PositionRange span, Function<ClosedSegment, SegmentPurge.Reach> reach) {
+    ClosedSegment segment = segmentSet.at(span.from());
+    if (!segment.span().equals(span)) {
       throw new MissingLinksException(span.from());
     }
-    try (var purge = new Purge(span.from(), change)) {
-      forEachChunk(span, purge::add);
-      return purge.finish();
+    return new SegmentPurge(this, segmentSet, segment, reach.apply(segment));
+  }
+
+  Replacement startReplacement(long from) {
+    return new Replacement(from);
+  }
+
+  /** Writes a segment's side file again, with those parts in place of the ones that it has. */
+  ClosedSegment replaceSide(
+      ClosedSegment segment, NavigableMap<Long, StoredChunk> newSides, long droppedLinks) {
+    var sides = new TreeMap<>(newSides);
+    long from = segment.span().from();
+    segmentSet.read(
+        from,
+        both -> {
+          for (SegmentReader old = both.sideOnly(); old.hasNext(); ) {
+            StoredChunk chunk = old.next();
+            if (chunk.links() > 0) {
+              sides.putIfAbsent(chunk.from(), chunk);
+            }
+          }
+        });
+    try (var writer =
+        new SegmentFileWriter(directory.nextDraft(), SegmentSummary.startingAt(from, false))) {
+      for (StoredChunk chunk : sides.values()) {
+        if (chunk.links() > 0) {
+          writer.skipTo(chunk.from());
+          writer.append(chunk);
+        }
+      }
+      SegmentFile.Footer footer =
+          writer.finishBeside(segment.main().contents(), segment.contents().links() - droppedLinks);
+      var changed = new ClosedSegment(segment.serial(), segment.main(), footer);
+      segmentSet.replaceSide(segment, writer, changed);
+      directory.sync();
+      return changed;
     }
   }
 
@@ -76,6 +111,9 @@ final class SegmentRewriter {
   private boolean scrub(ClosedSegment segment) {
     try {
       PageCache.evict(directory.fileOf(segment));
+      if (segment.side() != null) {
+        PageCache.evict(directory.sideFileOf(segment));
+      }
       SegmentFile.check(directory.fileOf(segment));
       return true;
     } catch (CorruptFileException damage) {
@@ -84,32 +122,36 @@ final class SegmentRewriter {
     }
   }
 
-  private void repack(PositionRange span) {
+  void repack(PositionRange span) {
     try (var replacement = new Replacement(span.from())) {
-      forEachChunk(span, replacement::add);
+      forEachWholeChunk(span, replacement::add);
       replacement.publish();
     } catch (MissingLinksException damaged) {
       // The damaged segment is a gap now, and its neighbours are as they were.
     }
   }
 
-  private void forEachChunk(PositionRange span, Consumer<StoredChunk> action) {
+  private void forEachWholeChunk(PositionRange span, Consumer<StoredChunk> action) {
+    forEachChunk(span, parts -> action.accept(parts.whole().within(span)));
+  }
+
+  void forEachChunk(PositionRange span, Consumer<ChunkParts> action) {
     for (long from = span.from(); from < span.to(); ) {
       long to = Math.min(span.to(), segmentSet.at(from).span().to());
       segmentSet.read(
           from,
           reader -> {
-            StoredChunk chunk;
+            ChunkParts parts;
             do {
-              chunk = reader.next();
-              action.accept(chunk.within(span));
-            } while (chunk.to() < to);
+              parts = reader.nextParts();
+              action.accept(parts);
+            } while (parts.main().to() < to);
           });
       from = to;
     }
   }
 
-  private void publish(SegmentWriter writer) {
+  private ClosedSegment publish(SegmentWriter writer) {
     writer.commit();
     ClosedSegment segment = writer.finish(directory.nextSerial());
     directory.admit(writer, segment);
@@ -119,10 +161,11 @@ final class SegmentRewriter {
       replaced.forEach(directory::delete);
       directory.sync();
     }
+    return segment;
   }
 
   /** A repacked segment under way. Unless it is published, closing it leaves no trace. */
-  private final class Replacement implements AutoCloseable {
+  final class Replacement implements AutoCloseable {
     private final SegmentWriter writer;
     private final SmallChunkMerger repacker;
 
@@ -135,51 +178,14 @@ final class SegmentRewriter {
       repacker.add(chunk);
     }
 
-    void publish() {
+    ClosedSegment publish() {
       repacker.flush();
-      SegmentRewriter.this.publish(writer);
+      return SegmentRewriter.this.publish(writer);
     }
 
     @Override
     public void close() {
       writer.close();
-    }
-  }
-
-  /** Asks about each chunk once, and starts a replacement only at the first that changes. */
-  private final class Purge implements AutoCloseable {
-    private final long from;
-    private final Function<StoredChunk, List<StoredChunk>> change;
-    private @Nullable Replacement replacement;
-
-    Purge(long from, Function<StoredChunk, List<StoredChunk>> change) {
-      this.from = from;
-      this.change = change;
-    }
-
-    void add(StoredChunk chunk) {
-      List<StoredChunk> changed = change.apply(chunk);
-      if (replacement == null && !changed.equals(List.of(chunk))) {
-        replacement = new Replacement(from);
-        forEachChunk(new PositionRange(from, chunk.from()), replacement::add);
-      }
-      if (replacement != null) {
-        changed.forEach(replacement::add);
-      }
-    }
-
-    boolean finish() {
-      if (replacement != null) {
-        replacement.publish();
-      }
-      return replacement != null;
-    }
-
-    @Override
-    public void close() {
-      if (replacement != null) {
-        replacement.close();
-      }
     }
   }
 }

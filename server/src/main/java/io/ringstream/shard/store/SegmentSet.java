@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The closed segments in use, in order and never overlapping. Any thread may call it.
@@ -21,7 +22,7 @@ final class SegmentSet {
     void from(SegmentReader reader) throws CorruptFileException;
   }
 
-  private record Opened(ClosedSegment segment, SegmentFile file) {}
+  private record Opened(ClosedSegment segment, SegmentFile file, @Nullable SegmentFile side) {}
 
   private final SegmentDirectory directory;
   private final List<ClosedSegment> segments;
@@ -81,6 +82,21 @@ final class SegmentSet {
     return replaced;
   }
 
+  /** Throws {@link MissingLinksException} if the segment has been replaced or found damaged. */
+  void requireListed(ClosedSegment segment) {
+    if (!at(segment.span().from()).equals(segment)) {
+      throw new MissingLinksException(segment.span().from());
+    }
+  }
+
+  /** Puts a finished file in place of a segment's side file, which makes it {@code changed}. */
+  synchronized void replaceSide(
+      ClosedSegment segment, SegmentFileWriter side, ClosedSegment changed) {
+    requireListed(segment);
+    side.moveTo(directory.sideFileOf(segment));
+    put(changed);
+  }
+
   /**
    * Reads the segment that holds a position, from there on.
    *
@@ -88,8 +104,14 @@ final class SegmentSet {
    */
   void read(long position, Reading reading) {
     Opened opened = open(position);
-    try (SegmentFile file = opened.file()) {
-      reading.from(new SegmentReader(file, indexOf(opened), file::read, position));
+    try (SegmentFile file = opened.file();
+        SegmentFile side = opened.side()) {
+      reading.from(
+          new SegmentReader(
+              file.reader(indexOf(opened), position),
+              side == null
+                  ? null
+                  : side.reader(readIndex(side, opened.segment().contents()), position)));
     } catch (CorruptFileException damage) {
       condemn(opened.segment(), damage);
       throw new MissingLinksException(position);
@@ -126,9 +148,17 @@ final class SegmentSet {
 
   private synchronized Opened open(long position) {
     ClosedSegment segment = at(position);
+    SegmentFile main = null;
     try {
-      return new Opened(segment, SegmentFile.open(directory.fileOf(segment)));
+      main = SegmentFile.open(directory.fileOf(segment));
+      return new Opened(
+          segment,
+          main,
+          segment.side() == null ? null : SegmentFile.open(directory.sideFileOf(segment)));
     } catch (CorruptFileException damage) {
+      if (main != null) {
+        main.close();
+      }
       condemn(segment, damage);
       throw new MissingLinksException(position);
     }
@@ -142,11 +172,7 @@ final class SegmentSet {
         return cached;
       }
     }
-    SegmentFile.Footer footer = opened.file().readFooter();
-    if (!footer.contents().equals(opened.segment().contents())) {
-      throw opened.file().damaged("another segment has taken its place");
-    }
-    BlockIndex index = opened.file().readIndex(footer);
+    BlockIndex index = readIndex(opened.file(), opened.segment().main().contents());
     synchronized (this) {
       indexBySerial.put(serial, index);
       if (indexBySerial.size() > CACHED_INDEXES) {
@@ -154,6 +180,15 @@ final class SegmentSet {
       }
     }
     return index;
+  }
+
+  private static BlockIndex readIndex(SegmentFile file, SegmentSummary expected)
+      throws CorruptFileException {
+    SegmentFile.Footer footer = file.readFooter();
+    if (!footer.contents().equals(expected)) {
+      throw file.damaged("another segment has taken its place");
+    }
+    return file.readIndex(footer);
   }
 
   /** How many segments lie wholly before a position. */

@@ -35,6 +35,18 @@ record SegmentSummary(
         repacked);
   }
 
+  /** The whole segment, of which this is the main file. */
+  SegmentSummary withSide(SegmentSummary side, long allLinks) {
+    return new SegmentSummary(
+        from,
+        to,
+        allLinks,
+        Math.min(earliestMillis, side.earliestMillis),
+        Math.max(latestMillis, side.latestMillis),
+        chunks,
+        repacked);
+  }
+
   PositionRange span() {
     return new PositionRange(from, to);
   }

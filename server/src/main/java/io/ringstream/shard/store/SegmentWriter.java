@@ -1,169 +1,117 @@
 package io.ringstream.shard.store;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import io.ringstream.platform.disk.CorruptFileException;
-import io.ringstream.platform.disk.FileIo;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
+import io.ringstream.platform.disk.DurableFiles;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A segment being written, by one thread. Others may read what is committed: those bytes never
- * change, and only move from the buffer to the file, under this object's lock.
+ * A segment being written, by one thread. Late links go to its side file, which is created for the
+ * first of them. Other threads may read what is committed.
  */
 final class SegmentWriter implements AutoCloseable {
-  private static final int BUFFER_BYTES = 128 * 1024;
+  /** A segment of this size gets a side file even without late links, for taggings to write to. */
+  private static final long LARGE_BYTES = 1 << 20;
 
-  private record Progress(SegmentSummary contents, BlockIndex index) {}
+  private final SegmentFileWriter main;
+  private final Path sidePath;
+  private final SegmentSummary empty;
+  private final RecentTimes recent;
+  private volatile @Nullable SegmentFileWriter side;
 
-  private final Path path;
-  private final FileChannel channel;
-  private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
-  private long flushedBytes;
-  private Progress written;
-  private volatile Progress committed;
-
-  SegmentWriter(Path path, SegmentSummary empty) {
-    this.path = path;
-    written = new Progress(empty, BlockIndex.startingAt(empty.from()));
-    committed = written;
-    try {
-      channel = FileChannel.open(path, CREATE_NEW, WRITE);
-    } catch (IOException e) {
-      throw failure(e);
-    }
+  SegmentWriter(Path mainPath, Path sidePath, SegmentSummary empty, RecentTimes recent) {
+    this.main = new SegmentFileWriter(mainPath, empty);
+    this.sidePath = sidePath;
+    this.empty = empty;
+    this.recent = recent;
   }
 
   /** Where the next chunk must start. */
   long nextPosition() {
-    return written.contents().to();
+    return main.written().to();
   }
 
   PositionRange committedSpan() {
-    return committed.contents().span();
+    return main.committedSpan();
   }
 
   long committedBytes() {
-    return committed.index().frameBytes();
+    SegmentFileWriter late = side;
+    return main.committedBytes() + (late == null ? 0 : late.committedBytes());
   }
 
-  synchronized void append(StoredChunk chunk) {
-    int bytes = SegmentFile.frameBytes(chunk);
-    written = new Progress(written.contents().plus(chunk), written.index().plus(chunk.to(), bytes));
-    if (bytes > buffer.remaining()) {
-      flush();
+  void append(StoredChunk chunk) {
+    ChunkParts parts = ChunkParts.of(chunk);
+    if (chunk.links() > 0 && recent.addAndCheckLate(parts.main())) {
+      parts = new ChunkParts(StoredChunk.vacant(chunk.span()), chunk);
     }
-    if (bytes <= buffer.remaining()) {
-      SegmentFile.putFrame(buffer, chunk);
-    } else {
-      ByteBuffer frame = ByteBuffer.allocate(bytes);
-      SegmentFile.putFrame(frame, chunk);
-      write(frame.flip());
+    main.append(parts.main());
+    if (parts.side().links() > 0) {
+      openSide().skipTo(chunk.from());
+      openSide().append(parts.side());
     }
   }
 
+  /** The side file comes first, so that no reader finds a chunk without its late links. */
   void commit() {
-    committed = written;
+    if (side != null) {
+      side.commit();
+    }
+    main.commit();
   }
 
   /** Discards all that was appended since the last commit. */
-  synchronized void abandon() {
-    written = committed;
-    long keptBytes = committedBytes();
-    if (keptBytes < flushedBytes) {
-      try {
-        channel.truncate(keptBytes);
-      } catch (IOException e) {
-        throw failure(e);
-      }
-      flushedBytes = keptBytes;
+  void abandon() {
+    if (side != null) {
+      side.abandon();
     }
-    buffer.position(Math.toIntExact(keptBytes - flushedBytes));
+    main.abandon();
   }
 
-  /** Ends and syncs the file, which keeps its name until {@link #moveInto}. */
+  /** Ends and syncs the files, which keep their names until {@link #moveInto}. */
   ClosedSegment finish(long serial) {
-    if (written != committed) {
-      throw new IllegalStateException("A segment cannot end in the middle of a batch");
+    if (main.committedBytes() >= LARGE_BYTES) {
+      openSide();
     }
-    long bytes = writeEnding();
-    try {
-      channel.force(true);
-      channel.close();
-    } catch (IOException e) {
-      throw failure(e);
-    }
-    return new ClosedSegment(serial, bytes, committed.contents());
+    SegmentSummary onTime = main.written();
+    SegmentFile.Footer footer = main.finish(onTime, side != null);
+    return new ClosedSegment(
+        serial,
+        footer,
+        side == null ? null : side.finishBeside(onTime, onTime.links() + side.written().links()));
   }
 
+  /** A main file without its side file counts as damaged, so that one is named first. */
   void moveInto(Path directory, SegmentName name) {
-    try {
-      Files.move(path, name.in(directory), ATOMIC_MOVE);
-    } catch (IOException e) {
-      throw failure(e);
+    if (side != null) {
+      side.moveTo(name.sideIn(directory));
+      DurableFiles.syncDirectory(directory);
     }
+    main.moveTo(name.in(directory));
   }
 
   /** Reads what is committed now, from a position in it. */
   SegmentReader reader(long position) throws CorruptFileException {
-    SegmentFile file = SegmentFile.open(path);
+    SegmentFileReader onTime = main.reader(position);
+    SegmentFileWriter late = side;
     return new SegmentReader(
-        file, committed.index(), (offset, length) -> readBlock(file, offset, length), position);
+        onTime,
+        late != null && late.committedSpan().contains(position) ? late.reader(position) : null);
   }
 
-  /** Deletes the file, unless it was moved. */
+  /** Deletes the files, unless they were moved. */
   @Override
   public void close() {
-    try {
-      channel.close();
-      Files.deleteIfExists(path);
-    } catch (IOException e) {
-      throw failure(e);
+    main.close();
+    if (side != null) {
+      side.close();
     }
   }
 
-  private ByteBuffer readBlock(SegmentFile file, long offset, int length)
-      throws CorruptFileException {
-    ByteBuffer block = ByteBuffer.allocate(length);
-    int inFile;
-    synchronized (this) {
-      inFile = Math.clamp(flushedBytes - offset, 0, length);
-      if (inFile < length) {
-        block.put(inFile, buffer, (int) (offset + inFile - flushedBytes), length - inFile);
-      }
+  private SegmentFileWriter openSide() {
+    if (side == null) {
+      side = new SegmentFileWriter(sidePath, empty);
     }
-    file.read(offset, block.slice(0, inFile));
-    return block;
-  }
-
-  private synchronized long writeEnding() {
-    flush();
-    write(SegmentFile.ending(committed.contents(), committed.index()));
-    return flushedBytes;
-  }
-
-  private void flush() {
-    write(buffer.flip());
-    buffer.clear();
-  }
-
-  private void write(ByteBuffer bytes) {
-    int length = bytes.remaining();
-    try {
-      FileIo.write(channel, bytes);
-    } catch (IOException e) {
-      throw failure(e);
-    }
-    flushedBytes += length;
-  }
-
-  private UncheckedIOException failure(IOException cause) {
-    return new UncheckedIOException("Cannot write " + path, cause);
+    return side;
   }
 }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * All the surviving links with positions in [from, to). Plain data, which nodes send to each other.
@@ -56,8 +57,17 @@ public record StoredChunk(long from, long to, byte[] survivors, byte[] packed) {
     return packed.length == 0 ? NO_LINKS : new PackedChunk(packed);
   }
 
+  /** Its links as up to two chunks of the same span: those on time, and then any late ones. */
+  public List<StoredChunk> parts() {
+    ChunkParts parts = ChunkParts.of(this);
+    return Stream.of(parts.main(), parts.side()).filter(part -> part.links() > 0).toList();
+  }
+
   /** The same span without some rows, and without the names and tags that only they used. */
   public StoredChunk without(BitSet rows) {
+    if (rows.nextClearBit(0) >= links()) {
+      return links() == 0 ? this : vacant(span());
+    }
     return rows.isEmpty() ? this : select(span(), rows);
   }
 

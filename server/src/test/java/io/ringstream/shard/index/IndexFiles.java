@@ -1,13 +1,17 @@
 package io.ringstream.shard.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.model.search.SearchKeys;
 import io.ringstream.platform.disk.CorruptFileException;
+import io.ringstream.platform.disk.DiskLedger;
+import io.ringstream.shard.store.LinkStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -22,7 +26,7 @@ public final class IndexFiles {
     try (Stream<Path> files = Files.walk(folder)) {
       for (Path path : files.filter(IndexRunFile::isRun).toList()) {
         try (IndexRunFile file = IndexRunFile.open(path)) {
-          var cursor = new IndexRunCursor(file);
+          var cursor = new IndexRunCursor(List.of(file));
           for (boolean more = cursor.seek(new byte[0]); more; more = cursor.next()) {
             names.add(new String(SearchKeys.nameOf(cursor.key()), UTF_8));
           }
@@ -34,5 +38,20 @@ public final class IndexFiles {
       throw new UncheckedIOException(failure);
     }
     return names;
+  }
+
+  /** Returns how many bytes that wrote. */
+  static long filterObsoleteRuns(LinkStore store, LinkIndex index, long heapBytes) {
+    var context = new IndexPurge.Context(store, index, DiskLedger.unlimited(), 1, heapBytes);
+    long bytes = 0;
+    for (var next = IndexPurge.next(context); next.isPresent(); next = IndexPurge.next(context)) {
+      try (IndexPurge purge = next.get()) {
+        while (!purge.step()) {
+          assertThat(index.unindexed(store.end())).isZero();
+        }
+        bytes += purge.writtenBytes();
+      }
+    }
+    return bytes;
   }
 }

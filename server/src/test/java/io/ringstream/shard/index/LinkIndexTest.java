@@ -110,7 +110,7 @@ class LinkIndexTest {
     assertThat(index.purge(1, _ -> true)).isEqualTo(20_000);
     assertThat(candidates("kept-1")).hasSize(1).noneMatch(span -> span.length() > 256);
     assertThat(IndexFiles.namesUnder(folder)).contains("dropped-0");
-    loop.runFor(2_000);
+    IndexFiles.filterObsoleteRuns(store, index, 50_000);
 
     assertThat(index.purge(1, _ -> true)).isZero();
     assertThat(IndexFiles.namesUnder(folder))
@@ -120,10 +120,12 @@ class LinkIndexTest {
 
   @Test
   void aRunThatWasBegunBeforeAPurgeIsNeverPublished() {
-    var begun = new IndexRun(index.nextSerial(), new PositionRange(0, 1), 0, 0, 0);
+    var begun =
+        new IndexRun(
+            index.nextSerial(), new PositionRange(0, 1), 0, 0, 0, IndexRun.Layout.NO_LATE_LINKS);
     assertThat(index.purge(1, _ -> true)).isZero();
 
-    assertThatThrownBy(() -> index.create(begun)).isInstanceOf(LinkIndex.Superseded.class);
+    assertThatThrownBy(() -> index.startDraft(begun)).isInstanceOf(LinkIndex.Superseded.class);
   }
 
   @Test
@@ -160,7 +162,7 @@ class LinkIndexTest {
       index.close();
     }
     index = new LinkIndex(folder.resolve("index"), end, 0);
-    new Indexer(loop, store, index, SMALL_RUNS, DiskLedger.unlimited());
+    new Indexer(loop, store, index, SMALL_RUNS, DiskLedger.unlimited(), new Indexer.Copies() {});
   }
 
   private void append(int links, IntFunction<String> name) {

@@ -1,0 +1,172 @@
+package io.ringstream.shard;
+
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.shard.index.IndexPurge;
+import io.ringstream.shard.read.ChunkPurge;
+import io.ringstream.shard.read.ReadFilter;
+import io.ringstream.shard.store.LinkStore;
+import io.ringstream.shard.store.MissingLinksException;
+import io.ringstream.shard.store.PositionRange;
+import io.ringstream.shard.store.SegmentInfo;
+import io.ringstream.shard.store.SegmentPurge;
+import io.ringstream.shard.store.StoredChunk;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies some ended cuts and taggings to one replica's files: first to its segments, and then to
+ * its index. It works in short steps, however costly the predicates are.
+ */
+final class ReplicaPurge implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaPurge.class);
+  private static final long STEP_MILLIS = 20;
+  private static final int STEP_TURNS = 64;
+
+  private final int shard;
+  private final ReadFilter rules;
+  private final IndexPurge.Context context;
+  private final LinkStore store;
+  private final EventLoop clock;
+  private final StepReservation room;
+  private final long startMillis;
+  private long purgedTo;
+  private @Nullable Segment segment;
+  private @Nullable ChunkPurge chunk;
+  private @Nullable IndexPurge run;
+  private long segmentBytes;
+  private long indexBytes;
+
+  enum Outcome {
+    WORKED,
+    LACKS_ROOM,
+    /** The indexer has yet to delete an unfinished run that may hold dropped names. */
+    AWAITS_INDEXER,
+    DONE
+  }
+
+  private record Segment(PositionRange span, SegmentPurge purge) {}
+
+  ReplicaPurge(int shard, ReadFilter rules, IndexPurge.Context context, EventLoop clock) {
+    this.shard = shard;
+    this.rules = rules;
+    this.context = context;
+    this.store = context.store();
+    this.clock = clock;
+    room = new StepReservation(context.ledger());
+    startMillis = clock.nowMillis();
+  }
+
+  ReadFilter rules() {
+    return rules;
+  }
+
+  /** The log must have been erased, and the segments closed, up to the end of the rules. */
+  Outcome step() {
+    if (run != null) {
+      purgeRun(run);
+      return Outcome.WORKED;
+    }
+    try {
+      if (segment != null) {
+        purgeChunks(segment);
+        return Outcome.WORKED;
+      }
+      return nextSegment().map(this::start).orElseGet(this::startRun);
+    } catch (MissingLinksException _) {
+      // The segment was merged, and comes up again. Or it is damaged, and its gap is filled purged.
+      close();
+      return Outcome.WORKED;
+    }
+  }
+
+  void logCost() {
+    if (segmentBytes + indexBytes > 0) {
+      LOG.info(
+          "Shard {} is purged through job {}, after {} ms. That wrote {} bytes of segments and {} of the index",
+          shard,
+          rules.jobsThrough(),
+          clock.nowMillis() - startMillis,
+          segmentBytes,
+          indexBytes);
+    }
+  }
+
+  /** Gives up the segment or the run that is under way. The next step would start it again. */
+  @Override
+  public void close() {
+    if (segment != null) {
+      segment.purge().close();
+    }
+    if (run != null) {
+      run.close();
+    }
+    segment = null;
+    chunk = null;
+    run = null;
+    room.release();
+  }
+
+  private Optional<SegmentInfo> nextSegment() {
+    long end = rules.end();
+    return store.segments().stream()
+        .filter(next -> purgedTo < end && next.span().to() > purgedTo && next.span().from() < end)
+        .filter(rules::mayChange)
+        .findFirst();
+  }
+
+  private Outcome start(SegmentInfo next) {
+    if (!room.tryTakeForPurge(store, next, rules)) {
+      return Outcome.LACKS_ROOM;
+    }
+    segment = new Segment(next.span(), store.startPurge(next, rules::mayChange));
+    return Outcome.WORKED;
+  }
+
+  private void purgeChunks(Segment now) {
+    long untilMillis = clock.nowMillis() + STEP_MILLIS;
+    for (int turn = 0; turn < STEP_TURNS && clock.nowMillis() < untilMillis; turn++) {
+      if (chunk == null) {
+        StoredChunk next = now.purge().next().orElse(null);
+        if (next == null) {
+          segmentBytes += now.purge().finish();
+          purgedTo = now.span().to();
+          close();
+          return;
+        }
+        chunk = new ChunkPurge(rules, next);
+      }
+      if (chunk.takeTurn()) {
+        now.purge().replace(chunk.result());
+        chunk = null;
+      }
+    }
+  }
+
+  private Outcome startRun() {
+    purgedTo = Long.MAX_VALUE;
+    long obsolete =
+        context
+            .index()
+            .purge(
+                rules.jobsThrough(),
+                it -> rules.mayDrop(it.span().from(), it.earliestMillis(), it.latestMillis()));
+    if (obsolete == 0) {
+      return Outcome.DONE;
+    }
+    run = IndexPurge.next(context).orElse(null);
+    return run == null ? Outcome.AWAITS_INDEXER : Outcome.WORKED;
+  }
+
+  private void purgeRun(IndexPurge now) {
+    long untilMillis = clock.nowMillis() + STEP_MILLIS;
+    for (int turn = 0; turn < STEP_TURNS && clock.nowMillis() < untilMillis; turn++) {
+      if (now.step()) {
+        indexBytes += now.writtenBytes();
+        close();
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package io.ringstream.shard.index;
+
+import io.ringstream.platform.disk.DiskLedger;
+import io.ringstream.platform.disk.DiskLedger.Priority;
+import io.ringstream.platform.disk.DiskLedger.Reservation;
+import io.ringstream.shard.store.LinkStore;
+import io.ringstream.shard.store.MissingLinksException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the dropped links out of one obsolete run, in short steps, while the run serves readers. It
+ * first counts the links that the purged segments still have in each bucket, and then filters only
+ * the files whose counts differ. So it needs no record of what was dropped, even after a crash.
+ */
+public final class IndexPurge implements AutoCloseable {
+  private final Context context;
+  private final LinkIndex index;
+  private final IndexRun run;
+  private final Queue<Layer> layersLeft = new ArrayDeque<>();
+  private @Nullable StretchScan counting;
+  private @Nullable Filtering filtering;
+  private long writtenBytes;
+
+  /**
+   * What the purge of a replica's runs works with.
+   *
+   * @param seed a secret for hashing names
+   * @param heapBytes for sorting keys
+   */
+  public record Context(
+      LinkStore store, LinkIndex index, DiskLedger ledger, long seed, long heapBytes) {}
+
+  private record Layer(IndexLayer name, LinkCounts before, LinkCounts survivors) {
+    boolean isUnchanged() {
+      return Arrays.equals(before.perBucket(), survivors.perBucket());
+    }
+  }
+
+  private record Filtering(IndexFileFilter filter, RunDraft draft, Reservation room) {}
+
+  private IndexPurge(Context context, IndexRun run) {
+    this.context = context;
+    this.index = context.index();
+    this.run = run;
+  }
+
+  /**
+   * The purge of the oldest run that {@link LinkIndex#purge} has made obsolete, if there is one.
+   */
+  public static Optional<IndexPurge> next(Context context) {
+    return context.index().runs().stream()
+        .filter(context.index()::isObsolete)
+        .findFirst()
+        .map(run -> new IndexPurge(context, run));
+  }
+
+  /** The size of the files that have replaced the run's. */
+  public long writtenBytes() {
+    return writtenBytes;
+  }
+
+  /**
+   * Does some more of the work. True once the run holds no dropped name. A run that cannot be
+   * filtered, for damage, a gap or a full disk, is deleted.
+   */
+  public boolean step() {
+    try {
+      if (counting == null) {
+        counting = startCounting();
+      } else if (!counting.isDone()) {
+        counting.readPage(run.span().to(), this::count);
+      } else if (filtering != null) {
+        filterSome(filtering);
+      } else if (!layersLeft.isEmpty()) {
+        startFilter(layersLeft.remove());
+      } else {
+        index.notePurged(run);
+        return true;
+      }
+      return false;
+    } catch (IOException | MissingLinksException failure) {
+      index.discard(run, failure);
+      return true;
+    }
+  }
+
+  /** Leaves no temporary file behind. */
+  @Override
+  public void close() {
+    Filtering ended = filtering;
+    filtering = null;
+    if (ended != null) {
+      ended.room().close();
+      try {
+        ended.filter().close();
+        ended.draft().close();
+      } catch (IOException failure) {
+        throw new UncheckedIOException("Cannot close a file of the index", failure);
+      }
+    }
+  }
+
+  private StretchScan startCounting() throws IOException {
+    for (IndexLayer layer : run.layers()) {
+      LinkCounts before = index.counts(run, layer);
+      layersLeft.add(new Layer(layer, before, before.withoutLinks()));
+    }
+    return new StretchScan(context.store(), layersLeft.element().before().stretches());
+  }
+
+  private void count(LayerRows rows) {
+    layersLeft.forEach(
+        layer -> rows.count(rows.of(layer.name()), run, layer.survivors().perBucket()));
+  }
+
+  private void startFilter(Layer layer) throws IOException {
+    if (layer.isUnchanged()) {
+      return;
+    }
+    // The scratch files take at most about as much room as the new file.
+    long bytes = 2 * Files.size(index.fileOf(run, layer.name()));
+    RunDraft draft = index.startDraft(run.withPurgedThrough(index.purgedThrough()));
+    Optional<Reservation> room = context.ledger().tryReserve(Priority.PURGE, bytes);
+    if (room.isEmpty()) {
+      draft.close();
+      throw new IOException("the disk has no room to filter it");
+    }
+    var filter =
+        new IndexFileFilter(context, draft, layer.name(), layer.before(), layer.survivors());
+    filtering = new Filtering(filter, draft, room.get());
+  }
+
+  private void filterSome(Filtering now) throws IOException {
+    boolean isDone = now.filter().step();
+    now.room().noteWritten(now.filter().writtenBytes());
+    if (isDone) {
+      index.replaceFiles(run, now.draft());
+      writtenBytes += now.filter().writtenBytes();
+      close();
+    }
+  }
+}
