@@ -78,6 +78,7 @@ record StatusBuilder(
                 slowWarnings(),
                 recovery.all(),
                 ProducerWarnings.of(metadata, liveness),
+                IndexWarnings.of(metadata, liveness),
                 watchWarnings)
             .flatMap(List::stream)
             .toList(),

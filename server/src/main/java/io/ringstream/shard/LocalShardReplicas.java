@@ -173,10 +173,11 @@ public final class LocalShardReplicas {
 
   /** Any thread may call. */
   public long unindexedLinks() {
-    return replicas.values().stream()
-        .flatMap(replica -> replica.replicaHandle.taken().stream())
-        .mapToLong(taken -> taken.machine().index().unindexed(taken.machine().store().end()))
-        .sum();
+    return machines().mapToLong(LocalShardReplicas::unindexedLinksOf).sum();
+  }
+
+  private static long unindexedLinksOf(ShardStateMachine machine) {
+    return machine.index().unindexed(machine.store().end());
   }
 
   /**
@@ -214,7 +215,8 @@ public final class LocalShardReplicas {
             shard,
             taken.log(),
             canServeAll(shard, machine) && (machine.archive().isComplete() || lost))
-        .with(new NodeReport.Producers(producerFillOf(machine), lost));
+        .with(new NodeReport.Producers(producerFillOf(machine), lost))
+        .withUnindexed(unindexedLinksOf(machine));
   }
 
   private FetchProducers.Response serveProducers(FetchProducers request) {

@@ -137,10 +137,11 @@ final class ReplicaPurge implements AutoCloseable {
         }
         chunk = new ChunkPurge(rules, next);
       }
-      if (chunk.takeTurn()) {
-        now.purge().replace(chunk.result());
-        chunk = null;
+      if (!chunk.takeTurn()) {
+        return;
       }
+      now.purge().replace(chunk.result());
+      chunk = null;
     }
   }
 

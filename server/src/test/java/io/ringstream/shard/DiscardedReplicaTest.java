@@ -25,6 +25,7 @@ import io.ringstream.platform.raft.ReplicatedStateMachine.LoggedEntry;
 import io.ringstream.platform.rpc.ManualRpc;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.predicate.Formula;
+import io.ringstream.shard.index.Indexer;
 import io.ringstream.shard.protocol.BatchFragment;
 import io.ringstream.shard.protocol.ShardMessages.FetchRange;
 import io.ringstream.shard.protocol.ShardMessages.RangeResponse;
@@ -359,6 +360,7 @@ class DiscardedReplicaTest {
         handle,
         handle.taken().orElseThrow(),
         Duration.ofDays(1),
+        Indexer.Settings.of(1, 100_000),
         TestLedgers.of(() -> hasRoom ? 1L << 40 : 0),
         new LocalMigrations(new LoopRpc(peers, loop), metadataCache));
     for (int round = 0; round < 20; round++) {

@@ -3,7 +3,6 @@ package io.ringstream.shard;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.KnownBug;
 import io.ringstream.api.Job;
 import io.ringstream.api.Link;
 import io.ringstream.forest.ForestTotals;
@@ -33,6 +32,7 @@ import io.ringstream.platform.rpc.ManualRpc;
 import io.ringstream.platform.rpc.RpcRequest.Done;
 import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.StringExpr;
+import io.ringstream.shard.index.Indexer;
 import io.ringstream.shard.state.AppendResult;
 import io.ringstream.shard.state.ShardStateMachine;
 import io.ringstream.shard.store.Stores;
@@ -53,7 +53,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica that has lost its log, and so has set aside links that the ring once took from it. */
 class ReplicaMaintenanceTest {
@@ -196,9 +195,6 @@ class ReplicaMaintenanceTest {
 
   /** A reader gives way over 16 times in such a chunk. */
   @Test
-  @ExpectedToFail(
-      value = "The purge of a costly cut rewrites a whole segment in one turn",
-      withExceptions = KnownBug.class)
   void otherWorkGoesOnWhileACostlyCutIsPurged() {
     var link = new Link("a", "b", Instant.EPOCH, "s", List.of());
     machine.store().append(Chunks.pack(Collections.nCopies(Chunk.MAX_LINKS, link)));
@@ -213,7 +209,7 @@ class ReplicaMaintenanceTest {
 
     purgeAfter(Job.Kind.CUT, Chunk.MAX_LINKS);
 
-    KnownBug.showsIn(() -> assertThat(turns).hasValueGreaterThan(16));
+    assertThat(turns).hasValueGreaterThan(16);
   }
 
   private void countTurnsUntilPurged(AtomicInteger turns) {
@@ -259,6 +255,7 @@ class ReplicaMaintenanceTest {
         replicaHandle,
         replicaHandle.taken().orElseThrow(),
         Duration.ofDays(1),
+        Indexer.Settings.of(1, 100_000),
         ledger,
         new LocalMigrations(maintenance, metadataCache));
     loop.runFor(1_000);

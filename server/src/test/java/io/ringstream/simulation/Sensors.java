@@ -29,6 +29,7 @@ final class Sensors {
   static final List<String> TAGS = List.of("incident", "noise", "hold");
 
   private static final int WINDOW = 64;
+  private static final int LATE_ONE_IN = 29;
   private static final ThreadLocal<ChunkBuilder> BUILDER =
       ThreadLocal.withInitial(ChunkBuilder::new);
 
@@ -226,13 +227,14 @@ final class Sensors {
         .toList();
   }
 
-  /** Half join near neighbours, which makes long chains. */
+  /** Half join near neighbours, which makes long chains. A few are days late. */
   private Link link(List<String> tags) {
     int entities = fleet.shape().entities();
     int src = world.between(0, entities - 1);
     int dst =
         world.chance(0.5) ? (src + world.between(0, 2)) % entities : world.between(0, entities - 1);
     Instant time = EPOCH.plusMillis(world.nowMicros() / MILLI - world.between(0, 3_000));
+    time = (src + dst) % LATE_ONE_IN == 0 ? time.minus(Duration.ofDays(1 + src % 3)) : time;
     Instant received = EPOCH.plusSeconds(world.nowMicros() / MILLI / 1_000);
     return new Link(
         entity(src),

@@ -147,7 +147,8 @@ public record NodeReport(
       boolean leads,
       Set<Integer> members,
       @Nullable MemberElectionState candidacy,
-      Producers producers) {
+      Producers producers,
+      long unindexedLinks) {
     /** A replica that remembers no producers, such as the controller's. */
     public ReplicaStatus(
         int group,
@@ -155,11 +156,16 @@ public record NodeReport(
         boolean leads,
         Set<Integer> members,
         @Nullable MemberElectionState candidacy) {
-      this(group, complete, leads, members, candidacy, new Producers(0, false));
+      this(group, complete, leads, members, candidacy, new Producers(0, false), 0);
     }
 
     public ReplicaStatus with(Producers remembered) {
-      return new ReplicaStatus(group, complete, leads, members, candidacy, remembered);
+      return new ReplicaStatus(
+          group, complete, leads, members, candidacy, remembered, unindexedLinks);
+    }
+
+    public ReplicaStatus withUnindexed(long links) {
+      return new ReplicaStatus(group, complete, leads, members, candidacy, producers, links);
     }
 
     public static ReplicaStatus of(int group, ReplicatedLog<?> log, boolean hasNoGap) {

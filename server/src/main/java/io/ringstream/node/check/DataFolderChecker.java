@@ -269,6 +269,8 @@ public final class DataFolderChecker {
             file,
             segment -> spans.add(SegmentFile.check(segment).span()),
             remedy(shard, "Delete that file and start the node: it fetches those links again."));
+      } else if (SegmentFile.isSideFile(file)) {
+        count(file);
       }
     }
     long end = snapshotEnds.stream().reduce(0L, Math::max);

@@ -20,13 +20,8 @@ import io.ringstream.shard.scan.ScanMessages.FindLinks;
 import io.ringstream.shard.scan.ScanMessages.Scan;
 import io.ringstream.shard.scan.ScanMessages.Scope;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
@@ -52,8 +47,7 @@ final class LinkQueryContext {
   private final @Nullable Formula where;
   private final boolean muted;
   private final Limits limits;
-  private final Map<Integer, Set<Integer>> behindByShard = new HashMap<>();
-  private final Map<Integer, Integer> failuresByNode = new HashMap<>();
+  private final ReplicaChoice replicas;
 
   /**
    * What a question may spend.
@@ -82,6 +76,7 @@ final class LinkQueryContext {
     this.where = where;
     this.muted = muted;
     this.limits = limits;
+    replicas = new ReplicaChoice(endpoint, metadataCache);
   }
 
   /** Runs {@code step} until it yields false. Each step must wait for something. */
@@ -184,31 +179,31 @@ final class LinkQueryContext {
     var scope =
         new Scope(
             shard, end(shard), snapshot.watermark(), snapshot.metadataVersion(), where, muted);
+    boolean wasCompared = replicas.hasCompared(shard);
     var budget =
         new Budget(
             Math.clamp(limits.workUntilMillis() - nowMillis, CALL_MILLIS / 6, maxMillis),
             (int) Math.max(MIN_REPLY_BYTES, limits.bytes() / Math.max(4, shards())),
-            limits.optional(),
+            limits.optional() || !wasCompared,
             limits.token());
     long timeoutMillis =
         Math.min(budget.millis() + SLACK_MILLIS, limits.refuseAtMillis() - nowMillis);
-    int node = bestReplica(shard);
+    int node = replicas.best(shard);
     return endpoint
         .call(node, request.apply(scope, budget), timeoutMillis)
         .exceptionallyCompose(
             failure -> {
               if (RpcException.cause(failure) instanceof Refusal refusal
                   && refusal.code() == Code.BACKPRESSURE) {
-                boolean firstRefusal =
-                    behindByShard.computeIfAbsent(shard, _ -> new HashSet<>()).add(node);
-                return firstRefusal ? ask(shard, request) : failedFuture(failure);
+
+                return wasCompared
+                    ? failedFuture(failure)
+                    : replicas.compare(shard, end(shard)).thenCompose(_ -> ask(shard, request));
               }
               if (!(RpcException.cause(failure) instanceof RpcException)) {
                 return failedFuture(failure);
               }
-              // Once one replica is known to be behind, a silent one is not waited for either.
-              behindByShard.getOrDefault(shard, new HashSet<>()).add(node);
-              long pauseMillis = RETRY_MILLIS * (failuresByNode.merge(node, 1, Integer::sum) - 1);
+              long pauseMillis = RETRY_MILLIS * replicas.noteFailure(node);
               return endpoint.loop().pause(pauseMillis).thenCompose(_ -> ask(shard, request));
             });
   }
@@ -272,17 +267,5 @@ final class LinkQueryContext {
               }
               return probe(shard, found.reached(), names, others, result);
             });
-  }
-
-  /** The same replica each time while all is well, because it may have kept a partial count. */
-  private int bestReplica(int shard) {
-    ClusterMetadata metadata = metadataCache.metadata();
-    return metadata.slowLast(metadata.placement(shard).holders()).stream()
-        .min(
-            Comparator.<Integer, Boolean>comparing(
-                    behindByShard.getOrDefault(shard, Set.of())::contains)
-                .thenComparingInt(node -> failuresByNode.getOrDefault(node, 0))
-                .thenComparing(node -> !metadataCache.ready().contains(node)))
-        .orElseThrow();
   }
 }

@@ -43,8 +43,8 @@ public final class ScanMessages {
   /**
    * A replica replies with what it has once it has used this much time or memory.
    *
-   * @param optional the question can do without a reply, so a replica whose index is far behind
-   *     refuses with {@code BACKPRESSURE} and does not scan
+   * @param optional the question can ask another replica or do without a reply, so a replica whose
+   *     index is far behind refuses with {@code BACKPRESSURE} and does not scan
    * @param token whose share of the replica's memory the request takes
    */
   public record Budget(long millis, int replyBytes, boolean optional, String token) {}

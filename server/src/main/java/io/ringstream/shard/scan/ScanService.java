@@ -26,7 +26,7 @@ public final class ScanService {
   private static final int REQUEST_BYTES = 256 * 1024;
 
   /** Several times what waits to be indexed when all is well, and about 20 ms to scan. */
-  private static final long FAR_BEHIND_LINKS = 250_000;
+  public static final long FAR_BEHIND_LINKS = 250_000;
 
   private final LoopRpc endpoint;
   private final EventLoop loop;

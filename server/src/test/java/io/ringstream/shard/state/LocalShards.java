@@ -30,7 +30,8 @@ public final class LocalShards implements WatermarkLinkReader.Factory, AutoClose
           replica.store(),
           replica.index(),
           Indexer.Settings.of(1, 100_000),
-          DiskLedger.unlimited());
+          DiskLedger.unlimited(),
+          new Indexer.Copies() {});
     }
   }
 

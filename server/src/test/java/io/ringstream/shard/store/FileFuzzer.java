@@ -27,10 +27,9 @@ class FileFuzzer {
   @FuzzTest(maxDuration = LIMIT)
   void segment(byte[] edits) throws IOException {
     int frameBytes = SegmentFile.frameBytes(CHUNK);
-    ByteBuffer ending =
-        SegmentFile.ending(
-            SegmentSummary.startingAt(0, false).plus(CHUNK),
-            BlockIndex.startingAt(0).plus(CHUNK.to(), frameBytes));
+    BlockIndex index = BlockIndex.startingAt(0).plus(CHUNK.to(), frameBytes);
+    SegmentSummary contents = SegmentSummary.startingAt(0, false).plus(CHUNK);
+    ByteBuffer ending = SegmentFile.ending(SegmentFile.Footer.of(contents, index, false), index);
     var sound = ByteBuffer.allocate(frameBytes + ending.remaining());
     SegmentFile.putFrame(sound, CHUNK);
     byte[] bytes = Tampering.apply(edits, sound.put(ending).array());

@@ -218,7 +218,7 @@ class LinkStoreTest {
   private void continueInFirstFile(ReadResultBuilder page) throws CorruptFileException {
     try (SegmentFile file = SegmentFile.open(segmentFiles(directory).getFirst())) {
       BlockIndex index = file.readIndex(file.readFooter());
-      page.addFrom(new SegmentReader(file, index, file::read, page.position()));
+      page.addFrom(new SegmentReader(file.reader(index, page.position()), null));
     }
   }
 
