@@ -3,7 +3,6 @@ package io.ringstream.query.links;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.Futures;
-import io.ringstream.shard.index.IndexCopier;
 import io.ringstream.shard.index.IndexMessages.IndexLag;
 import io.ringstream.shard.index.IndexMessages.ReadIndexLag;
 import io.ringstream.shard.scan.ScanService;
@@ -78,6 +77,6 @@ final class ReplicaChoice {
   }
 
   private List<Integer> readers(int shard) {
-    return IndexCopier.byPreference(metadataCache, shard);
+    return metadataCache.metadata().readersOf(shard, metadataCache.ready());
   }
 }

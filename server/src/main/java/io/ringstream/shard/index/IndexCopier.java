@@ -1,6 +1,5 @@
 package io.ringstream.shard.index;
 
-import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.disk.DiskLedger;
@@ -12,12 +11,10 @@ import io.ringstream.shard.index.IndexMessages.ListIndexRuns;
 import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.PositionRange;
 import java.io.IOException;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -77,15 +74,6 @@ public final class IndexCopier implements Indexer.Copies {
     loop.execute(this::poll);
   }
 
-  /** A shard's replicas, of which the first indexes its links and is asked its questions. */
-  public static List<Integer> byPreference(MetadataCache metadataCache, int shard) {
-    ClusterMetadata metadata = metadataCache.metadata();
-    Set<Integer> ready = metadataCache.ready();
-    return metadata.slowLast(metadata.placement(shard).holders()).stream()
-        .sorted(Comparator.comparing(node -> !ready.contains(node)))
-        .toList();
-  }
-
   @Override
   public boolean suffice() {
     return isFollowing;
@@ -104,7 +92,7 @@ public final class IndexCopier implements Indexer.Copies {
     long lag = index.unindexed(replica.store().end());
     progressMillis = lag == 0 ? nowMillis : progressMillis;
     List<Integer> sources =
-        byPreference(metadataCache, replica.shard()).stream()
+        metadataCache.metadata().readersOf(replica.shard(), metadataCache.ready()).stream()
             .filter(node -> distrustedUntilMillis.getOrDefault(node, nowMillis) <= nowMillis)
             .toList();
     boolean leads = sources.isEmpty() || sources.getFirst() == rpc.self();

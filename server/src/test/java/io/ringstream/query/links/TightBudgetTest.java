@@ -18,6 +18,7 @@ import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.compile.PredicateCompiler;
 import io.ringstream.query.groups.QuerySnapshot;
 import io.ringstream.service.ReplyMemory;
+import io.ringstream.shard.index.IndexService;
 import io.ringstream.shard.scan.ScanMessages;
 import io.ringstream.shard.scan.ScanService;
 import io.ringstream.shard.state.LocalShards;
@@ -80,6 +81,8 @@ class TightBudgetTest {
     }
     truth = new Subgraph(links);
     new ScanService(new LoopRpc(peers, new SlowLoop()), shards, 4 << 20);
+    var endpoint = new LoopRpc(peers, loop);
+    new IndexService(endpoint, endpoint, metadataCache, shards::index);
   }
 
   @AfterEach

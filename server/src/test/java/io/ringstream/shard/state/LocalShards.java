@@ -6,6 +6,7 @@ import io.ringstream.model.Chunks;
 import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.shard.index.Indexer;
+import io.ringstream.shard.index.LinkIndex;
 import io.ringstream.shard.read.WatermarkLinkReader;
 import java.nio.file.Path;
 import java.util.List;
@@ -38,6 +39,10 @@ public final class LocalShards implements WatermarkLinkReader.Factory, AutoClose
   public void append(int shard, List<Link> links) {
     replicas.get(shard).store().append(Chunks.pack(links));
     replicas.get(shard).store().commit();
+  }
+
+  public LinkIndex index(int shard) {
+    return replicas.get(shard).index();
   }
 
   public long[] ends() {

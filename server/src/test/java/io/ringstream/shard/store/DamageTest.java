@@ -133,7 +133,7 @@ class DamageTest {
   void aSegmentFromALaterReleaseIsRefusedAndKept() throws IOException {
     ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
     int end = bytes.limit();
-    bytes.putInt(end - 8, 3).putInt(end - 4, FileIo.checksum(bytes, end - 12, end - 4));
+    bytes.putInt(end - 8, 4).putInt(end - 4, FileIo.checksum(bytes, end - 12, end - 4));
     Files.write(file, bytes.array());
 
     assertThatThrownBy(() -> LinkStore.open(directory, ALL.to()))
