@@ -119,7 +119,7 @@ public record PackedChunk(byte[] bytes) {
         .putInt(version << PLAIN_LENGTH_BITS | plainBytes);
   }
 
-  private static PackedChunk ofColumns(Chunk chunk) {
+  static PackedChunk ofColumns(Chunk chunk) {
     long earliest = Long.MAX_VALUE;
     long latest = Long.MIN_VALUE;
     for (long time : chunk.timeMillis()) {

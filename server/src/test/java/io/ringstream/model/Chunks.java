@@ -41,4 +41,9 @@ public final class Chunks {
     Chunk chunk = packed.unpack();
     return IntStream.range(0, chunk.size()).mapToObj(chunk::link).toList();
   }
+
+  /** As releases before 0.3 packed it, with the late links among the others. */
+  public static PackedChunk packWhole(Chunk chunk) {
+    return PackedChunk.ofColumns(chunk);
+  }
 }
