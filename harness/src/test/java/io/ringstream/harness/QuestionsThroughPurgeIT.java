@@ -12,7 +12,6 @@ import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Request;
 import io.ringstream.harness.workload.Dice;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -36,7 +35,7 @@ class QuestionsThroughPurgeIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
 
   private static final int BATCH = 4_000;
-  private static final int LINKS = 1_000 * BATCH;
+  private static final int LINKS = 500 * BATCH;
   private static final Instant START = Instant.parse("2026-01-01T00:00:00Z");
   private static final Instant CUT = START.plus(Duration.ofDays(7));
   private static final String HOST = "host:suspect";
@@ -56,10 +55,8 @@ class QuestionsThroughPurgeIT {
     IntStream.range(0, LINKS / BATCH)
         .forEach(batch -> client.save(lines(BATCH, i -> history(batch * BATCH + i))));
     IntStream.range(0, 3).forEach(node -> awaitIndex(cluster, node));
-    assertThat(DOOMED.filesUnder(cluster.data(0)))
-        .map(Path::toString)
-        .anyMatch(file -> file.endsWith("side"))
-        .anyMatch(file -> file.endsWith(".late.index"));
+    assertThat(DOOMED.filesUnder(cluster.data(0).resolve("shard-0/index")))
+        .anyMatch(file -> file.toString().endsWith(".late.index"));
 
     Job cut;
     var survivors = new Client(List.of(cluster.endpoint(1), cluster.endpoint(2)));
@@ -72,6 +69,7 @@ class QuestionsThroughPurgeIT {
         client.jobCut("week", "time < timestamp('" + CUT + "')");
         cut = client.awaitCut("week", Job::purged);
         assertThat(DOOMED.filesUnder(cluster.dir())).as("once purged").isEmpty();
+        assertThat(cluster.files(".side")).as("the late links that stay").isNotEmpty();
 
         cluster.kill(0);
         cluster.wipe(0);

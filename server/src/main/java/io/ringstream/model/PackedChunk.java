@@ -105,7 +105,7 @@ public record PackedChunk(byte[] bytes) {
             late));
   }
 
-  boolean isSplit() {
+  public boolean isSplit() {
     return bytes[VERSION_AT] == SplitChunk.VERSION;
   }
 

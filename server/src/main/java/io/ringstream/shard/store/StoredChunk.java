@@ -57,9 +57,13 @@ public record StoredChunk(long from, long to, byte[] survivors, byte[] packed) {
     return packed.length == 0 ? NO_LINKS : new PackedChunk(packed);
   }
 
-  /** Its links as up to two chunks of the same span: those on time, and then any late ones. */
+  /**
+   * Its links as up to two chunks of the same span: those on time, and then any that are packed
+   * apart.
+   */
   public List<StoredChunk> parts() {
-    ChunkParts parts = ChunkParts.of(this);
+    ChunkParts parts =
+        chunk().isSplit() ? ChunkParts.of(this) : new ChunkParts(this, vacant(span()));
     return Stream.of(parts.main(), parts.side()).filter(part -> part.links() > 0).toList();
   }
 
