@@ -10,6 +10,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class BucketStore implements AutoCloseable {
   private static final int NO_PAGE = -1;
 
-  private final TaskOutput output;
+  private final Supplier<TaskOutput.ScratchFile> newFile;
   private final int pageLongs;
   private final int extentLongs;
   private final OffHeapMemory pool;
@@ -40,8 +41,8 @@ final class BucketStore implements AutoCloseable {
     private int lastPage = NO_PAGE;
   }
 
-  BucketStore(TaskOutput output, int pages, int pageLongs, int extentLongs) {
-    this.output = output;
+  BucketStore(Supplier<TaskOutput.ScratchFile> newFile, int pages, int pageLongs, int extentLongs) {
+    this.newFile = newFile;
     this.pageLongs = pageLongs;
     this.extentLongs = extentLongs;
     this.pool = new OffHeapMemory(offsetOf(pages));
@@ -96,7 +97,7 @@ final class BucketStore implements AutoCloseable {
   void spill(Queue queue) {
     while (queue.firstPage != NO_PAGE) {
       if (file == null) {
-        file = output.newScratchFile();
+        file = newFile.get();
         extentBuffer = ByteBuffer.allocate(extentLongs * Long.BYTES).order(ByteOrder.nativeOrder());
       }
       int bytes = 0;

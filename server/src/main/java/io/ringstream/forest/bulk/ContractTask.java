@@ -17,18 +17,19 @@ public final class ContractTask implements AutoCloseable {
 
   public ContractTask(BuildSpec spec, int shard, TaskOutput output) {
     context = new TaskContext(spec, shard, output);
-    filter = new CycleFilter(context, spec.memoryBytes(), 2 * spec.positions().get(shard));
+    // Names that are seen only once need no room, and fresh memory costs page faults.
+    filter = new CycleFilter(context, spec.memoryBytes(), spec.positions().get(shard) / 2);
     sightings = context.newSender(Channel.SIGHTINGS);
     pins = context.newSender(Channel.PINS);
   }
 
   /** Adds those rows. */
   public void add(HashedChunk chunk, BitSet rows) {
+    chunk.hashNamesOf(rows);
     for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
       int src = chunk.src[row];
       int dst = chunk.dst[row];
-      chunk.hash(src);
-      chunk.hash(dst);
+
       long link = LinkEnd.source(context.task, chunk.positions[row]);
       if (links.add(chunk.low(src), chunk.high(src), link, chunk.low(dst), chunk.high(dst))) {
         links.drain(filter.cache, this::addLink);

@@ -3,6 +3,7 @@ package io.ringstream.forest.bulk;
 import io.ringstream.model.Chunk;
 import io.ringstream.model.NameHasher;
 import io.ringstream.model.StringDictionary;
+import java.util.BitSet;
 
 /**
  * Stored links whose names are fingerprinted when a build first needs them. Several builds may take
@@ -29,10 +30,18 @@ public final class HashedChunk {
     this.hashed = new boolean[names.size()];
   }
 
-  void hash(int name) {
-    if (!hashed[name]) {
-      hashed[name] = true;
-      hasher.write(names.bytes(), names.start(name), names.end(name), fingerprints, 2 * name);
+  /** In two passes, because it cannot be predicted which row is the first to have a name. */
+  void hashNamesOf(BitSet rows) {
+    boolean[] needed = new boolean[hashed.length];
+    for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+      needed[src[row]] = true;
+      needed[dst[row]] = true;
+    }
+    for (int name = 0; name < needed.length; name++) {
+      if (needed[name] && !hashed[name]) {
+        hashed[name] = true;
+        hasher.write(names.bytes(), names.start(name), names.end(name), fingerprints, 2 * name);
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package io.ringstream.forest.bulk;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,7 +71,7 @@ final class RecordSorter implements AutoCloseable {
    */
   record Keys(int words, long min, long usualMax) {}
 
-  RecordSorter(int width, Keys keys, long memoryBytes, TaskOutput output) {
+  RecordSorter(int width, Keys keys, long memoryBytes, Supplier<TaskOutput.ScratchFile> newFile) {
     this.width = width;
     this.keyWords = keys.words;
     int recordBytes = width * Long.BYTES;
@@ -83,7 +84,7 @@ final class RecordSorter implements AutoCloseable {
     extentLongs = Math.clamp(pages / 4, 1, MAX_PAGES_PER_EXTENT) * pageLongs;
     maxSortedLongs =
         Math.clamp(memoryBytes / 2 / Long.BYTES, extentLongs, MAX_SORTED_BYTES / Long.BYTES);
-    store = new BucketStore(output, pages, pageLongs, extentLongs);
+    store = new BucketStore(newFile, pages, pageLongs, extentLongs);
     order = new RecordOrder(width, keyWords);
     openEnds = new int[maxBuckets];
     openBuckets(maxBuckets, 0, keys.min, keys.usualMax - keys.min);

@@ -81,7 +81,8 @@ final class SettleTask extends PartitionTask {
 
   private void filterEdges() {
     if (filter == null) {
-      filter = new CycleFilter(context, context.spec.eighthsOfMemory(2), sightings.records());
+      long ends = Math.min(sightings.records() / 2, pins.records() * context.spec.partitions());
+      filter = new CycleFilter(context, context.spec.eighthsOfMemory(2), ends);
     }
     CycleFilter cycles = filter;
     unfiltered.drain(

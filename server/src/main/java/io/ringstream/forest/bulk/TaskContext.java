@@ -43,7 +43,8 @@ final class TaskContext {
 
   /** It takes that many eighths of the task's memory. */
   RecordSorter newSorter(int width, RecordSorter.Keys keys, int eighths) {
-    var sorter = new RecordSorter(width, keys, spec.eighthsOfMemory(eighths), output);
+    var sorter =
+        new RecordSorter(width, keys, spec.eighthsOfMemory(eighths), output::newScratchFile);
     closers.add(sorter::close);
     return sorter;
   }

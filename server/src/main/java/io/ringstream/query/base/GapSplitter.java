@@ -46,19 +46,22 @@ final class GapSplitter {
   }
 
   CompletableFuture<List<List<Hop>>> split(List<Gap> gaps) {
-    return climb(gaps.stream().map(Climb::new).toList());
+    return climb(gaps.stream().map(Climb::new).toList(), true);
   }
 
-  private CompletableFuture<List<List<Hop>>> climb(List<Climb> climbs) {
+  /** Only a gap's own ends can be leaves. */
+  private CompletableFuture<List<List<Hop>>> climb(List<Climb> climbs, boolean atStart) {
     List<Label> missing = climbs.stream().flatMap(Climb::advance).distinct().toList();
     return missing.isEmpty()
         ? Futures.all(climbs.stream().map(Climb::hops).toList())
-        : load(missing).thenCompose(_ -> climb(climbs));
+        : load(missing, atStart).thenCompose(_ -> climb(climbs, false));
   }
 
-  private CompletableFuture<Void> load(List<Label> vertices) {
+  private CompletableFuture<Void> load(List<Label> vertices, boolean mayBeLeaves) {
     var reads = new ArrayList<CompletableFuture<Void>>();
-    reads.add(source.lookUpNames(vertices).thenCompose(names -> loadLeaves(vertices, names)));
+    if (mayBeLeaves) {
+      reads.add(source.lookUpNames(vertices).thenCompose(names -> loadLeaves(vertices, names)));
+    }
     vertices.stream()
         .collect(groupingBy(at -> source.partitioner().ofLabel(at.low()), TreeMap::new, toList()))
         .forEach(

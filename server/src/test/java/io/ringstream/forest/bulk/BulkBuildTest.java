@@ -35,8 +35,7 @@ class BulkBuildTest {
 
     ForestTotals totals = build(graph, spec, 1 + random.nextInt(500)).run();
 
-    try (var base =
-        new LocalBase(folder, spec.partitions(), end -> graph.fingerprint(graph.nameAt(end)))) {
+    try (var base = new LocalBase(folder, spec.partitions(), graph)) {
       new BaseCheck(graph, base, random).checkAll(totals);
     }
     assertThat(folder.toFile().list()).hasSize(spec.partitions() * ForestFileId.BASE_KINDS.size());

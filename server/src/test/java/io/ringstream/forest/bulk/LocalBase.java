@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -24,14 +23,14 @@ final class LocalBase implements BaseSource, AutoCloseable {
   int roundTrips;
 
   private final Path folder;
-  private final Function<Long, Label> fingerprintAt;
+  private final TestGraph graph;
   private final BloomFilterCache filters = new BloomFilterCache(1 << 20);
   private final List<NameRun> names;
   private List<Runnable> requests = new ArrayList<>();
 
-  LocalBase(Path folder, int partitions, Function<Long, Label> fingerprintAt) {
+  LocalBase(Path folder, int partitions, TestGraph graph) {
     this.folder = folder;
-    this.fingerprintAt = fingerprintAt;
+    this.graph = graph;
     names =
         IntStream.range(0, partitions)
             .mapToObj(partition -> LocalBuild.fileId(partition, ForestFileId.Kind.NAMES))
@@ -84,7 +83,7 @@ final class LocalBase implements BaseSource, AutoCloseable {
   public CompletableFuture<List<Label>> fingerprintsAt(List<Long> addresses) {
     return addresses.isEmpty()
         ? CompletableFuture.completedFuture(List.of())
-        : later(() -> addresses.stream().map(fingerprintAt).toList());
+        : later(() -> addresses.stream().map(graph::nameAt).map(graph::fingerprint).toList());
   }
 
   @Override
