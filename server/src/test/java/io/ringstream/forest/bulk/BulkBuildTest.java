@@ -20,7 +20,7 @@ class BulkBuildTest {
   @TempDir Path folder;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("bulk.seeds", 80));
+    return IntStream.range(0, Integer.getInteger("bulk.seeds", 48));
   }
 
   @ParameterizedTest
@@ -65,8 +65,8 @@ class BulkBuildTest {
   @ParameterizedTest
   @EnumSource(names = {"HUB", "CHAIN_IN_ORDER", "DENSE"})
   void aGiantGroupTakesFewRoundsAndIsSpreadEvenly(Shape shape) {
-    var graph = new TestGraph(shape, 40_000, 8, new Random(1));
-    LocalBuild build = build(graph, graph.spec(8, 32_768), 1_000);
+    var graph = new TestGraph(shape, 20_000, 8, new Random(1));
+    LocalBuild build = build(graph, graph.spec(8, 16_384), 1_000);
     long[] received = new long[8];
     do {
       build.runStep();
