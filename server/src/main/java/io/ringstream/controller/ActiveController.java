@@ -507,6 +507,7 @@ final class ActiveController implements CommitBatcher.Listener {
       slowNodes.reconcile(pendingState);
       retention.reconcile(pendingState, jobs.purgedEverywhere());
       rebuilder.reconcile(pendingState);
+      builds.reconcile(pendingState);
       builds.drive(rounds.state().metadata());
       ring.reconcile(pendingState);
       replicaReconciler.reconcile(pendingState);
