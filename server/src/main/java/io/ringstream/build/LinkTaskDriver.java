@@ -45,17 +45,18 @@ final class LinkTaskDriver implements TaskDriver {
     if (read.position() == end) {
       return TaskDriver.Outcome.DONE;
     }
-    GenerationLinks stored;
+    GenerationLinks.Totals slice;
     try {
-      stored =
-          reader.read(
-              id.generation(), id.task(), new PositionRange(read.position(), end), sliceLinks);
+      slice =
+          reader
+              .read(id.generation(), id.task(), new PositionRange(read.position(), end), sliceLinks)
+              .filterInto(
+                  (chunk, rows, positions) ->
+                      task.add(new HashedChunk(chunk, positions, hasher), rows));
     } catch (RpcException _) {
+      // A replica declines before it passes on any link of the slice.
       return TaskDriver.Outcome.STALLED;
     }
-    GenerationLinks.Totals slice =
-        stored.filterInto(
-            (chunk, rows, positions) -> task.add(new HashedChunk(chunk, positions, hasher), rows));
     read =
         new LinksRead(
             slice.reached(), read.links() + slice.links(), read.counts().plus(slice.counts()));

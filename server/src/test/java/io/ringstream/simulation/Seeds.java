@@ -7,6 +7,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Runs a range of seeds on all cores. It is also the program behind {@code bin/simulate}. */
 final class Seeds {
@@ -74,7 +75,8 @@ final class Seeds {
         failures.put(seed, failure);
         System.out.printf(
             "%s%n  at %s%n%n",
-            failure.getMessage(), Throwables.getRootCause(failure).getStackTrace()[0]);
+            failure.getMessage(),
+            Stream.of(Throwables.getRootCause(failure).getStackTrace()).findFirst().orElse(null));
       }
     }
   }
