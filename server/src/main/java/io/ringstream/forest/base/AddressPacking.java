@@ -12,9 +12,9 @@ import io.ringstream.model.LinkAddress;
 public record AddressPacking(int shards, int bytes) {
   public static final long NO_LINK = -1;
 
-  /** All positions are below {@code endPosition}. */
+  /** All positions are below {@code endPosition}. One bit is left to spare. */
   public static AddressPacking of(int shards, long endPosition) {
-    int bits = Long.SIZE - Long.numberOfLeadingZeros(1 + 2 * endPosition * shards);
+    int bits = 1 + Long.SIZE - Long.numberOfLeadingZeros(1 + 2 * endPosition * shards);
     return new AddressPacking(shards, Math.ceilDiv(bits, Byte.SIZE));
   }
 

@@ -4,8 +4,10 @@ import io.ringstream.forest.file.PagedFile;
 import io.ringstream.forest.file.PagedFileWriter;
 import io.ringstream.model.Label;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /**
  * One partition's members of the base's groups. A small group is whole at the home of its label. A
@@ -13,8 +15,9 @@ import java.util.function.LongPredicate;
  * size, largest first, and then by label.
  *
  * <pre>
- * header = shards | bytes of an address | members | groups
- * member = a link with the member at its end | the member's tree link, which one of a group lacks
+ * header = shards | bytes of an address | members | inner members | groups
+ * member = 2 * a leaf's tree link, with the leaf at its end, or 2 * its row of inner members + 1
+ * inner  = a link with the member at its end | its tree link, which one member of a group lacks
  * group  = size (6 bytes) | label's low half (8) | high half (8) | first member (5)
  * </pre>
  */
@@ -30,6 +33,7 @@ public final class GroupFile {
 
   private final AddressPacking packing;
   private final RowTable members;
+  private final RowTable inner;
   private final RowTable groups;
 
   /**
@@ -52,10 +56,22 @@ public final class GroupFile {
     public static final long END = -1;
   }
 
+  private record Layout(int bytes, long members, long inner) {
+    long innerOffset() {
+      return RowTable.offsetAfter(MEMBERS_OFFSET, members, bytes);
+    }
+
+    long groupsOffset() {
+      return RowTable.offsetAfter(innerOffset(), inner, bytes, bytes);
+    }
+  }
+
   public GroupFile(PagedFile file) {
     packing = new AddressPacking((int) file.field(0), (int) file.field(1));
-    members = new RowTable(file, MEMBERS_OFFSET, file.field(2), memberColumns(packing));
-    groups = new RowTable(file, groupsOffset(packing, file.field(2)), file.field(3), GROUP_COLUMNS);
+    var layout = new Layout(packing.bytes(), file.field(2), file.field(3));
+    members = new RowTable(file, MEMBERS_OFFSET, layout.members, layout.bytes);
+    inner = new RowTable(file, layout.innerOffset(), layout.inner, layout.bytes, layout.bytes);
+    groups = new RowTable(file, layout.groupsOffset(), file.field(4), GROUP_COLUMNS);
   }
 
   /** Up to {@code count} of this partition's members of the group, after the first {@code skip}. */
@@ -69,9 +85,15 @@ public final class GroupFile {
     long from = Math.min(end, first + skip);
     long[][] rows = members.read(from, (int) Math.min(count, end - from));
     var page = new Members(end - first, new long[rows.length], new long[rows.length]);
+    long[] indexes =
+        Stream.of(rows).mapToLong(row -> row[0]).filter(member -> member % 2 == 1).toArray();
+    Iterator<long[]> innerRows =
+        List.of(inner.read(indexes.length == 0 ? 0 : indexes[0] / 2, indexes.length)).iterator();
     for (int i = 0; i < rows.length; i++) {
-      page.names[i] = packing.unpack(rows[i][0]);
-      page.treeLinks[i] = packing.unpack(rows[i][1]);
+      long member = rows[i][0];
+      long[] links = member % 2 == 1 ? innerRows.next() : new long[] {member / 2, member / 2};
+      page.names[i] = packing.unpack(links[0]);
+      page.treeLinks[i] = packing.unpack(links[1]);
     }
     return page;
   }
@@ -111,31 +133,28 @@ public final class GroupFile {
         : Long.compareUnsigned(row[HIGH], label.high());
   }
 
-  private static int[] memberColumns(AddressPacking packing) {
-    return new int[] {packing.bytes(), packing.bytes()};
-  }
-
-  private static long groupsOffset(AddressPacking packing, long members) {
-    return RowTable.offsetAfter(MEMBERS_OFFSET, members, memberColumns(packing));
-  }
-
   /** Takes members in the order of their groups. */
   public static final class Writer {
     private final PagedFileWriter file;
     private final AddressPacking packing;
     private final RowTable.Writer members;
+    private final RowTable.Writer inner;
     private final RowTable.Writer groups;
     private long lastLow;
     private long lastHigh;
 
-    public Writer(PagedFileWriter file, AddressPacking packing, long memberCount) {
+    /** The inner members are those that are not leaves. */
+    public Writer(PagedFileWriter file, AddressPacking packing, long memberCount, long innerCount) {
       this.file = file;
       this.packing = packing;
-      members = new RowTable.Writer(file, MEMBERS_OFFSET, memberColumns(packing));
-      groups = new RowTable.Writer(file, groupsOffset(packing, memberCount), GROUP_COLUMNS);
+      var layout = new Layout(packing.bytes(), memberCount, innerCount);
+      members = new RowTable.Writer(file, MEMBERS_OFFSET, layout.bytes);
+      inner = new RowTable.Writer(file, layout.innerOffset(), layout.bytes, layout.bytes);
+      groups = new RowTable.Writer(file, layout.groupsOffset(), GROUP_COLUMNS);
     }
 
-    public void add(long groupSize, long groupLow, long groupHigh, long name, long treeLink) {
+    /** Says which group the next member is of. */
+    public void setGroup(long groupSize, long groupLow, long groupHigh) {
       if (members.rows() == 0 || groupLow != lastLow || groupHigh != lastHigh) {
         lastLow = groupLow;
         lastHigh = groupHigh;
@@ -144,14 +163,24 @@ public final class GroupFile {
         groups.put(groupHigh);
         groups.put(members.rows());
       }
-      members.put(packing.pack(name));
-      members.put(packing.pack(treeLink));
+    }
+
+    public void addLeaf(long treeLink) {
+      members.put(2 * packing.pack(treeLink));
+    }
+
+    public void addInner(long name, long treeLink) {
+      members.put(2 * inner.rows() + 1);
+      inner.put(packing.pack(name));
+      inner.put(packing.pack(treeLink));
     }
 
     public void commit() {
       members.finish();
+      inner.finish();
       groups.finish();
-      file.commitWithHeader(packing.shards(), packing.bytes(), members.rows(), groups.rows());
+      file.commitWithHeader(
+          packing.shards(), packing.bytes(), members.rows(), inner.rows(), groups.rows());
     }
   }
 }

@@ -24,6 +24,7 @@ final class WriteTask extends NameTask {
   private final long expectedNames;
   private final long[] groupsBySize = new long[Long.SIZE];
   private long nameCount;
+  private long innerMembers;
   private long largest;
 
   // Opened on first use, because a constructor that fails cannot be closed.
@@ -34,7 +35,7 @@ final class WriteTask extends NameTask {
   WriteTask(TaskContext context, long entities) {
     super(context);
     expectedNames = entities / context.spec.partitions();
-    collect(Channel.MEMBERS, members::add);
+    collect(Channel.MEMBERS, this::addMembers);
     collect(Channel.CORE_ROWS, this::writeCoreRows);
   }
 
@@ -80,7 +81,7 @@ final class WriteTask extends NameTask {
       member[2] = groupHigh;
       member[3] = nameLink;
       member[4] = treeLink;
-      members.add(member, member.length);
+      addMembers(member, member.length);
     }
     if (low == groupLow && high == groupHigh) {
       groupsBySize[GroupSizeHistogram.bucket(groupSize)]++;
@@ -88,14 +89,20 @@ final class WriteTask extends NameTask {
     }
   }
 
+  private void addMembers(long[] records, int length) {
+    for (int at = 0; at < length; at += Channel.MEMBERS.width) {
+      innerMembers += LinkEnd.isLeaf(records[at + 3]) ? 0 : 1;
+    }
+    members.add(records, length);
+  }
+
   private void writeMember() {
-    groups()
-        .add(
-            sizeOf(members.get(0)),
-            members.get(1),
-            members.get(2),
-            address(members.get(3)),
-            address(members.get(4)));
+    groups().setGroup(sizeOf(members.get(0)), members.get(1), members.get(2));
+    if (LinkEnd.isLeaf(members.get(3))) {
+      groups().addLeaf(address(members.get(3)));
+    } else {
+      groups().addInner(address(members.get(3)), address(members.get(4)));
+    }
     members.advance();
   }
 
@@ -121,7 +128,9 @@ final class WriteTask extends NameTask {
 
   private GroupFile.Writer groups() {
     if (groups == null) {
-      groups = new GroupFile.Writer(context.newBaseFile(Kind.GROUPS), packing, members.records());
+      groups =
+          new GroupFile.Writer(
+              context.newBaseFile(Kind.GROUPS), packing, members.records(), innerMembers);
     }
     return groups;
   }

@@ -95,10 +95,15 @@ final class TestGraph {
         Ends ends = link(address);
         chunk.add(new Link("n" + ends.src, "n" + ends.dst, Instant.EPOCH, "", List.of()));
       }
-      var rows = new BitSet();
-      rows.set(0, addresses.size());
+
       long[] at = addresses.stream().mapToLong(LinkAddress::position).toArray();
-      task.add(new HashedChunk(chunk.take(), at, hasher), rows);
+      var hashed = new HashedChunk(chunk.take(), at, hasher);
+      // In two parts, as two builds would take different rows of it.
+      var rows = new BitSet();
+      rows.set(0, at.length / 2);
+      task.add(hashed, rows);
+      rows.flip(0, at.length);
+      task.add(hashed, rows);
     }
   }
 }
