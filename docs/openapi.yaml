@@ -2729,7 +2729,7 @@ components:
     Generation:
       description: One forest, either the one that answers or the next, which a job is building.
       type: object
-      required: [id, serving, layout, state, watermark, head, stages, directory]
+      required: [id, serving, layout, state, watermark, head, stages, homes, directory]
       properties:
         id: {type: integer}
         serving: {type: boolean}
@@ -2738,6 +2738,7 @@ components:
         watermark: {$ref: "#/components/schemas/Watermark"}
         head: {type: [integer, "null"], description: "The node that feeds the ring."}
         stages: {type: array, items: {$ref: "#/components/schemas/Stage"}}
+        homes: {type: array, items: {type: integer}, description: "For each partition, the node that records its new names. Empty if the forest has no homes."}
         directory: {$ref: "#/components/schemas/Directory"}
     Directory:
       description: The part of a forest that is on disk.

@@ -100,6 +100,7 @@ public record Status(
    * @param watermark the last that has been all the way round
    * @param head the node that feeds the ring; {@code null} until the generation is laid out
    * @param stages those that are in memory
+   * @param homes for each partition, the node that records its new names; empty if the builder does
    */
   public record Generation(
       long id,
@@ -109,7 +110,12 @@ public record Status(
       long watermark,
       @Nullable Integer head,
       List<Stage> stages,
-      Directory directory) {}
+      List<Integer> homes,
+      Directory directory) {
+    public Generation {
+      homes = Objects.requireNonNullElse(homes, List.of());
+    }
+  }
 
   /**
    * The part of a forest that is on disk.

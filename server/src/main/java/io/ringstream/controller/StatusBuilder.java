@@ -13,6 +13,7 @@ import io.ringstream.forest.ForestTotals;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.HomeAssignment;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.StageAssignment;
 import io.ringstream.platform.config.NodeAddress;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -143,6 +145,9 @@ record StatusBuilder(
         Math.max(0, Math.max(ringProgress.stoodAt(generation), generation.base().watermark())),
         generation.isLaidOut() ? generation.head() : null,
         stages,
+        Optional.ofNullable(generation.ring().homes())
+            .map(HomeAssignment::nodesByPartition)
+            .orElse(List.of()),
         directory(generation, reached));
   }
 

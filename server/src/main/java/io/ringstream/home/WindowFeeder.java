@@ -204,7 +204,9 @@ public final class WindowFeeder {
         var bundle = new WindowBundleBuilder();
         int joins = window.addTo(bundle);
         byte[] bytes = bundle.isEmpty() ? new byte[0] : bundle.finish();
-        outcome.complete(new WindowOutcome(false, bytes, joins, requests, lastHome, lateMillis));
+        outcome.complete(
+            new WindowOutcome(
+                false, bytes, window.placedCount(), joins, requests, lastHome, lateMillis));
       }
     }
 

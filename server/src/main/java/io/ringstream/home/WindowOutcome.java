@@ -11,8 +11,14 @@ package io.ringstream.home;
  * @param lateMillis how long after all other homes that one answered
  */
 public record WindowOutcome(
-    boolean failed, byte[] bundle, int joins, int requests, int lastHome, long lateMillis) {
+    boolean failed,
+    byte[] bundle,
+    int newNames,
+    int joins,
+    int requests,
+    int lastHome,
+    long lateMillis) {
   static WindowOutcome failedAt(int node) {
-    return new WindowOutcome(true, new byte[0], 0, 0, node, 0);
+    return new WindowOutcome(true, new byte[0], 0, 0, 0, node, 0);
   }
 }

@@ -1,6 +1,7 @@
 package io.ringstream.metadata;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -16,13 +17,16 @@ public record HomeAssignment(List<Host> hosts, List<Integer> avoided, int stageC
   public static final int MAX_STAGES = 4;
 
   private static final int MAX_ROUND_LINKS_PER_NODE = 65_536;
-  private static final int MIN_LINKS = 32;
+  private static final int MIN_ROUND_LINKS = 64;
+  private static final int MIN_ERA_NAMES = 8;
+
+  /** A node replays this many links in about half a second. */
+  private static final long ERA_LINKS_PER_NODE = 262_144;
 
   /**
-   * A node's share of an era is then 256,000 links with 2 GB of memory: half a second of replay,
-   * and a memtable of up to 29 MB.
+   * With 2 GB of memory, a node's share of an era is then 256,000 names, or a memtable of 15 MB.
    */
-  private static final int BLOCKS_PER_ERA_LINK = 8;
+  private static final int BLOCKS_PER_ERA_NAME = 8;
 
   /** {@code incarnation} is the run of the node's process; once that ends, so do its memtables. */
   public record Host(int node, long incarnation) {}
@@ -31,8 +35,12 @@ public record HomeAssignment(List<Host> hosts, List<Integer> avoided, int stageC
     return hosts.get(partition).node();
   }
 
-  public List<Integer> nodes() {
-    return hosts.stream().map(Host::node).distinct().sorted().toList();
+  public List<Integer> nodesByPartition() {
+    return hosts.stream().map(Host::node).toList();
+  }
+
+  public int nodeCount() {
+    return Set.copyOf(nodesByPartition()).size();
   }
 
   public List<Integer> partitionsOf(Host host) {
@@ -46,15 +54,20 @@ public record HomeAssignment(List<Host> hosts, List<Integer> avoided, int stageC
     return new HomeAssignment(hosts, nodes, stageCapacity);
   }
 
-  /** An era should end after this many links. */
+  /** An era should end after this many links, which bounds the replay after a failure. */
   public long eraLinks() {
-    return Math.max(MIN_LINKS, (long) nodes().size() * stageCapacity / BLOCKS_PER_ERA_LINK);
+    return nodeCount() * ERA_LINKS_PER_NODE;
+  }
+
+  /** An era should also end after this many new names, which bounds the memtables. */
+  public long eraNames() {
+    return Math.max(MIN_ERA_NAMES, (long) nodeCount() * stageCapacity / BLOCKS_PER_ERA_NAME);
   }
 
   /** The most links that one round may have. */
   public int roundLinks() {
-    long most = Math.min((long) nodes().size() * MAX_ROUND_LINKS_PER_NODE, stageCapacity * 3L / 4);
-    return (int) Math.max(MIN_LINKS, Math.min(most, eraLinks()));
+    long most = Math.min((long) nodeCount() * MAX_ROUND_LINKS_PER_NODE, stageCapacity * 3L / 4);
+    return (int) Math.max(MIN_ROUND_LINKS, Math.min(most, eraNames()));
   }
 
   /**

@@ -157,6 +157,7 @@ public final class FakeCluster
             42,
             0,
             List.of(stage),
+            List.of(),
             new Status.Directory(3, 900, 100, 200_000, 4, 0));
     var node =
         new Status.Node(

@@ -130,7 +130,7 @@ final class HomePlacer {
       }
     }
     better.keySet().removeIf(id -> metadata.generation(id).isEmpty());
-    if (best.equals(homes.hosts().stream().map(HomeAssignment.Host::node).toList())) {
+    if (best.equals(homes.nodesByPartition())) {
       better.remove(generation.id());
       return Optional.empty();
     }

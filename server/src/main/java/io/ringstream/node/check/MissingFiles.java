@@ -37,6 +37,8 @@ record MissingFiles(Path data, int node, ClusterMetadata metadata) {
     serving
         .ring()
         .stageNumbers()
+        // No era is ever loaded from its journal.
+        .filter(_ -> !serving.directory().hasEras())
         .filter(stage -> serving.ring().assignment(stage).holders().contains(node))
         .mapToObj(stage -> folders.journal(serving.id(), stage))
         .filter(Files::notExists)

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.ringstream.controller.protocol.ControllerMessages.AddStage;
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
 import io.ringstream.forest.ForestTotals;
-import io.ringstream.forest.Stage;
 import io.ringstream.home.WindowFeeder;
 import io.ringstream.home.WindowOutcome;
 import io.ringstream.metadata.ForestGeneration;
@@ -64,8 +63,7 @@ final class RoundFetcher implements LinkFetcher {
   private final SlowHomeDetector slowHomes = new SlowHomeDetector();
   private final int homeNodes;
   private final int roundLinks;
-  private final long eraLinks;
-  private final long eraBytes;
+  private final EraFill eraFill;
 
   private ForestGeneration generation;
   private @Nullable WatermarkResponse target;
@@ -80,8 +78,7 @@ final class RoundFetcher implements LinkFetcher {
   private long heldBytes;
 
   private int era;
-  private long fedBeforeEra;
-  private long bytesInEra;
+
   private boolean hasAskedForStage;
 
   /**
@@ -106,15 +103,13 @@ final class RoundFetcher implements LinkFetcher {
     this.sender = sender;
     this.onProgress = onProgress;
     this.startMillis = context.loop().nowMillis();
-    this.homeNodes = homes.nodes().size();
+    this.homeNodes = homes.nodeCount();
     this.roundLinks = homes.roundLinks();
-    this.eraLinks = homes.eraLinks();
-    // A set takes more bytes in a bundle than in a stage.
-    this.eraBytes = Stage.bytesOf(homes.stageCapacity()) * 2 / 3;
+    this.eraFill = new EraFill(homes);
     this.reached =
         point(RingCheckpoint.BETWEEN_WATERMARKS, base.positions(), base.links(), base.counts());
     this.era = base.firstStage();
-    this.fedBeforeEra = base.fed();
+
     this.needsCheckpoint = !isServing;
   }
 
@@ -166,11 +161,11 @@ final class RoundFetcher implements LinkFetcher {
 
   @Override
   public void pull(long freeBytes, boolean serving, int retired) {
-    // An era goes on while its successor waits for room in the ring, but only by half.
+
     if (target != null
         && round == null
         && heldBytes < freeBytes
-        && eraFill() < 1.5
+        && !eraFill.isAtLimit()
         && context.loop().nowMillis() >= nextRoundMillis) {
       round = new RoundUnderway(target, serving, retired);
       round.start();
@@ -185,8 +180,7 @@ final class RoundFetcher implements LinkFetcher {
     heldBytes = 0;
     if (load.sealsBefore() > 0) {
       era++;
-      fedBeforeEra = reached.fed();
-      bytesInEra = 0;
+      eraFill.clear();
       hasAskedForStage = false;
       needsCheckpoint &= !hasCaughtUp;
     }
@@ -198,13 +192,8 @@ final class RoundFetcher implements LinkFetcher {
     closed = true;
   }
 
-  private double eraFill() {
-    return Math.max(
-        (double) (reached.fed() - fedBeforeEra) / eraLinks, (double) bytesInEra / eraBytes);
-  }
-
   private boolean eraIsDue() {
-    return eraFill() >= 1 || (needsCheckpoint && hasCaughtUp && eraFill() > 0);
+    return eraFill.isFull() || (needsCheckpoint && hasCaughtUp && !eraFill.isEmpty());
   }
 
   private void arriveAt(long[] positions, long links, JobMatchCounts counts) {
@@ -354,13 +343,13 @@ final class RoundFetcher implements LinkFetcher {
       links += reply.links();
       counts = counts.plus(reply.counts());
       requests += outcome.requests();
+      eraFill.add(reply.reached() - range.from(), outcome);
       slowHomes.windowEnded(outcome.lastHome(), outcome.lateMillis());
       context.counters().add(Metric.LINKS_ENTERED_TOTAL, outcome.joins());
       if (outcome.bundle().length > 0) {
         bundles.add(outcome.bundle());
         heldRetired = Math.min(heldRetired, shared.retired());
         heldBytes += outcome.bundle().length;
-        bytesInEra += outcome.bundle().length;
       }
       if (reply.reached() < range.to()) {
         feedUnlessClosed(
