@@ -21,10 +21,10 @@ import java.util.List;
 final class FastLinkParser {
   static final int DECLINED = -1;
 
-  private static final VarHandle WORDS =
+  static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long EACH_BYTE = 0x0101010101010101L;
-  private static final long HIGH_BITS = 0x8080808080808080L;
+  static final long EACH_BYTE = 0x0101010101010101L;
+  static final long HIGH_BITS = 0x8080808080808080L;
   private static final long SRC = key("src");
   private static final long DST = key("dst");
   private static final long TIME = key("time");
@@ -48,8 +48,8 @@ final class FastLinkParser {
   /** Takes the object that begins at {@code from}, and returns where it ends; or takes nothing. */
   int read(byte[] body, int from, int limit) {
     bytes = body;
-    // Whole words are read, so the last few bytes of a window are left to the general parser.
-    end = limit - Long.BYTES;
+    // Whole words are read, so the last few bytes of the array are left to the general parser.
+    end = Math.min(limit, body.length - Long.BYTES);
     timeMillis = nowMillis;
     tags = List.of();
     int src = 0;
@@ -137,7 +137,7 @@ final class FastLinkParser {
               | word;
       if ((special & HIGH_BITS) != 0) {
         int first = at + Long.numberOfTrailingZeros(special & HIGH_BITS) / Byte.SIZE;
-        return bytes[first] == '"' && first - quote - 1 <= maxBytes ? first : DECLINED;
+        return byteAt(first) == '"' && first - quote - 1 <= maxBytes ? first : DECLINED;
       }
     }
     return DECLINED;

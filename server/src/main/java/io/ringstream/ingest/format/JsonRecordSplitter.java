@@ -76,7 +76,7 @@ final class JsonRecordSplitter {
       place = Place.AFTER_ITEM;
     }
     window.beginRecord();
-    boolean closed = skipObject();
+    boolean closed = window.trySkipObject() || skipObject();
     followsObject = closed;
     ByteBuffer record = window.endRecord();
     if (!closed) {

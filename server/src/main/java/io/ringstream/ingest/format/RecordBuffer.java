@@ -112,11 +112,21 @@ final class RecordBuffer {
       if (end == FastLinkParser.DECLINED) {
         break;
       }
-      boolean endsLine = bytes[end] == '\n';
+      boolean endsLine = end < limit && bytes[end] == '\n';
       position = endsLine ? end + 1 : end;
       line += endsLine ? 1 : 0;
     }
     return position > start;
+  }
+
+  /** Steps over the object that begins here, or returns false and stays. */
+  boolean trySkipObject() {
+    int end = JsonObjectEnd.find(bytes, position, limit);
+    if (end == JsonObjectEnd.DECLINED) {
+      return false;
+    }
+    position = end;
+    return true;
   }
 
   /** Only right after {@link #offer} has taken something. */

@@ -1,7 +1,6 @@
 package io.ringstream.ingest.format.field;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.CharMatcher;
 import com.google.common.net.InetAddresses;
 import java.net.InetAddress;
 import java.util.Set;
@@ -32,18 +31,38 @@ public final class EntityNameNormalizer {
           "domain:ip6-loopback",
           "domain:1" + ".0".repeat(31) + ".ip6.arpa");
 
+  private static final int NO_DIGIT = -1;
+  private static final int MAX_OCTET = 255;
+
   private EntityNameNormalizer() {}
 
   /** IPv6 is spelled as in RFC 5952, without a zone; a mapped IPv4 address is spelled as IPv4. */
   public static @Nullable String host(String address) {
-    String bare = address.contains(":") ? before('%', address) : address;
-    if (!InetAddresses.isInetAddress(bare)) {
-      return null;
+    if (isCanonicalIpv4(address)) {
+      return "host:" + address;
     }
-    // A valid IPv4 address in ASCII has only one spelling, so it need not be parsed again.
-    boolean isCanonical = !bare.contains(":") && CharMatcher.ascii().matchesAllOf(bare);
-    return "host:"
-        + (isCanonical ? bare : InetAddresses.toAddrString(InetAddresses.forString(bare)));
+    String bare = address.contains(":") ? before('%', address) : address;
+    return InetAddresses.isInetAddress(bare)
+        ? "host:" + InetAddresses.toAddrString(InetAddresses.forString(bare))
+        : null;
+  }
+
+  /** Nearly every address is one, and this costs a fraction of what parsing it does. */
+  static boolean isCanonicalIpv4(String text) {
+    int dots = 0;
+    int octet = NO_DIGIT;
+    for (int at = 0; at < text.length() && octet <= MAX_OCTET; at++) {
+      char next = text.charAt(at);
+      if (next >= '0' && next <= '9' && octet != 0) {
+        octet = 10 * Math.max(octet, 0) + (next - '0');
+      } else if (next == '.' && octet != NO_DIGIT) {
+        dots++;
+        octet = NO_DIGIT;
+      } else {
+        return false;
+      }
+    }
+    return dots == 3 && octet != NO_DIGIT && octet <= MAX_OCTET;
   }
 
   /** Whether a normalized host or domain is every machine's name for itself, or for none. */

@@ -1,6 +1,7 @@
 package io.ringstream.ingest.format.field;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -17,16 +18,15 @@ public final class LinkKinds {
 
   private static final Set<String> WITH_PORTS = Set.of("tcp", "udp", "sctp");
   private static final Pattern PROTOCOL = Pattern.compile("[a-z0-9][a-z0-9-]{0,31}");
-  private static final Pattern PORT = Pattern.compile("[1-9]\\d{0,4}");
+  private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
+  private static final int MAX_PORT_DIGITS = 5;
 
   private LinkKinds() {}
 
   /** Such as {@code tcp/22}. Logs put ICMP's type and code in the ports, so it gets none. */
   public static String connection(String protocol, String serverPort) {
     String name = transport(Ascii.toLowerCase(protocol));
-    return WITH_PORTS.contains(name) && PORT.matcher(serverPort).matches()
-        ? name + "/" + serverPort
-        : name;
+    return WITH_PORTS.contains(name) && isPort(serverPort) ? name + "/" + serverPort : name;
   }
 
   /** For a record of one direction only, where the lower port is most likely the server's. */
@@ -35,6 +35,13 @@ public final class LinkKinds {
     return !one.isEmpty() && (byLength < 0 || (byLength == 0 && one.compareTo(other) < 0))
         ? one
         : other;
+  }
+
+  private static boolean isPort(String text) {
+    return !text.isEmpty()
+        && text.length() <= MAX_PORT_DIGITS
+        && text.charAt(0) != '0'
+        && DIGIT.matchesAllOf(text);
   }
 
   private static String transport(String protocol) {

@@ -12,7 +12,9 @@ public final class SharedNames {
 
   public static boolean contains(String name) {
     String bare = withoutPrefix(Ascii.toLowerCase(name));
-    return !bare.isEmpty() && (isOfEveryMachine(bare) || AccountNames.isShared(bare));
+    boolean mayBeAccount = !EntityNameNormalizer.isCanonicalIpv4(bare);
+    return !bare.isEmpty()
+        && (isOfEveryMachine(bare) || (mayBeAccount && AccountNames.isShared(bare)));
   }
 
   private static String withoutPrefix(String name) {

@@ -33,7 +33,7 @@ public final class TimestampParser {
     if (fits(text, 0, DATE_AND_TIME)) {
       int offset = text.length() - "+0000".length();
       boolean lacksColon = fits(text, offset, "+0000") || fits(text, offset, "-0000");
-      return rfc3339(
+      return ofDateAndTime(
           lacksColon ? new StringBuilder(text).insert(offset + 3, ':').toString() : text);
     }
     BigDecimal number = decimal(text, "time is neither RFC 3339 nor a number");
@@ -99,6 +99,11 @@ public final class TimestampParser {
     if (!fits(text, 0, DATE_AND_TIME)) {
       throw notRfc3339();
     }
+    return ofDateAndTime(text);
+  }
+
+  /** The text must begin in the shape of {@link #DATE_AND_TIME}. */
+  private static long ofDateAndTime(String text) throws BadRecordException {
     int at = DATE_AND_TIME.length();
     int millis = 0;
     if (fits(text, at, ".0")) {
@@ -189,7 +194,11 @@ public final class TimestampParser {
   }
 
   private static int number(String text, int at, int digits) {
-    return Integer.parseInt(text, at, at + digits, 10);
+    int value = 0;
+    for (int i = at; i < at + digits; i++) {
+      value = 10 * value + (text.charAt(i) - '0');
+    }
+    return value;
   }
 
   private static BadRecordException notRfc3339() {

@@ -2,10 +2,28 @@ package io.ringstream.ingest.format.field;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import com.google.common.net.InetAddresses;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class EntityNameNormalizerTest {
+  @Test
+  void theQuickCheckOfIpv4AgreesWithTheParser() {
+    List<String> octets = List.of("", "0", "01", "10", "255", "256", "4294967297");
+    for (int count = 3; count <= 5; count++) {
+      for (List<String> parts : Lists.cartesianProduct(Collections.nCopies(count, octets))) {
+        String text = String.join(".", parts);
+        assertThat(EntityNameNormalizer.isCanonicalIpv4(text))
+            .as(text)
+            .isEqualTo(InetAddresses.isInetAddress(text));
+      }
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "10.1.2.3, host:10.1.2.3",
