@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import io.ringstream.platform.codec.CborCodec;
@@ -29,6 +30,14 @@ public record EncodedMessage(byte[] record, List<byte[]> loads) {
                   .addSerializer(byte[].class, new Unloading())
                   .addDeserializer(byte[].class, new Loading()));
 
+  private static final ClassValue<ObjectReader> READERS =
+      new ClassValue<>() {
+        @Override
+        protected ObjectReader computeValue(Class<?> type) {
+          return MAPPER.readerFor(type);
+        }
+      };
+
   public static EncodedMessage of(byte[] record) {
     return new EncodedMessage(record, List.of());
   }
@@ -42,11 +51,15 @@ public record EncodedMessage(byte[] record, List<byte[]> loads) {
   /** Throws {@link IllegalArgumentException} if it is no such record. */
   public <T> T decode(Class<T> type) {
     return CborCodec.decode(
-        record, type, MAPPER.readerFor(type).withAttribute(EncodedMessage.class, this));
+        record, type, READERS.get(type).withAttribute(EncodedMessage.class, this));
   }
 
   int bytes() {
-    return record.length + loads.stream().mapToInt(load -> load.length).sum();
+    int bytes = record.length;
+    for (byte[] load : loads) {
+      bytes += load.length;
+    }
+    return bytes;
   }
 
   private static final class Unloading extends JsonSerializer<byte[]> {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +22,9 @@ record Frame(Kind kind, long call, String name, EncodedMessage message) {
   static final int MAX_BODY_BYTES = 16 << 20;
   static final Frame PING = new Frame(Kind.PING, 0, "", new byte[0]);
   static final Frame PONG = new Frame(Kind.PONG, 0, "", new byte[0]);
+
+  /** Copying such a body costs less than a buffer of three parts does. */
+  private static final int MAX_COPIED_BYTES = 4096;
 
   enum Kind {
     HELLO('H'),
@@ -60,24 +62,34 @@ record Frame(Kind kind, long call, String name, EncodedMessage message) {
   }
 
   ByteBuffer[] encode() {
-    return Stream.concat(
-            message.loads().stream().map(load -> new Frame(Kind.LOAD, call, "", load)),
-            Stream.of(this))
-        .flatMap(Frame::encodeAlone)
-        .toArray(ByteBuffer[]::new);
+    var parts = new ArrayList<ByteBuffer>();
+    for (byte[] load : message.loads()) {
+      new Frame(Kind.LOAD, call, "", load).encodeAlone(parts);
+    }
+    encodeAlone(parts);
+    return parts.toArray(ByteBuffer[]::new);
   }
 
-  private Stream<ByteBuffer> encodeAlone() {
+  private void encodeAlone(List<ByteBuffer> parts) {
     byte[] body = body();
     byte[] nameBytes = name.getBytes(UTF_8);
-    var head = ByteBuffer.allocate(HEADER_BYTES + nameBytes.length);
+    int checksum = checksum(nameBytes, body);
+    boolean isCopied = body.length <= MAX_COPIED_BYTES;
+    var head =
+        ByteBuffer.allocate(
+            HEADER_BYTES + nameBytes.length + (isCopied ? body.length + Integer.BYTES : 0));
     head.put(kind.code)
         .putLong(call)
         .put((byte) nameBytes.length)
         .putInt(body.length)
         .put(nameBytes);
-    var tail = ByteBuffer.allocate(Integer.BYTES).putInt(checksum(nameBytes, body));
-    return Stream.of(head.flip(), ByteBuffer.wrap(body), tail.flip());
+    if (isCopied) {
+      parts.add(head.put(body).putInt(checksum).flip());
+    } else {
+      parts.add(head.flip());
+      parts.add(ByteBuffer.wrap(body));
+      parts.add(ByteBuffer.allocate(Integer.BYTES).putInt(checksum).flip());
+    }
   }
 
   private static int checksum(byte[] name, byte[] body) {

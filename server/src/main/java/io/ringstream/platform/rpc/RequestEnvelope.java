@@ -1,7 +1,5 @@
 package io.ringstream.platform.rpc;
 
-import io.ringstream.platform.codec.CborCodec;
-
 /**
  * A request on its way to a node. Sent to any other, it is itself a request: to pass it on, and to
  * bring back the reply.
@@ -20,6 +18,6 @@ record RequestEnvelope(int to, String name, boolean bulk, long timeoutMillis, En
   }
 
   static String nameOf(Class<?> request) {
-    return CborCodec.nameOf(request);
+    return RequestType.of(request).name();
   }
 }

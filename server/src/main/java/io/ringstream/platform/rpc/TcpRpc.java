@@ -3,7 +3,6 @@ package io.ringstream.platform.rpc;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.google.common.base.CaseFormat;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
@@ -25,8 +24,6 @@ import io.ringstream.platform.config.StartupException;
 import io.ringstream.platform.metrics.Counters;
 import io.ringstream.platform.metrics.Metric;
 import io.ringstream.platform.os.ThreadPriorities;
-import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.Type;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.HashMap;
@@ -39,7 +36,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -62,14 +58,6 @@ public final class TcpRpc implements Rpc, AutoCloseable {
   // Netty's default allocator gets, and zeroes, fresh memory for most large writes.
   private static final ByteBufAllocator BUFFERS =
       new PooledByteBufAllocator(true, 1, 1, 8192, 8, 0, 0, false);
-  private static final ClassValue<Class<?>> REPLY_TYPES =
-      new ClassValue<>() {
-        @Override
-        protected Class<?> computeValue(Class<?> request) {
-          return replyType(request);
-        }
-      };
-
   private final String cluster;
   private final int self;
   private final Counters counters = new Counters();
@@ -86,6 +74,10 @@ public final class TcpRpc implements Rpc, AutoCloseable {
 
   private final Map<Integer, NodeAddress> members = new ConcurrentHashMap<>();
   private final Map<String, Handler<?>> handlers = new ConcurrentHashMap<>();
+
+  /** The tick looks at these, as at other calls. A timer for each would wake a thread twice. */
+  private final Map<CompletableFuture<?>, Long> ownCallDeadlines = new ConcurrentHashMap<>();
+
   private final Map<Lane, OutboundConnection> connections = new HashMap<>();
 
   private final SequencedSet<InboundConnection> unidentified = new LinkedHashSet<>();
@@ -184,7 +176,7 @@ public final class TcpRpc implements Rpc, AutoCloseable {
       return (CompletableFuture<R>) callSelf(request, timeoutMillis);
     }
     RequestEnvelope envelope = RequestEnvelope.of(node, request, timeoutMillis);
-    String name = envelope.name();
+    RequestType type = RequestType.of(request.getClass());
     int sentBytes = envelope.body().bytes();
     var reply = new CompletableFuture<EncodedMessage>();
     network.execute(
@@ -192,10 +184,10 @@ public final class TcpRpc implements Rpc, AutoCloseable {
     return reply.thenApply(
         message -> {
           // A request that brought no reply may never have left, so only these are counted.
-          String kind = CaseFormat.UPPER_CAMEL.to(CaseFormat.LOWER_UNDERSCORE, name);
+          String kind = type.metricLabel();
           counters.add(Metric.PEER_SENT_BYTES_TOTAL, sentBytes, kind, node);
           counters.add(Metric.PEER_RECEIVED_BYTES_TOTAL, message.bytes(), kind, node);
-          return (R) message.decode(REPLY_TYPES.get(request.getClass()));
+          return (R) message.decode(type.reply());
         });
   }
 
@@ -208,20 +200,23 @@ public final class TcpRpc implements Rpc, AutoCloseable {
     List.copyOf(connections.values()).forEach(OutboundConnection::tick);
     unidentified.removeIf(known -> !known.isUnidentified());
     unidentified.forEach(InboundConnection::closeIfOverdue);
+    ownCallDeadlines.forEach(
+        (reply, deadlineNanos) -> {
+          if (System.nanoTime() - deadlineNanos > 0) {
+            reply.completeExceptionally(RpcException.unknown("no reply in time"));
+          }
+        });
   }
 
   private CompletableFuture<?> callSelf(RpcRequest<?> request, long timeoutMillis) {
     String name = RequestEnvelope.nameOf(request.getClass());
     Handler<?> handler = handlers.get(name);
-    return (handler == null ? notServed(name) : handler.handle(request))
-        .copy()
-        .orTimeout(timeoutMillis, TimeUnit.MILLISECONDS)
-        .exceptionallyCompose(
-            failure ->
-                failedFuture(
-                    failure instanceof TimeoutException
-                        ? RpcException.unknown("no reply in time")
-                        : ErrorResponse.of(failure).toException()));
+    CompletableFuture<?> reply =
+        (handler == null ? notServed(name) : handler.handle(request)).copy();
+    ownCallDeadlines.put(reply, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
+    reply.whenComplete((_, _) -> ownCallDeadlines.remove(reply));
+    return reply.exceptionallyCompose(
+        failure -> failedFuture(ErrorResponse.of(failure).toException()));
   }
 
   private CompletableFuture<?> handle(String name, EncodedMessage body) {
@@ -373,16 +368,5 @@ public final class TcpRpc implements Rpc, AutoCloseable {
         channel.pipeline().addLast(connection.get());
       }
     };
-  }
-
-  /** The {@code R} of the {@code RpcRequest<R>} that a record implements. */
-  private static Class<?> replyType(Class<?> request) {
-    for (Type implemented : request.getGenericInterfaces()) {
-      if (implemented instanceof ParameterizedType type
-          && RpcRequest.class.isAssignableFrom((Class<?>) type.getRawType())) {
-        return (Class<?>) type.getActualTypeArguments()[0];
-      }
-    }
-    throw new IllegalArgumentException(request + " does not name its reply");
   }
 }
