@@ -8,6 +8,7 @@ import io.ringstream.controller.state.ControllerStateMachine;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.raft.AppendPacer;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.rpc.RpcException;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommitBatcher {
   private static final long IDLE_MILLIS = 100;
+  private static final int MANY_REQUESTS = 3;
 
   /** Every fresh question waits for a confirmation, which costs far less than a round. */
   private static final long CONFIRM_EVERY_MILLIS = 10;
@@ -34,14 +36,13 @@ final class CommitBatcher {
   private final ReplicatedLog<Boolean> log;
   private final ControllerStateMachine machine;
   private final EventLoop loop;
-  private final long paceMillis;
+  private final AppendPacer pacer;
   private final Listener listener;
   private List<PendingRequest<?>> pendingRequests = new ArrayList<>();
   private List<PendingRequest<?>> reads = new ArrayList<>();
   private Phase round = Phase.IDLE;
   private Phase confirmation = Phase.IDLE;
   private boolean ended;
-  private long lastStartMillis = Long.MIN_VALUE / 2;
   private long lastConfirmMillis = Long.MIN_VALUE / 2;
 
   /** Where a round or a confirmation stands. There is at most one of each at a time. */
@@ -102,7 +103,7 @@ final class CommitBatcher {
     this.log = log;
     this.machine = machine;
     this.loop = loop;
-    this.paceMillis = paceMillis;
+    this.pacer = new AppendPacer(paceMillis, MANY_REQUESTS);
     this.listener = listener;
     loop.execute(this::tick);
   }
@@ -118,6 +119,9 @@ final class CommitBatcher {
   <R> CompletableFuture<R> pendingRequest(
       Consumer<NextControllerState> decision, Function<ControllerState, R> answer) {
     var pendingRequest = new PendingRequest<>(decision, answer);
+    if (pendingRequests.isEmpty()) {
+      pacer.noteFirstRequest(loop.nowMillis());
+    }
     pendingRequests.add(pendingRequest);
     schedule();
     return pendingRequest.reply;
@@ -162,7 +166,7 @@ final class CommitBatcher {
   private void schedule() {
     if (round == Phase.IDLE) {
       round = Phase.SCHEDULED;
-      loop.after(Math.max(0, lastStartMillis + paceMillis - loop.nowMillis()), this::run);
+      loop.after(pacer.delayMillis(loop.nowMillis()), this::run);
     }
   }
 
@@ -186,7 +190,7 @@ final class CommitBatcher {
       }
       return;
     }
-    lastStartMillis = loop.nowMillis();
+    pacer.noteAppend(loop.nowMillis(), batch.size());
     loop.when(
         log.append(CborCodec.encode(pendingState.toRound())),
         applied -> finish(batch, applied),

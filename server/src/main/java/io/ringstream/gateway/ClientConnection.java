@@ -40,6 +40,8 @@ final class ClientConnection extends ChannelDuplexHandler {
   private int ticksLeft = IDLE_TICKS;
   private long handshakeMillis;
   private int ticksSinceHandshake;
+  private boolean hasReplied;
+  private long repliedNanos;
   private boolean readWasUnderstood;
   private boolean closing;
 
@@ -124,6 +126,11 @@ final class ClientConnection extends ChannelDuplexHandler {
     return millis;
   }
 
+  /** How long the client has left the connection unused since its last reply, if it had one. */
+  long idleMillis() {
+    return hasReplied && unwrittenReplies == 0 ? (System.nanoTime() - repliedNanos) / 1_000_000 : 0;
+  }
+
   /** Returns false if the request is not to be served. */
   boolean requestBegan(HttpExchange exchange) {
     if (closing || !isOpen()) {
@@ -178,6 +185,8 @@ final class ClientConnection extends ChannelDuplexHandler {
 
   void replyWritten() {
     unwrittenReplies--;
+    hasReplied = true;
+    repliedNanos = System.nanoTime();
     pipelined.replyWritten();
     settle();
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.ringstream.gateway.admission.AdmissionControl;
 import io.ringstream.gateway.admission.BoundedAcceptChannel;
+import io.ringstream.gateway.admission.DeferralPolicy;
 import io.ringstream.gateway.admission.EventLoopPriorityBoost;
 import io.ringstream.gateway.admission.GatewayLimits;
 import io.ringstream.gateway.endpoints.IngestEndpoint;
@@ -46,6 +47,7 @@ public final class Gateway implements AutoCloseable {
   private final Routes routes;
   private final ConnectionLimiter connections;
   private final Vertx vertx;
+  private final DeferralPolicy deferral = new DeferralPolicy();
   private final ConsoleFileServer console = new ConsoleFileServer();
   private final EventLoopPriorityBoost priorityBoost =
       new EventLoopPriorityBoost(ThreadPriorities::goFirst);
@@ -172,7 +174,7 @@ public final class Gateway implements AutoCloseable {
     if (connection != null) {
       watching.warnIfSlow(request);
       HttpExchange exchange =
-          new HttpExchange(request, connection, limits, authenticator, changes, watching);
+          new HttpExchange(request, connection, limits, authenticator, changes, watching, deferral);
       if (connection.requestBegan(exchange)
           && !watching.probe(request, exchange)
           && !console.serve(request, exchange, connection)) {

@@ -8,6 +8,7 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Revision;
 import io.ringstream.gateway.admission.AdmissionControl;
+import io.ringstream.gateway.admission.DeferralPolicy;
 import io.ringstream.gateway.admission.GatewayLimits;
 import io.ringstream.gateway.admission.MinimumUploadRate;
 import io.ringstream.gateway.request.AdmittedRequest;
@@ -45,6 +46,7 @@ final class HttpExchange {
   private final Authenticator authenticator;
   private final ChangeGate changes;
   private final MonitoringEndpoints watching;
+  private final DeferralPolicy deferral;
   private final MinimumUploadRate arrivalRate = new MinimumUploadRate();
 
   /** Set from admission until the request has all arrived or has been refused. */
@@ -54,6 +56,7 @@ final class HttpExchange {
   private @Nullable Future<Void> written;
 
   private final long beganNanos = System.nanoTime();
+  private final long idleMillis;
   private boolean isBatch;
   private String tokenName = BatchOutcomes.UNKNOWN_TOKEN;
   private long receivedBytes;
@@ -70,13 +73,16 @@ final class HttpExchange {
       GatewayLimits limits,
       Authenticator authenticator,
       ChangeGate changes,
-      MonitoringEndpoints watching) {
+      MonitoringEndpoints watching,
+      DeferralPolicy deferral) {
     this.request = request;
     this.connection = connection;
     this.limits = limits;
     this.authenticator = authenticator;
     this.changes = changes;
     this.watching = watching;
+    this.deferral = deferral;
+    this.idleMillis = connection.idleMillis();
     this.waitedMillis = connection.takeHandshakeMillis();
   }
 
@@ -239,8 +245,12 @@ final class HttpExchange {
     AdmittedRequest call = arriving;
     arriving = null;
     if (call != null) {
-      call.arrived(RequestDeadline.after(limits.replyMillisAfter(waitedMillis)));
+      long nowMillis = System.nanoTime() / 1_000_000;
+      call.arrived(
+          RequestDeadline.after(limits.replyMillisAfter(waitedMillis)),
+          deferral.mayDefer(isBatch, receivedBytes, idleMillis, nowMillis));
       awaitOutcome(call, serve(call));
+      deferral.pauseIfAllMayWait(connection.loop(), nowMillis);
     }
   }
 

@@ -14,10 +14,12 @@ import io.ringstream.shard.protocol.BatchCoalescer;
 import io.ringstream.shard.protocol.BatchFragment;
 import io.ringstream.shard.protocol.ShardMessages.Save;
 import io.ringstream.shard.protocol.ShardMessages.Saved;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -26,12 +28,15 @@ public final class BatchRouter implements ClusterApi.Links {
   private final LoopRpc endpoint;
   private final MetadataCache metadataCache;
   private final RandomGenerator random;
+  private final PeriodicRelease deferred;
   private final Map<Integer, Route> ways = new HashMap<>();
 
   /** How batches get to one shard. */
   private record Route(LeaderClient leader, BatchCoalescer coalescer) {}
 
-  public BatchRouter(LoopRpc endpoint, MetadataCache metadataCache, RandomGenerator random) {
+  public BatchRouter(
+      LoopRpc endpoint, MetadataCache metadataCache, RandomGenerator random, InstantSource clock) {
+    this.deferred = new PeriodicRelease(endpoint.loop(), clock);
     this.endpoint = endpoint;
     this.metadataCache = metadataCache;
     this.random = random;
@@ -50,10 +55,13 @@ public final class BatchRouter implements ClusterApi.Links {
   @Override
   public CompletableFuture<Long> save(Batch batch, long timeoutMillis) {
     long deadlineMillis = endpoint.loop().nowMillis() + timeoutMillis;
-    return endpoint
-        .loop()
-        .submit(() -> dispatch(batch, deadlineMillis))
-        .thenApply(Saved::watermark);
+    Supplier<CompletableFuture<Saved>> submit =
+        () -> endpoint.loop().submit(() -> dispatch(batch, deadlineMillis));
+    CompletableFuture<Saved> saved =
+        batch.deferrable()
+            ? completedFuture(submit).thenComposeAsync(Supplier::get, deferred)
+            : submit.get();
+    return saved.thenApply(Saved::watermark);
   }
 
   private CompletableFuture<Saved> dispatch(Batch batch, long deadlineMillis) {

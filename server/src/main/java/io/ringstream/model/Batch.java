@@ -8,8 +8,14 @@ import org.jspecify.annotations.Nullable;
  * The links of one request, checked and packed. It is saved atomically.
  *
  * @param origin absent if the sender gave no producer and sequence
+ * @param deferrable whether it may wait a moment, to be saved together with others
  */
-public record Batch(@Nullable Origin origin, ClientKey sender, List<PackedChunk> chunks) {
+public record Batch(
+    @Nullable Origin origin, ClientKey sender, List<PackedChunk> chunks, boolean deferrable) {
+  /** A batch that is saved as soon as possible. */
+  public Batch(@Nullable Origin origin, ClientKey sender, List<PackedChunk> chunks) {
+    this(origin, sender, chunks, false);
+  }
 
   /**
    * The key by which retries are deduplicated. {@code bodyHash} is of the body once decompressed.

@@ -168,7 +168,8 @@ public final class Node implements ClusterApi {
             shards.generationLinks(),
             directory::handOver,
             world.ledger());
-    this.dispatch = new BatchRouter(main, metadataCache, new SplittableRandom(random.nextLong()));
+    this.dispatch =
+        new BatchRouter(main, metadataCache, new SplittableRandom(random.nextLong()), clock);
     this.groupQueries =
         new GroupQueryService(
             main,

@@ -11,8 +11,10 @@ import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.ManualRpc;
 import io.ringstream.shard.protocol.ShardMessages.Save;
+import io.ringstream.shard.protocol.ShardMessages.SaveAll;
 import io.ringstream.shard.protocol.ShardMessages.Saved;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -28,8 +30,7 @@ class BatchRouterTest {
     var loop = new ManualEventLoop();
     var peers = new ManualRpc();
     MetadataCache metadataCache = TestMetadata.metadataCache(folder, TestMetadata.founding(1));
-    var dispatch =
-        new BatchRouter(new LoopRpc(peers, loop), metadataCache, new SplittableRandom(1));
+    var dispatch = router(peers, loop, metadataCache);
     var wholeFragment = new PackedChunk(new byte[400 << 10]);
     dispatch.save(
         new Batch(null, new ClientKey("token", "client"), List.of(wholeFragment, wholeFragment)));
@@ -47,8 +48,7 @@ class BatchRouterTest {
     var loop = new ManualEventLoop();
     var peers = new ManualRpc();
     MetadataCache metadataCache = TestMetadata.metadataCache(folder, TestMetadata.founding(1));
-    var dispatch =
-        new BatchRouter(new LoopRpc(peers, loop), metadataCache, new SplittableRandom(1));
+    var dispatch = router(peers, loop, metadataCache);
     var wholeFragment = new PackedChunk(new byte[400 << 10]);
     dispatch.save(
         new Batch(null, new ClientKey("token", "client"), List.of(wholeFragment, wholeFragment)),
@@ -58,5 +58,40 @@ class BatchRouterTest {
     peers.reply(Save.class, first -> first.timeoutMillis() == 3_000, new Saved(0));
     loop.runFor(0);
     assertThat(peers.waiting(Save.class)).extracting(Save::timeoutMillis).containsExactly(2_000L);
+  }
+
+  @Test
+  void deferrableBatchesLeaveInOneMessageAtTheEndOfThePeriod(@TempDir Path folder) {
+    var loop = new ManualEventLoop();
+    var peers = new ManualRpc();
+    var router = router(peers, loop, TestMetadata.metadataCache(folder, TestMetadata.founding(1)));
+    var batch =
+        new Batch(
+            new Batch.Origin("sensor", 0, 0),
+            new ClientKey("token", "client"),
+            List.of(new PackedChunk(new byte[100])),
+            true);
+    long endMillis =
+        (loop.nowMillis() / PeriodicRelease.PERIOD_MILLIS + 1) * PeriodicRelease.PERIOD_MILLIS;
+
+    router.save(batch, 3_000);
+    loop.runFor(endMillis - 1 - loop.nowMillis());
+    router.save(batch, 3_000);
+    loop.runFor(0);
+    assertThat(peers.waiting(SaveAll.class)).isEmpty();
+
+    loop.runFor(1);
+    assertThat(peers.waiting(SaveAll.class))
+        .extracting(all -> all.saves().size())
+        .containsExactly(2);
+  }
+
+  private static BatchRouter router(
+      ManualRpc peers, ManualEventLoop loop, MetadataCache metadataCache) {
+    return new BatchRouter(
+        new LoopRpc(peers, loop),
+        metadataCache,
+        new SplittableRandom(1),
+        () -> Instant.ofEpochMilli(loop.nowMillis()));
   }
 }

@@ -64,6 +64,9 @@ public final class IngestEndpoint implements AutoCloseable {
 
   private static final long REVIEW_EVERY_MILLIS = 50;
 
+  /** Waking the parser costs more than a small body does, so those that may wait share a call. */
+  private static final long DEFERRED_CALL_MILLIS = 25;
+
   /**
    * After such a parse, all that other tokens have waiting goes first, and not just one body each.
    */
@@ -74,12 +77,13 @@ public final class IngestEndpoint implements AutoCloseable {
   private final AdaptiveIngestWindow ingestWindow = new AdaptiveIngestWindow();
   private final BodyParser reader = new BodyParser();
 
-  /** It holds at most one call to work, and one review. */
+  /** It holds at most one call to work, one deferred call, and one review. */
   private final ScheduledExecutorService parser =
       Executors.newSingleThreadScheduledExecutor(
           ThreadPriorities.low(Thread.ofPlatform().name("parser").daemon()));
 
   private final AtomicBoolean called = new AtomicBoolean();
+  private final AtomicBoolean calledForLater = new AtomicBoolean();
 
   /** The last bodies that took too long, by token and size. Only the parser touches it. */
   private final Queue<String> tooSlow = EvictingQueue.create(256);
@@ -96,8 +100,10 @@ public final class IngestEndpoint implements AutoCloseable {
     synchronized (queue) {
       queue.add(job);
     }
-    if (!called.getAndSet(true)) {
-      parser.execute(this::answerCall);
+    AtomicBoolean pending = job.deferrable ? calledForLater : called;
+    if (!pending.getAndSet(true)) {
+      parser.schedule(
+          () -> answerCall(pending), job.deferrable ? DEFERRED_CALL_MILLIS : 0, MILLISECONDS);
     }
     return job.receipt;
   }
@@ -107,8 +113,8 @@ public final class IngestEndpoint implements AutoCloseable {
     parser.shutdownNow();
   }
 
-  private void answerCall() {
-    called.set(false);
+  private void answerCall(AtomicBoolean pending) {
+    pending.set(false);
     work();
   }
 
@@ -209,6 +215,7 @@ public final class IngestEndpoint implements AutoCloseable {
     private final ParseOptions reading;
     private final RawBody raw;
     private final int rawBytes;
+    private final boolean deferrable;
     private final AdmissionControl.Claim claim;
     private long packedBytes;
     private long cpuMillis;
@@ -226,6 +233,7 @@ public final class IngestEndpoint implements AutoCloseable {
       reading = reading(call);
       raw = call.body();
       rawBytes = raw.heldBytes();
+      deferrable = call.isDeferrable();
       claim = call.claim();
     }
 
@@ -309,7 +317,7 @@ public final class IngestEndpoint implements AutoCloseable {
           cluster
               .links()
               .save(
-                  new Batch(origin, sender, body.chunks()),
+                  new Batch(origin, sender, body.chunks(), deferrable),
                   deadline.leftMillis() - REPLY_MARGIN_MILLIS);
       ingestWindow.sent(rawBytes);
       return saved

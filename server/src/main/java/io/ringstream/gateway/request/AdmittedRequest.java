@@ -45,6 +45,7 @@ public final class AdmittedRequest {
   private final AdmissionControl.Claim claim;
   private final RawBody body = new RawBody();
   private @Nullable RequestDeadline deadline;
+  private boolean deferrable;
   private @Nullable FencingToken fence;
   private volatile @Nullable Revision revision;
 
@@ -77,7 +78,8 @@ public final class AdmittedRequest {
   }
 
   /** The request has all arrived, and its time begins to run. */
-  public void arrived(RequestDeadline due) {
+  public void arrived(RequestDeadline due, boolean mayDefer) {
+    deferrable = mayDefer;
     deadline = due;
   }
 
@@ -88,6 +90,11 @@ public final class AdmittedRequest {
 
   public RequestDeadline deadline() {
     return requireNonNull(deadline);
+  }
+
+  /** Whether it is a batch that may wait a moment, to be saved together with others. */
+  public boolean isDeferrable() {
+    return deferrable;
   }
 
   public Route route() {

@@ -10,6 +10,7 @@ import io.ringstream.model.Batch;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.raft.AppendPacer;
 import io.ringstream.platform.raft.LogEntryId;
 import io.ringstream.platform.raft.RaftReplicaHandle;
 import io.ringstream.platform.raft.ReplicatedLog;
@@ -44,6 +45,7 @@ import org.slf4j.LoggerFactory;
 public final class ShardLeader {
   private static final Logger LOG = LoggerFactory.getLogger(ShardLeader.class);
   private static final int FULL_ENTRY_BYTES = 1 << 20;
+  private static final int MANY_BATCHES = 8;
   private static final long REPORT_TIMEOUT_MILLIS = 2_000;
   private static final long STORE_WATERMARKS_WITHIN_MILLIS = 500;
   private static final long RESIGN_AFTER_MILLIS = 5_000;
@@ -62,6 +64,7 @@ public final class ShardLeader {
   private final ControllerClient controller;
   private final AppendQueue appendQueue;
   private final Limits limits;
+  private final AppendPacer pacer;
   private final SmallBatchAllowance allowance = new SmallBatchAllowance();
   private final DiskAllowance disk = new DiskAllowance();
   private final Deque<PendingFragment> toAppend = new ArrayDeque<>();
@@ -115,6 +118,7 @@ public final class ShardLeader {
     this.machine = replicaHandle.machine();
     this.controller = controller;
     this.limits = limits;
+    this.pacer = new AppendPacer(limits.paceMillis(), MANY_BATCHES);
     this.appendQueue = new AppendQueue(limits.room());
     this.lastEntryMillis = loop.nowMillis();
     this.lastReportMillis = lastEntryMillis;
@@ -137,6 +141,9 @@ public final class ShardLeader {
       reply = new CompletableFuture<>();
       settle(known, loop.nowMillis() + save.timeoutMillis(), reply);
     } else {
+      if (appendQueue.isEmpty()) {
+        pacer.noteFirstRequest(loop.nowMillis());
+      }
       reply = appendQueue.admit(save, loop.nowMillis());
     }
     proceed();
@@ -172,9 +179,7 @@ public final class ShardLeader {
             || (hasWatermarksToStore() && sinceEntryMillis >= STORE_WATERMARKS_WITHIN_MILLIS);
     if (!appending && hasWork) {
       appending = true;
-      loop.after(
-          toAppend.isEmpty() ? Math.max(0, limits.paceMillis() - sinceEntryMillis) : 0,
-          this::append);
+      loop.after(toAppend.isEmpty() ? pacer.delayMillis(loop.nowMillis()) : 0, this::append);
     }
     boolean needsCredit = !appendQueue.isEmpty() && !mayTakeMore();
     if (state == State.LEADING
@@ -227,6 +232,7 @@ public final class ShardLeader {
             contents.others().stream().map(PendingFragment::fragment).toList(),
             retries.finish(limits.tableBytes().getAsLong()));
     lastEntryMillis = loop.nowMillis();
+    pacer.noteAppend(lastEntryMillis, taken.size());
     loop.when(
         log.append(CborCodec.encode(entry)),
         outcomes -> applied(taken, outcomes),
