@@ -31,6 +31,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -76,7 +77,7 @@ public final class TcpRpc implements Rpc, AutoCloseable {
   private final Map<String, Handler<?>> handlers = new ConcurrentHashMap<>();
 
   /** The tick looks at these, as at other calls. A timer for each would wake a thread twice. */
-  private final Map<CompletableFuture<?>, Long> ownCallDeadlines = new ConcurrentHashMap<>();
+  private final Set<OwnCall> ownCalls = ConcurrentHashMap.newKeySet();
 
   private final Map<Lane, OutboundConnection> connections = new HashMap<>();
 
@@ -86,6 +87,8 @@ public final class TcpRpc implements Rpc, AutoCloseable {
   private volatile LongSupplier clusterId = () -> NO_CLUSTER;
   private volatile FeatureLevels levels = FeatureLevels.SUPPORTED;
   private volatile Consumer<List<Integer>> outnumbered = _ -> {};
+
+  private record OwnCall(CompletableFuture<?> reply, long deadlineNanos) {}
 
   private record Lane(int node, boolean bulk) {}
 
@@ -200,10 +203,10 @@ public final class TcpRpc implements Rpc, AutoCloseable {
     List.copyOf(connections.values()).forEach(OutboundConnection::tick);
     unidentified.removeIf(known -> !known.isUnidentified());
     unidentified.forEach(InboundConnection::closeIfOverdue);
-    ownCallDeadlines.forEach(
-        (reply, deadlineNanos) -> {
-          if (System.nanoTime() - deadlineNanos > 0) {
-            reply.completeExceptionally(RpcException.unknown("no reply in time"));
+    ownCalls.forEach(
+        call -> {
+          if (System.nanoTime() - call.deadlineNanos() > 0) {
+            call.reply().completeExceptionally(RpcException.unknown("no reply in time"));
           }
         });
   }
@@ -213,8 +216,9 @@ public final class TcpRpc implements Rpc, AutoCloseable {
     Handler<?> handler = handlers.get(name);
     CompletableFuture<?> reply =
         (handler == null ? notServed(name) : handler.handle(request)).copy();
-    ownCallDeadlines.put(reply, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
-    reply.whenComplete((_, _) -> ownCallDeadlines.remove(reply));
+    var call = new OwnCall(reply, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
+    ownCalls.add(call);
+    reply.whenComplete((_, _) -> ownCalls.remove(call));
     return reply.exceptionallyCompose(
         failure -> failedFuture(ErrorResponse.of(failure).toException()));
   }
