@@ -156,6 +156,11 @@ final class Disk {
         && !IndexRunFile.isRun(file);
   }
 
+  /** Whether a segment or a run of the index is half written. */
+  boolean hasUnfinishedShardFile() {
+    return !files(file -> file.toString().matches(".*/(links|index)/[^/]*\\.tmp")).isEmpty();
+  }
+
   /** Flips a bit of one file, or cuts it short. Null if there is no such file. */
   Path damage(Predicate<Path> kind) {
     List<Path> files = files(kind.and(file -> read(file).length > 0));

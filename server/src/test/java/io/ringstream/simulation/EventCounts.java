@@ -12,6 +12,7 @@ final class EventCounts {
 
   enum Event {
     CRASH,
+    CRASH_IN_PURGE,
     POWER_LOSS,
     PAUSE,
     LONG_ABSENCE,
@@ -43,6 +44,7 @@ final class EventCounts {
     NEW_EPOCH,
     COPY_DISCARDED,
     SEGMENT_BORROWED,
+    INDEX_COPIED,
     SEAL,
     BUILD_STEP,
     BUILD_ROUND_STEP,

@@ -5,6 +5,8 @@ import static io.ringstream.simulation.World.MILLI;
 import io.ringstream.platform.loop.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.LongSupplier;
 
 /** One run of a node's process, from its start to its death. Its threads are its loops. */
@@ -14,6 +16,7 @@ final class Life {
   private final long clockOffsetMillis;
   private long asleepUntilMicros;
   private boolean dead;
+  private final Map<String, Runnable> afterTurn = new HashMap<>();
 
   Life(World world, String name) {
     this.world = world;
@@ -35,6 +38,11 @@ final class Life {
 
   void end() {
     dead = true;
+  }
+
+  /** Runs that after each task of a loop, in place of any earlier observer. */
+  void observe(String loopName, Runnable observer) {
+    afterTurn.put(loopName, observer);
   }
 
   /** A loop whose tasks keep their order, and wait {@code lateness} for their turn. */
@@ -87,6 +95,7 @@ final class Life {
               name + " stopped, because a task failed on its " + loopName + " loop", failure);
         }
         ready.remove();
+        afterTurn.getOrDefault(loopName, () -> {}).run();
       }
       if (!dead && !ready.isEmpty()) {
         awaitTurn();

@@ -9,6 +9,7 @@ import io.ringstream.directory.DirectoryMessages.ReadPages;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.ring.protocol.StageReadMessages.FindPath;
+import io.ringstream.shard.index.IndexMessages.FetchIndexFile;
 import io.ringstream.simulation.EventCounts.Event;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -157,6 +158,9 @@ final class Network {
     }
     if (request instanceof ReadPages read && read.firstPage() == 0) {
       world.happened(read.export() != null ? Event.EXPORT_FETCHED : Event.REPLICA_REPAIRED, from);
+    }
+    if (request instanceof FetchIndexFile) {
+      world.happened(Event.INDEX_COPIED, from);
     }
     if (request instanceof LookUp lookUp && lookUp.range().to() > 4) {
       world.happened(Event.DEEP_LOOKUP, from);

@@ -19,6 +19,8 @@ class SimulationTest {
             Event.REPLICA_REPAIRED,
             Event.PATH_ON_DISK,
             Event.CUT_DONE,
+            Event.CRASH_IN_PURGE,
+            Event.INDEX_COPIED,
             Event.LINKS_HELD,
             Event.CUT_OVER_ITS_LIMIT,
             Event.SNAPSHOT_JUMP,

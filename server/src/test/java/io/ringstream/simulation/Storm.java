@@ -10,6 +10,7 @@ import io.ringstream.simulation.EventCounts.Event;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -95,6 +96,9 @@ final class Storm {
       untilNewEpoch.forEach(fleet.network()::unblock);
       untilNewEpoch.clear();
     }
+    if (event == Event.CUT_DONE && world.chance(0.5)) {
+      crashInPurge(world.oneOf(fleet.hosts()));
+    }
     if (event == delicate && aimedLeft > 0 && world.chance(0.4)) {
       aimedLeft--;
       world.after(
@@ -112,6 +116,29 @@ final class Storm {
   private void crash(Host host) {
     strike(Event.CRASH, host);
     bringDown(host, false, aWhile());
+  }
+
+  /**
+   * Strikes between two steps of maintenance, mostly soon after a purge has begun to write a file.
+   */
+  private void crashInPurge(Host host) {
+    if (!host.isUp()) {
+      return;
+    }
+    long untilMicros = world.nowMicros() + 2 * SECOND;
+    var hasBegun = new AtomicBoolean();
+    host.life()
+        .observe(
+            "upkeep",
+            () -> {
+              if (fleet.isStormy() && world.nowMicros() < untilMicros) {
+                hasBegun.set(hasBegun.get() || host.disk().hasUnfinishedShardFile());
+                if (world.chance(hasBegun.get() ? 0.1 : 0.005)) {
+                  strike(hasBegun.get() ? Event.CRASH_IN_PURGE : Event.CRASH, host);
+                  bringDown(host, world.chance(0.5), aWhile());
+                }
+              }
+            });
   }
 
   private void losePower(Host host) {

@@ -103,7 +103,7 @@ final class IndexFileMerger implements AutoCloseable {
     } while (heapSize > 0 && heap[0].cursor().compareKeyTo(key, 0, keyLength) == 0);
     if (count > 0 || (SearchKeys.isSecondKey(key) && (isAdded || !isDeleted))) {
       writer.addKey(key, 0, keyLength);
-      writer.addBuckets(buckets, count);
+      writer.addBuckets(buckets, 0, count);
     }
     return entries;
   }

@@ -82,13 +82,13 @@ final class IndexRunWriter implements AutoCloseable {
   }
 
   /** Gives the last key its buckets, which are sorted first if need be. A repeat is ignored. */
-  void addBuckets(int[] all, int count) throws IOException {
-    for (int i = 1; i < count; i++) {
+  void addBuckets(int[] all, int from, int to) throws IOException {
+    for (int i = from + 1; i < to; i++) {
       if (all[i - 1] > all[i]) {
-        Arrays.sort(all, 0, count);
+        Arrays.sort(all, from, to);
       }
     }
-    for (int i = 0; i < count; i++) {
+    for (int i = from; i < to; i++) {
       addBucket(all[i]);
     }
   }

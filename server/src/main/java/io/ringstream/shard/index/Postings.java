@@ -16,12 +16,13 @@ final class Postings {
 
   private final NameHashSet names;
 
-  // Each name's postings are a circular linked list. Posting 0 is unused, and means "none".
-  private int[] lastPosting = new int[1024];
-  private int[] nextPosting = new int[1024];
+  // The postings, in the order of their arrival.
+  private int[] nameOfPosting = new int[1024];
   private int[] bucketOfPosting = new int[1024];
-  private int postings = 1;
-  private int[] ofName = new int[16];
+  private int postings;
+
+  /** For each name, its last bucket plus one. */
+  private int[] lastBucket = new int[1024];
 
   Postings(long seed) {
     names = new NameHashSet(seed);
@@ -46,14 +47,16 @@ final class Postings {
 
   /** Nothing may be added afterwards. */
   void writeTo(IndexRunWriter writer) throws IOException {
-    int nameCount = postings > 1 ? names.size() : 0;
+    int nameCount = postings > 0 ? names.size() : 0;
     for (int name = 0; name < nameCount; name++) {
       addSecondKeys(names.bytes(), names.start(name), names.end(name));
     }
+    int[] starts = new int[nameCount + 1];
+    int[] buckets = groupByName(starts);
     for (int key : names.sorted()) {
       writer.addKey(names.bytes(), names.start(key), names.end(key));
       if (key < nameCount) {
-        writeBuckets(key, writer);
+        writer.addBuckets(buckets, starts[key], starts[key + 1]);
       }
     }
   }
@@ -73,16 +76,19 @@ final class Postings {
     }
   }
 
-  /** A chunk's late links are added after its others, so a name's buckets may be out of order. */
-  private void writeBuckets(int name, IndexRunWriter writer) throws IOException {
-    int count = 0;
-    int posting = lastPosting[name];
-    do {
-      posting = nextPosting[posting];
-      ofName = count < ofName.length ? ofName : Arrays.copyOf(ofName, 2 * count);
-      ofName[count++] = bucketOfPosting[posting];
-    } while (posting != lastPosting[name]);
-    writer.addBuckets(ofName, count);
+  /** Returns the buckets of one name after another, and fills in where each name's start. */
+  private int[] groupByName(int[] starts) {
+    for (int posting = 0; posting < postings; posting++) {
+      starts[nameOfPosting[posting]]++;
+    }
+    for (int name = 1; name < starts.length; name++) {
+      starts[name] += starts[name - 1];
+    }
+    int[] buckets = new int[postings];
+    for (int posting = postings - 1; posting >= 0; posting--) {
+      buckets[--starts[nameOfPosting[posting]]] = bucketOfPosting[posting];
+    }
+    return buckets;
   }
 
   private int numberOf(StringDictionary words, int word, int[] numbers) {
@@ -93,23 +99,18 @@ final class Postings {
   }
 
   private void post(int name, int bucket) {
-    if (name == lastPosting.length) {
-      lastPosting = Arrays.copyOf(lastPosting, 2 * name);
+    if (name == lastBucket.length) {
+      lastBucket = Arrays.copyOf(lastBucket, 2 * name);
     }
-    int last = lastPosting[name];
-    if (last != 0 && bucketOfPosting[last] == bucket) {
+    if (lastBucket[name] == bucket + 1) {
       return;
     }
-    if (postings == nextPosting.length) {
-      nextPosting = Arrays.copyOf(nextPosting, 2 * postings);
+    lastBucket[name] = bucket + 1;
+    if (postings == nameOfPosting.length) {
+      nameOfPosting = Arrays.copyOf(nameOfPosting, 2 * postings);
       bucketOfPosting = Arrays.copyOf(bucketOfPosting, 2 * postings);
     }
-    int posting = postings++;
-    bucketOfPosting[posting] = bucket;
-    nextPosting[posting] = last == 0 ? posting : nextPosting[last];
-    if (last != 0) {
-      nextPosting[last] = posting;
-    }
-    lastPosting[name] = posting;
+    nameOfPosting[postings] = name;
+    bucketOfPosting[postings++] = bucket;
   }
 }

@@ -24,13 +24,15 @@ final class SegmentFileWriter implements AutoCloseable {
   private record Progress(SegmentSummary contents, BlockIndex index) {}
 
   private final Path path;
+ private final int blockBytes;
   private final FileChannel channel;
   private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
   private long flushedBytes;
   private Progress written;
   private volatile Progress committed;
 
-  SegmentFileWriter(Path path, SegmentSummary empty) {
+  SegmentFileWriter(Path path, SegmentSummary empty, int blockBytes) {
+    this.blockBytes = blockBytes;
     this.path = path;
     written = new Progress(empty, BlockIndex.startingAt(empty.from()));
     committed = written;
@@ -56,7 +58,7 @@ final class SegmentFileWriter implements AutoCloseable {
 
   synchronized void append(StoredChunk chunk) {
     int bytes = SegmentFile.frameBytes(chunk);
-    written = new Progress(written.contents().plus(chunk), written.index().plus(chunk.to(), bytes));
+    written = new Progress(written.contents().plus(chunk), written.index().plus(chunk.to(), bytes, blockBytes));
     if (bytes > buffer.remaining()) {
       flush();
     }

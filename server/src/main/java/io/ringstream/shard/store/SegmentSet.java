@@ -1,5 +1,6 @@
 package io.ringstream.shard.store;
 
+import static java.util.Objects.requireNonNull;
 import io.ringstream.platform.disk.CorruptFileException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -24,9 +25,11 @@ final class SegmentSet {
 
   private record Opened(ClosedSegment segment, SegmentFile file, @Nullable SegmentFile side) {}
 
+  private record Indexes(ClosedSegment segment, BlockIndex main, @Nullable BlockIndex side) {}
+
   private final SegmentDirectory directory;
   private final List<ClosedSegment> segments;
-  private final SequencedMap<Long, BlockIndex> indexBySerial =
+  private final SequencedMap<Long, Indexes> indexBySerial =
       new LinkedHashMap<>(2 * CACHED_INDEXES, 0.75f, true);
   private volatile long bytes;
 
@@ -106,12 +109,8 @@ final class SegmentSet {
     Opened opened = open(position);
     try (SegmentFile file = opened.file();
         SegmentFile side = opened.side()) {
-      reading.from(
-          new SegmentReader(
-              file.reader(indexOf(opened), position),
-              side == null
-                  ? null
-                  : side.reader(readIndex(side, opened.segment().contents()), position)));
+Indexes indexes = indexesOf(opened);
+reading.from(new SegmentReader(file.reader(indexes.main(), position), side == null ? null : side.reader(requireNonNull(indexes.side()), position)));
     } catch (CorruptFileException damage) {
       condemn(opened.segment(), damage);
       throw new MissingLinksException(position);
@@ -164,22 +163,24 @@ final class SegmentSet {
     }
   }
 
-  private BlockIndex indexOf(Opened opened) throws CorruptFileException {
+  @SuppressWarnings("ReferenceEquality") // A new side file may have an equal footer.
+  private Indexes indexesOf(Opened opened) throws CorruptFileException {
     long serial = opened.segment().serial();
     synchronized (this) {
-      BlockIndex cached = indexBySerial.get(serial);
-      if (cached != null) {
+      Indexes cached = indexBySerial.get(serial);
+      if (cached != null && cached.segment() == opened.segment()) {
         return cached;
       }
     }
-    BlockIndex index = readIndex(opened.file(), opened.segment().main().contents());
+ClosedSegment segment = opened.segment();
+var indexes = new Indexes(segment, readIndex(opened.file(), segment.main().contents()), opened.side() == null ? null : readIndex(opened.side(), segment.contents()));
     synchronized (this) {
-      indexBySerial.put(serial, index);
+      indexBySerial.put(serial, indexes);
       if (indexBySerial.size() > CACHED_INDEXES) {
         indexBySerial.pollFirstEntry();
       }
     }
-    return index;
+    return indexes;
   }
 
   private static BlockIndex readIndex(SegmentFile file, SegmentSummary expected)

@@ -20,7 +20,7 @@ final class SegmentWriter implements AutoCloseable {
   private volatile @Nullable SegmentFileWriter side;
 
   SegmentWriter(Path mainPath, Path sidePath, SegmentSummary empty, RecentTimes recent) {
-    this.main = new SegmentFileWriter(mainPath, empty);
+    this.main = new SegmentFileWriter(mainPath, empty, BlockIndex.BLOCK_BYTES);
     this.sidePath = sidePath;
     this.empty = empty;
     this.recent = recent;
@@ -110,7 +110,7 @@ final class SegmentWriter implements AutoCloseable {
 
   private SegmentFileWriter openSide() {
     if (side == null) {
-      side = new SegmentFileWriter(sidePath, empty);
+      side = new SegmentFileWriter(sidePath, empty, BlockIndex.SIDE_BLOCK_BYTES);
     }
     return side;
   }
