@@ -75,6 +75,7 @@ public final class LocalShardReplicas {
   private final DedupSettings dedup;
   private final ShardReadService reads;
   private final DiskLedger ledger;
+  private final ReplicaReadiness readiness;
   private final DiskReporter diskReporter;
   private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
   private long arrangedVersion;
@@ -110,6 +111,7 @@ public final class LocalShardReplicas {
       DiskLedger ledger,
       ReplicaMigration.Factory migrations) {
     this.ledger = ledger;
+    this.readiness = new ReplicaReadiness(config.id(), metadataCache);
     this.diskReporter = new DiskReporter(disk);
     this.migrations = migrations;
     this.config = config;
@@ -214,7 +216,7 @@ public final class LocalShardReplicas {
     return NodeReport.ReplicaStatus.of(
             shard,
             taken.log(),
-            canServeAll(shard, machine) && (machine.archive().isComplete() || lost))
+            readiness.canServeAll(shard, machine) && (machine.archive().isComplete() || lost))
         .with(new NodeReport.Producers(producerFillOf(machine), lost))
         .withUnindexed(unindexedLinksOf(machine));
   }
@@ -244,31 +246,6 @@ public final class LocalShardReplicas {
             () -> replica.replicaHandle.taken().orElse(null) == taken));
   }
 
-  /** Reads apply only the jobs in the metadata, so a replica must have purged the retired ones. */
-  private boolean canServeAll(int shard, ShardStateMachine replica) {
-    return !missedTheMigration(shard, replica)
-        && replica.store().gaps().isEmpty()
-        && replica.purgedThrough() >= metadataCache.metadata().retiredJobs();
-  }
-
-  /** Such a replica may have other links than the rest, until it has copied theirs. */
-  private boolean missedTheMigration(int shard, ShardStateMachine replica) {
-    return awaitsMigration(shard, replica)
-        && !metadataCache.metadata().migration().trustsOldLinksOf(config.id());
-  }
-
-  private boolean awaitsMigration(int shard, ShardStateMachine replica) {
-    return ReplicaMigration.pendingEnd(metadataCache.metadata(), shard, replica.store()) > 0;
-  }
-
-  /** The migration purges the segments, but no damaged file. */
-  private int purgedThrough(int shard, ShardStateMachine replica) {
-    int purged = replica.purgedThrough();
-    boolean keepsOldFiles =
-        purged == metadataCache.metadata().migratedJobs() && replica.store().damagedBytes() > 0;
-    return keepsOldFiles || awaitsMigration(shard, replica) ? 0 : purged;
-  }
-
   /** How many of the metadata's first jobs every replica on this node has purged. */
   public int purgedThrough(ClusterMetadata metadata) {
     return arrangedVersion != metadata.version()
@@ -280,7 +257,7 @@ public final class LocalShardReplicas {
                         .getValue()
                         .replicaHandle
                         .taken()
-                        .map(taken -> purgedThrough(replica.getKey(), taken.machine()))
+                        .map(taken -> readiness.purgedThrough(replica.getKey(), taken.machine()))
                         .orElse(0))
             .reduce(metadata.endedJobs(), Math::min);
   }
@@ -367,7 +344,7 @@ public final class LocalShardReplicas {
               // The migration can add links to a span, which an indexer would not notice.
               if (!replica.hasIndexer
                   && metadataCache.metadata().migration().hasBegun()
-                  && !awaitsMigration(shard, taken.machine())) {
+                  && !readiness.awaitsMigration(shard, taken.machine())) {
                 replica.hasIndexer = true;
                 startIndexing(shard, taken);
               }
@@ -522,7 +499,7 @@ public final class LocalShardReplicas {
                     .log()
                     .isReadableIn(metadataCache.metadata().placement(shard).epoch().number()))
         .map(RaftReplicaHandle.Open::machine)
-        .filter(replica -> !missedTheMigration(shard, replica))
+        .filter(replica -> !readiness.missedTheMigration(shard, replica))
         .orElseThrow(() -> RpcException.declined("this node has no replica of shard " + shard));
   }
 

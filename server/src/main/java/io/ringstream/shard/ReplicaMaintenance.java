@@ -22,7 +22,6 @@ import io.ringstream.shard.state.ReplicaMigration;
 import io.ringstream.shard.state.ShardStateMachine;
 import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.PositionRange;
-import io.ringstream.shard.store.SegmentInfo;
 import io.ringstream.shard.store.SetAsideLinks;
 import io.ringstream.shard.store.StoredChunk;
 import java.nio.file.Path;
@@ -44,9 +43,6 @@ final class ReplicaMaintenance {
   private static final long FETCH_RANGE_MILLIS = 20_000;
   private static final long RANGE_BYTES = 2 << 20;
 
-  /** Segments of an earlier release are converted in at most a tenth of the time. */
-  private static final int REST_PER_CONVERSION = 9;
-
   private final int shard;
   private final LoopRpc maintenance;
   private final MetadataCache metadataCache;
@@ -55,6 +51,7 @@ final class ReplicaMaintenance {
   private final LinkStore store;
   private final SetAsideLinks setAside;
   private final ReplicaMigration migration;
+  private final ReplicaCompactor compactor;
   private final ReplicaScrubber scrubber;
   private final IndexPurge.Context purgeContext;
   private final BooleanSupplier isCurrent;
@@ -63,7 +60,6 @@ final class ReplicaMaintenance {
   private @Nullable ReplicaPurge purge;
   private boolean isLogErasedForPurge;
   private long nextTidyMillis;
-  private long nextConversionMillis;
   private int lender;
   private boolean isOldLogErased;
   private long replacedDamagedBytes;
@@ -90,13 +86,13 @@ final class ReplicaMaintenance {
     this.isCurrent = () -> replicaHandle.taken().orElse(null) == taken;
     this.migration = migrations.open(shard, folder, machine, isCurrent);
     long nowMillis = maintenance.loop().nowMillis();
+    this.compactor = new ReplicaCompactor(store, ledger, maintenance.loop());
     this.scrubber = new ReplicaScrubber(shard, machine, scrubEvery, nowMillis);
     // A node's three replicas purge at the same time.
     this.purgeContext =
         new IndexPurge.Context(
             store, machine.index(), ledger, indexing.seed(), indexing.builderBytes() / 3);
     nextTidyMillis = nowMillis;
-    nextConversionMillis = nowMillis;
     maintenance.loop().execute(this::step);
   }
 
@@ -156,29 +152,17 @@ final class ReplicaMaintenance {
       }
     } else {
       tidy();
-      convertOldSegment();
+      compactor.convertOnce();
       discardAside(metadata);
       rest();
     }
   }
 
   private void tidy() {
-    if (!room.tryTake(Priority.FOREST, store.bytesToCompact()) || !store.compactOnce()) {
+    if (!compactor.compactOnce()) {
       scrubber.step(maintenance.loop().nowMillis());
     }
-    room.release();
     nextTidyMillis = maintenance.loop().nowMillis() + IDLE_MILLIS;
-  }
-
-  private void convertOldSegment() {
-    long startMillis = maintenance.loop().nowMillis();
-    SegmentInfo old =
-        startMillis < nextConversionMillis ? null : store.nextToConvert().orElse(null);
-    if (old != null && room.tryTake(Priority.BACKGROUND, 2 * old.bytes())) {
-      store.convert(old);
-      long endMillis = maintenance.loop().nowMillis();
-      nextConversionMillis = endMillis + REST_PER_CONVERSION * (endMillis - startMillis);
-    }
   }
 
   private long pendingEnd() {

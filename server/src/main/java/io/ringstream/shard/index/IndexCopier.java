@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -162,23 +161,23 @@ public final class IndexCopier implements Indexer.Copies {
         && replica.isReadableIn().test(epoch);
   }
 
-  /** The runs that fill holes, and then those that would replace several of this replica's. */
+  /** The runs that fill holes, or else those that would replace several of this replica's. */
   private List<IndexRun> wanted(List<IndexRun> offered, boolean withMerged) {
     long end = replica.store().end();
     long closedEnd = replica.store().closedEnd();
     List<IndexRun> own = index.runs();
     List<PositionRange> holes = LinkIndex.holes(own, end);
-    Stream<IndexRun> filling =
-        offered.stream().filter(run -> holes.stream().anyMatch(run.span()::overlaps));
-    Stream<IndexRun> merged =
-        offered.stream()
-            .filter(
-                run ->
-                    withMerged && !run.isOutdated() && MergePolicy.mayKeep(run.span(), closedEnd))
-            .filter(
-                run ->
-                    own.stream().noneMatch(it -> !it.isOutdated() && it.span().covers(run.span())));
-    return Stream.concat(filling, merged).filter(run -> run.span().to() <= end).toList();
+    List<IndexRun> stored = offered.stream().filter(run -> run.span().to() <= end).toList();
+    List<IndexRun> filling =
+        stored.stream().filter(run -> holes.stream().anyMatch(run.span()::overlaps)).toList();
+    if (!filling.isEmpty() || !withMerged) {
+      return filling;
+    }
+    return stored.stream()
+        .filter(run -> !run.isOutdated() && MergePolicy.mayKeep(run.span(), closedEnd))
+        .filter(
+            run -> own.stream().noneMatch(it -> !it.isOutdated() && it.span().covers(run.span())))
+        .toList();
   }
 
   /** A run waits for its segments, which matter more if the disk is short of room. */

@@ -16,7 +16,7 @@ record BlockIndex(long[] positions, long[] offsets, int blocks, long to, long fr
   static final int BLOCK_BYTES = 16 * 1024;
 
   /** A side file has tiny frames, and a read verifies all that precede its own in the block. */
- static final int SIDE_BLOCK_BYTES = 1024;
+  static final int SIDE_BLOCK_BYTES = 1024;
 
   static BlockIndex startingAt(long from) {
     return new BlockIndex(new long[16], new long[16], 0, from, 0);
@@ -24,10 +24,10 @@ record BlockIndex(long[] positions, long[] offsets, int blocks, long to, long fr
 
   /** Returns the index with one more frame, of {@code bytes} bytes, which reaches {@code newTo}. */
   BlockIndex plus(long newTo, int bytes) {
- return plus(newTo, bytes, BLOCK_BYTES);
-}
+    return plus(newTo, bytes, BLOCK_BYTES);
+  }
 
- BlockIndex plus(long newTo, int bytes, int blockBytes) {
+  BlockIndex plus(long newTo, int bytes, int blockBytes) {
     if (blocks > 0 && frameBytes - offsets[blocks - 1] + bytes <= blockBytes) {
       return new BlockIndex(positions, offsets, blocks, newTo, frameBytes + bytes);
     }

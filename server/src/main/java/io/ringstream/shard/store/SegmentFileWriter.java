@@ -24,7 +24,7 @@ final class SegmentFileWriter implements AutoCloseable {
   private record Progress(SegmentSummary contents, BlockIndex index) {}
 
   private final Path path;
- private final int blockBytes;
+  private final int blockBytes;
   private final FileChannel channel;
   private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
   private long flushedBytes;
@@ -58,7 +58,9 @@ final class SegmentFileWriter implements AutoCloseable {
 
   synchronized void append(StoredChunk chunk) {
     int bytes = SegmentFile.frameBytes(chunk);
-    written = new Progress(written.contents().plus(chunk), written.index().plus(chunk.to(), bytes, blockBytes));
+    written =
+        new Progress(
+            written.contents().plus(chunk), written.index().plus(chunk.to(), bytes, blockBytes));
     if (bytes > buffer.remaining()) {
       flush();
     }

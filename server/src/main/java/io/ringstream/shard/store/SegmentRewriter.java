@@ -67,7 +67,10 @@ final class SegmentRewriter {
           }
         });
     try (var writer =
-        new SegmentFileWriter(directory.nextDraft(), SegmentSummary.startingAt(from, false), BlockIndex.SIDE_BLOCK_BYTES)) {
+        new SegmentFileWriter(
+            directory.nextDraft(),
+            SegmentSummary.startingAt(from, false),
+            BlockIndex.SIDE_BLOCK_BYTES)) {
       for (StoredChunk chunk : sides.values()) {
         if (chunk.links() > 0) {
           writer.skipTo(chunk.from());

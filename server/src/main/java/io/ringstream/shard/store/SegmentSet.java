@@ -1,6 +1,7 @@
 package io.ringstream.shard.store;
 
 import static java.util.Objects.requireNonNull;
+
 import io.ringstream.platform.disk.CorruptFileException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -109,8 +110,11 @@ final class SegmentSet {
     Opened opened = open(position);
     try (SegmentFile file = opened.file();
         SegmentFile side = opened.side()) {
-Indexes indexes = indexesOf(opened);
-reading.from(new SegmentReader(file.reader(indexes.main(), position), side == null ? null : side.reader(requireNonNull(indexes.side()), position)));
+      Indexes indexes = indexesOf(opened);
+      reading.from(
+          new SegmentReader(
+              file.reader(indexes.main(), position),
+              side == null ? null : side.reader(requireNonNull(indexes.side()), position)));
     } catch (CorruptFileException damage) {
       condemn(opened.segment(), damage);
       throw new MissingLinksException(position);
@@ -172,8 +176,12 @@ reading.from(new SegmentReader(file.reader(indexes.main(), position), side == nu
         return cached;
       }
     }
-ClosedSegment segment = opened.segment();
-var indexes = new Indexes(segment, readIndex(opened.file(), segment.main().contents()), opened.side() == null ? null : readIndex(opened.side(), segment.contents()));
+    ClosedSegment segment = opened.segment();
+    var indexes =
+        new Indexes(
+            segment,
+            readIndex(opened.file(), segment.main().contents()),
+            opened.side() == null ? null : readIndex(opened.side(), segment.contents()));
     synchronized (this) {
       indexBySerial.put(serial, indexes);
       if (indexBySerial.size() > CACHED_INDEXES) {

@@ -145,7 +145,8 @@ class SideFileTest {
   @Test
   void aSegmentOfAnEarlierReleaseIsConvertedOnce() throws IOException {
     Path old = directory.resolve("old");
-    try (var writer = new SegmentFileWriter(old, SegmentSummary.startingAt(0, false), BlockIndex.BLOCK_BYTES)) {
+    try (var writer =
+        new SegmentFileWriter(old, SegmentSummary.startingAt(0, false), BlockIndex.BLOCK_BYTES)) {
       for (StoredChunk chunk : store.read(ALL, Integer.MAX_VALUE)) {
         writer.append(StoredChunk.dense(chunk.from(), Chunks.packWhole(chunk.chunk().unpack())));
       }

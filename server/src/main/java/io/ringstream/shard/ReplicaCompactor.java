@@ -1,0 +1,46 @@
+package io.ringstream.shard;
+
+import io.ringstream.platform.disk.DiskLedger;
+import io.ringstream.platform.disk.DiskLedger.Priority;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.shard.store.LinkStore;
+import io.ringstream.shard.store.SegmentInfo;
+
+/** Repacks a replica's segments: those of small chunks, and those of an earlier release. */
+final class ReplicaCompactor {
+  /** Conversions take at most a tenth of the time. */
+  private static final int REST_PER_CONVERSION = 9;
+
+  private final LinkStore store;
+  private final StepReservation room;
+  private final EventLoop clock;
+  private long nextConversionMillis;
+
+  ReplicaCompactor(LinkStore store, DiskLedger ledger, EventLoop clock) {
+    this.store = store;
+    this.room = new StepReservation(ledger);
+    this.clock = clock;
+    nextConversionMillis = clock.nowMillis();
+  }
+
+  /** False if nothing is due, or there is no room for it. */
+  boolean compactOnce() {
+    boolean compacted =
+        room.tryTake(Priority.FOREST, store.bytesToCompact()) && store.compactOnce();
+    room.release();
+    return compacted;
+  }
+
+  /** Moves one old segment's late links to a side file, so that no purge has to. */
+  void convertOnce() {
+    long startMillis = clock.nowMillis();
+    SegmentInfo old =
+        startMillis < nextConversionMillis ? null : store.nextToConvert().orElse(null);
+    if (old != null && room.tryTake(Priority.BACKGROUND, 2 * old.bytes())) {
+      store.convert(old);
+      room.release();
+      long endMillis = clock.nowMillis();
+      nextConversionMillis = endMillis + REST_PER_CONVERSION * (endMillis - startMillis);
+    }
+  }
+}
