@@ -13,6 +13,10 @@
   <artifactId>ringstream-cli</artifactId>
   <description>The ringstream command.</description>
 
+  <properties>
+    <train.skip>false</train.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.ringstream</groupId>
@@ -63,6 +67,30 @@
             <configuration>
               <includeScope>runtime</includeScope>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <!-- The cache that lets nodes start warm. They also run without, so it fails no build. -->
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+        <version>3.6.4</version>
+        <executions>
+          <execution>
+            <id>train</id>
+            <phase>package</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <skip>${train.skip}</skip>
+              <executable>${project.parent.basedir}/bin/ringstream</executable>
+              <commandlineArgs>train</commandlineArgs>
+              <environmentVariables>
+                <RINGSTREAM_LIB>${project.build.directory}/lib</RINGSTREAM_LIB>
+              </environmentVariables>
+              <successCodes>0,1,2,3,70</successCodes>
             </configuration>
           </execution>
         </executions>

@@ -19,6 +19,13 @@
       </includes>
       <fileMode>0755</fileMode>
     </fileSet>
+    <fileSet>
+      <directory>../cli/target/lib</directory>
+      <outputDirectory>lib</outputDirectory>
+      <includes>
+        <include>node-*.aot</include>
+      </includes>
+    </fileSet>
     <!-- The documents, and those that they link to. -->
     <fileSet>
       <directory>..</directory>

@@ -22,6 +22,7 @@ import io.ringstream.cli.job.TagCommand;
 import io.ringstream.cli.kafka.KafkaCommand;
 import io.ringstream.cli.local.LocalCommand;
 import io.ringstream.cli.local.NodeCommand;
+import io.ringstream.cli.local.TrainCommand;
 import io.ringstream.cli.query.ConnectedCommand;
 import io.ringstream.cli.query.ExportCommand;
 import io.ringstream.cli.query.GroupCommand;
@@ -117,6 +118,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       InitCommand.class,
       LocalCommand.class,
       NodeCommand.class,
+      TrainCommand.class,
       CheckCommand.class,
       CompletionCommand.class
     })

@@ -11,10 +11,14 @@ record Deadline(long nanos) {
     return new Deadline(System.nanoTime() + wait.toNanos());
   }
 
+  boolean hasPassed() {
+    return System.nanoTime() - nanos > 0;
+  }
+
   /** Whether the condition came true in time. */
   boolean await(BooleanSupplier condition) throws InterruptedException {
     while (!condition.getAsBoolean()) {
-      if (System.nanoTime() - nanos > 0) {
+      if (hasPassed()) {
         return false;
       }
       Thread.sleep(POLL);

@@ -1,6 +1,7 @@
 package io.ringstream.cli.local;
 
 import io.ringstream.platform.config.ConfigFile;
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,22 +13,30 @@ final class NodeJvm {
 
   private NodeJvm() {}
 
-  static List<String> command(Path configFile) {
+  static List<String> command(Path configFile) throws IOException {
+    var options = new ArrayList<>(AotCache.of(serverJar()).jvmOptions());
+    String extra = System.getenv().getOrDefault("RINGSTREAM_JAVA_OPTS", "").strip();
+    if (!extra.isEmpty()) {
+      options.addAll(List.of(extra.split("\\s+")));
+    }
+    return command(List.of(configFile), options);
+  }
+
+  /** {@code options} override those that follow from the first node's settings. */
+  static List<String> command(List<Path> configFiles, List<String> options) {
     // With an arena for each thread, the C library holds memory that the budget cannot count.
     var command = new ArrayList<>(List.of("env", "MALLOC_ARENA_MAX=2"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(ConfigFile.read(configFile).budget().jvmOptions());
-    String extra = System.getenv().getOrDefault("RINGSTREAM_JAVA_OPTS", "").strip();
-    if (!extra.isEmpty()) {
-      command.addAll(List.of(extra.split("\\s+")));
-    }
-    command.addAll(List.of("-cp", serverJar(), MAIN_CLASS, configFile.toString()));
+    command.addAll(ConfigFile.read(configFiles.getFirst()).budget().jvmOptions());
+    command.addAll(options);
+    command.addAll(List.of("-cp", serverJar().toString(), MAIN_CLASS));
+    configFiles.forEach(file -> command.add(file.toString()));
     return command;
   }
 
   /** Its manifest names what it needs, so a node never sees the libraries of the commands. */
-  private static String serverJar() {
+  static Path serverJar() {
     var location = ConfigFile.class.getProtectionDomain().getCodeSource().getLocation();
-    return Path.of(URI.create(location.toString())).toString();
+    return Path.of(URI.create(location.toString()));
   }
 }
