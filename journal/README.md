@@ -106,6 +106,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [BoringSSL handles TLS](tls.md) | Yes | Rivals |
 | [The Prometheus client exports the metrics](metrics.md) | Yes | Measured |
 | [A node is one process](launcher.md) | Yes | Reasoned |
+| [Nodes start from a trained cache](starting-warm.md) | Yes | Measured |
 | [Membership is one list, and a backup is pages of links](growing.md) | Yes | Reasoned |
 
 ## Testing and measuring

@@ -6,6 +6,7 @@ import io.ringstream.harness.cluster.Command;
 import io.ringstream.harness.cluster.PortBlock;
 import io.ringstream.harness.http.Await;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +47,9 @@ class ArchiveIT {
     start(1);
     start(2);
     awaitHealthy();
+    assertThat(Files.readString(Path.of("/proc/" + nodes.getFirst().pid() + "/maps")))
+        .as("a node starts from the archive's cache of classes and profiles")
+        .containsPattern("ringstream/lib/node-\\w+\\.aot");
     run("echo '{\"src\":\"a\",\"dst\":\"b\"}' >first.json && ringstream send first.json");
 
     nodes.get(2).destroy();

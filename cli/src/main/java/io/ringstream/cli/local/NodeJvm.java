@@ -28,6 +28,9 @@ final class NodeJvm {
     var command = new ArrayList<>(List.of("env", "MALLOC_ARENA_MAX=2"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(ConfigFile.read(configFiles.getFirst()).budget().jvmOptions());
+    if (System.getProperty("os.name").equals("Linux")) {
+      command.add("-XX:+UseTransparentHugePages"); // No other system's JVM knows the option.
+    }
     command.addAll(options);
     command.addAll(List.of("-cp", serverJar().toString(), MAIN_CLASS));
     configFiles.forEach(file -> command.add(file.toString()));

@@ -3,12 +3,12 @@ package io.ringstream.cli.local;
 import static com.google.common.io.RecursiveDeleteOption.ALLOW_INSECURE;
 
 import com.google.common.io.MoreFiles;
+import io.ringstream.api.Secrets;
 import io.ringstream.client.Ringstream;
 import io.ringstream.platform.config.ConfigFile;
 import io.ringstream.platform.config.ConfigKey;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.config.StartupException;
-import io.ringstream.api.Secrets;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -72,7 +72,9 @@ public final class TrainCommand implements Callable<Integer> {
             .start();
     Runtime.getRuntime().addShutdownHook(new Thread(nodes::destroyForcibly));
     List<URI> urls =
-        members.stream().map(node -> URI.create("http://" + LOOPBACK + ":" + node.httpPort())).toList();
+        members.stream()
+            .map(node -> URI.create("http://" + LOOPBACK + ":" + node.httpPort()))
+            .toList();
     try (Ringstream client = Ringstream.at(urls).token(token).connect()) {
       new TrainingLoad(client).run();
       nodes.destroy(); // The JVM writes the cache as it exits.

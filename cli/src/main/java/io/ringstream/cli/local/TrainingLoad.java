@@ -8,7 +8,6 @@ import io.ringstream.client.Ringstream;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -29,11 +28,6 @@ final class TrainingLoad {
   private static final int ANALYSTS = 32;
   private static final int SITES = 40;
   private static final int HOSTS_PER_SITE = 3_000;
-  private static final String ZEEK_RECORD =
-      """
-      {"_path":"conn","ts":%d.25,"id.orig_h":"%s","id.orig_p":50000,"id.resp_h":"%s",\
-      "id.resp_p":443,"proto":"tcp","duration":0.5,"conn_state":"SF"}
-      """;
 
   private final Ringstream client;
   private final AtomicLong saved = new AtomicLong();
@@ -120,7 +114,11 @@ final class TrainingLoad {
     int site = random().nextInt(SITES);
     for (int left = random().nextInt(2_000); left >= 0; left--) {
       body.append(
-          ZEEK_RECORD.formatted(Instant.now().getEpochSecond(), address(site), address(site)));
+          """
+      {"_path":"conn","ts":%d.25,"id.orig_h":"%s","id.orig_p":50000,"id.resp_h":"%s",\
+      "id.resp_p":443,"proto":"tcp","duration":0.5,"conn_state":"SF"}
+      """
+              .formatted(Instant.now().getEpochSecond(), address(site), address(site)));
     }
     return body.toString();
   }
