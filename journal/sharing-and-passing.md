@@ -43,6 +43,21 @@ Two details were not obvious:
 
 The count reuses the requests of a dry run. It has no checkpoint, which a generation had, so a new active controller counts from the start.
 
+## Measurements
+
+Three nodes of one core and 1 GB had nine million links between 2.3 million entities. Three cuts, a mute and a tagging were ordered at once, in that order, and each matched 1% of the links.
+The versions ran alternately on a busy machine, only twice each. Both replayed the links through the ring, and gave the same counts and summary.
+
+| Seconds until done | 0.2.1 | Now | Because of |
+|---|---|---|---|
+| The first cut | 14, 17 | 11, 17 | |
+| The second cut | 29, 39 | 28, 33 | |
+| The third cut | 43, 57 | 29, 33 | Sharing |
+| The mute | 60, 75 | 29, 33 | Sharing |
+| The tagging | 61, 78 | 8, 9 | Passing |
+
+The first cut starts before the others arrive, so there are two builds and not one. In 0.2.1 the count itself took 1 to 3 s. Beside a build it now takes 8, probably because both read on the same loop.
+
 ## Next
 
 A view that reads tags must make a tagging need a forest (`JobQueue.needsForest`). If counts take minutes at full size, the controller should commit their progress.
