@@ -115,8 +115,7 @@ public final class BuildWorker {
 
   private TaskAttempt start(RunTask request) {
     TaskId id = request.id();
-    if (SPARE_ROOM_FACTOR * store.sentBytes(id.generation())
-        > ledger.availableBytes(DiskLedger.Priority.BACKGROUND)) {
+    if (isShortOfRoom(id.generation())) {
       store.deleteConsumed(id.generation(), request.spec(), request.step());
     }
     var output = new OutputWriter(id, store.begin(id), ledger);
@@ -131,6 +130,11 @@ public final class BuildWorker {
                 : new BlockTaskDriver(
                     BuildTask.create(request.spec(), request.step(), id.task(), output),
                     new BlockFetcher(endpoint, request, onArrival)));
+  }
+
+  private boolean isShortOfRoom(long generation) {
+    return SPARE_ROOM_FACTOR * store.sentBytes(generation)
+        > ledger.availableBytes(DiskLedger.Priority.BUILD);
   }
 
   private TaskStatus status(RunTask request) {
@@ -150,6 +154,9 @@ public final class BuildWorker {
     requireBuilding(id.generation());
     if (store.find(id).filter(output -> output.result().digest() == request.digest()).isEmpty()) {
       throw RpcException.declined("this node lacks that output");
+    }
+    if (isShortOfRoom(id.generation())) {
+      store.deleteBlocks(id.generation(), _ -> true);
     }
     return CompletableFuture.allOf(
             ForestFileId.BASE_KINDS.stream()

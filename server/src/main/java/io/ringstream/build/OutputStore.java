@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -130,11 +131,16 @@ final class OutputStore {
   /** Deletes the blocks that only a recovery would read, now that the build is at that step. */
   void deleteConsumed(long generation, BuildSpec spec, BuildStep step) {
     List<BuildStep.Input> inputs = step.inputs(spec);
+    deleteBlocks(
+        generation,
+        sent -> sent.step() < step.number() && !inputs.contains(sent) && !step.isReadLater(sent));
+  }
+
+  void deleteBlocks(long generation, Predicate<BuildStep.Input> isUnwanted) {
     for (Manifest manifest : ofGeneration(generation).toList()) {
       TaskId id = manifest.result().id();
       for (SentBlocks blocks : manifest.result().sent()) {
-        var sent = new BuildStep.Input(id.step(), blocks.channel());
-        if (id.step() < step.number() && !inputs.contains(sent) && !step.isReadLater(sent)) {
+        if (isUnwanted.test(new BuildStep.Input(id.step(), blocks.channel()))) {
           ForestFolders.delete(shuffleFile(folder(id), blocks.channel()));
         }
       }

@@ -78,7 +78,7 @@ final class OutputWriter implements TaskOutput, AutoCloseable {
     }
     room.close();
     long bytes = Math.clamp(written / 4, MIN_RESERVED_BYTES, MAX_RESERVED_BYTES);
-    Optional<DiskLedger.Reservation> granted = ledger.tryReserve(DiskLedger.Priority.FOREST, bytes);
+    Optional<DiskLedger.Reservation> granted = ledger.tryReserve(DiskLedger.Priority.BUILD, bytes);
     if (granted.isPresent()) {
       room = granted.get();
       reservedFromBytes = written;

@@ -188,7 +188,7 @@ final class DataFolder {
    * is at most a tenth of the disk, so that the warning and aging come first on a small disk too.
    */
   static NodeReport.Disk measure(File folder, NodeConfig config) {
-    return measure(folder, config, forestSize(config));
+    return measure(folder, config, forestSize(config).withBuild(buildBytes(config)));
   }
 
   private static NodeReport.Disk measure(File folder, NodeConfig config, ForestSize forest) {
@@ -228,12 +228,31 @@ final class DataFolder {
   }
 
   private DiskLedger.Limits measureLimits() {
-    ForestSize forest = forestSize(config);
+    long buildBytes = buildBytes(config);
+    ForestSize forest = forestSize(config).withBuild(buildBytes);
     NodeReport.Disk measured = measure(folder, config, forest);
     disk = measured.withLedger(ledger.backgroundBytes(), ballast.isReleased());
     return measured.equals(UNMEASURED)
         ? DiskLedger.Limits.NONE
-        : new DiskLedger.Limits(measured.freeBytes(), measured.marginBytes(), forest.lasting());
+        : new DiskLedger.Limits(
+            measured.freeBytes(),
+            measured.marginBytes(),
+            forest.lasting(),
+            roomForBuild(measured, forest, buildBytes));
+  }
+
+  /**
+   * A build gets the reserve, and free room until the disk is one more margin from being full. A
+   * forest that is all in memory has no reserve, so a quarter of the margin is always allowed.
+   */
+  private static long roomForBuild(NodeReport.Disk disk, ForestSize forest, long writtenBytes) {
+    return Math.max(
+        forest.reserve() + Math.max(0, disk.freeBytes() - 2 * disk.marginBytes()),
+        disk.marginBytes() / 4 - writtenBytes);
+  }
+
+  private static long buildBytes(NodeConfig config) {
+    return FolderSize.upTo(new ForestFolders(config.data()).build().toFile(), Long.MAX_VALUE);
   }
 
   /**

@@ -12,7 +12,7 @@ import java.util.Map;
  * The bytes that the forest takes on this node.
  *
  * @param lasting the largest generation, without the files that a merge holds only for a while
- * @param all every file of every generation
+ * @param all every file of every generation, and of the build of a base
  */
 record ForestSize(int generations, long lasting, long all) {
   /** Files come and go meanwhile, which {@link File} tolerates. */
@@ -34,6 +34,10 @@ record ForestSize(int generations, long lasting, long all) {
       largest = Math.max(largest, lasting);
     }
     return new ForestSize(generations.size(), largest, all);
+  }
+
+  ForestSize withBuild(long bytes) {
+    return new ForestSize(generations, lasting, all + bytes);
   }
 
   /**

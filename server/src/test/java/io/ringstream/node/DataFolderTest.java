@@ -147,6 +147,27 @@ class DataFolderTest {
         .isEqualTo(11 << 20);
   }
 
+  @Test
+  void aBuildTakesTheReserveAndStopsAMarginBeforeTheDiskIsFull(@TempDir Path data)
+      throws Exception {
+    Files.write(
+        Files.createDirectories(data.resolve("forest/1/0")).resolve("0-4.run"), new byte[2 << 20]);
+    Path spill = Files.createDirectories(data.resolve("build/2")).resolve("spill");
+    var loop = new ManualEventLoop();
+    var folder = new DataFolder(limitedTo(20 << 20, data), loop);
+    loop.runFor(1_000);
+    NodeReport.Disk atRest = folder.disk();
+
+    Files.write(spill, new byte[4 << 20]);
+    loop.runFor(1_000);
+    assertThat(folder.disk().fill()).isEqualTo(atRest.fill());
+
+    Files.write(spill, new byte[(4 << 20) + (int) folder.ledger().availableBytes(Priority.BUILD)]);
+    loop.runFor(1_000);
+    assertThat(folder.disk().freeBytes()).isEqualTo(2 * atRest.marginBytes());
+    assertThat(folder.ledger().tryReserve(Priority.BUILD, 1)).isEmpty();
+  }
+
   /** A stage's journal and export take three times its memory, and nothing counts them ahead. */
   @Test
   void theMarginOfASmallDiskHoldsTheStagesOfItsNode(@TempDir Path data) {

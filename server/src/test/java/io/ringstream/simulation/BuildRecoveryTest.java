@@ -131,6 +131,16 @@ class BuildRecoveryTest {
         .contains(0, 1, 2, 3, 4);
   }
 
+  @Test
+  void aCutWithoutRoomForSpillFilesGoesThroughARing() {
+    awaitStep(1);
+
+    fleet.hosts().forEach(host -> host.fillDisk(600 * SECOND));
+    fleet.hosts().forEach(this::restart);
+
+    assertThatTheCutTakesEffectIn(3);
+  }
+
   private void strike(Fault fault) {
     switch (fault) {
       case RESTART -> restart(furthestRunner);
@@ -152,8 +162,12 @@ class BuildRecoveryTest {
   }
 
   private void assertThatTheFirstBuildTakesEffect() {
+    assertThatTheCutTakesEffectIn(2);
+  }
+
+  private void assertThatTheCutTakesEffectIn(long generation) {
     assertThat(awaitCut(Operators::hasEnded).dropped()).isEqualTo(1);
-    assertThat(ask(ClusterApi::status).generations().getFirst().id()).isEqualTo(2);
+    assertThat(ask(ClusterApi::status).generations().getFirst().id()).isEqualTo(generation);
     assertThat(ask(node -> node.questions().group("n0", Freshness.FRESH)).size()).isEqualTo(401);
     assertThat(ask(node -> node.questions().group("n401", Freshness.FRESH)).size())
         .isEqualTo(CHAIN_LINKS - 400);

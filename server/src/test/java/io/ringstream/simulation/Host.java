@@ -111,6 +111,7 @@ final class Host implements ReplicatedLog.Factory {
     Instant wrongStart =
         START.plusSeconds(world.hasMostClocksRight() && id() != 2 ? 0 : wrongSeconds);
     EventLoops loops = EventLoops.named(name -> life.newLoop(name, this::latenessMicros));
+    DiskLedger ledger = DiskLedger.unlimited();
     node =
         new Node(
             config,
@@ -122,17 +123,22 @@ final class Host implements ReplicatedLog.Factory {
                 new ClusterClock(
                     () -> wrongStart.plusMillis(world.nowMicros() / MILLI),
                     loops.main()::nowMillis),
-                () ->
-                    world.nowMicros() < diskFullUntilMicros
-                        ? new NodeReport.Disk(0.99, true)
-                        : new NodeReport.Disk(0.1, false),
-                DiskLedger.unlimited(),
+                () -> measureDisk(ledger),
+                ledger,
                 fleet.webhooks(),
                 new LatencyProbes.Machine(life.newLoop("probes", () -> 0), () -> 0, this::sync),
                 new Counters(),
                 // The caches are so small that they forget all the time.
                 new ForestMemoryLimits(stageCapacity, filterCacheBytes, 1024, 64),
                 dedup));
+  }
+
+  /** A full disk still has room for everything but a bulk build. */
+  private NodeReport.Disk measureDisk(DiskLedger ledger) {
+    boolean isFull = world.nowMicros() < diskFullUntilMicros;
+    long ample = DiskLedger.Limits.NONE.freeBytes();
+    ledger.measure(() -> new DiskLedger.Limits(ample, 0, 0, isFull ? 0 : ample));
+    return new NodeReport.Disk(isFull ? 0.99 : 0.1, isFull);
   }
 
   void kill(boolean powerLost) {

@@ -95,12 +95,11 @@ final class BuildCoordinator {
     List<RunningTask> running = usable().flatMap(worker -> worker.status().stream()).toList();
     return Optional.ofNullable(plan)
         .map(known -> new BuildEstimate(known, running))
-        .map(
-            estimate -> new BuildStatus(estimate.progress(), estimate.counts(), nodeWithoutRoom()));
+        .map(estimate -> new BuildStatus(estimate.progress(), estimate.counts()));
   }
 
   /** A node that has no room for its task, while no other task makes progress. */
-  private Optional<Integer> nodeWithoutRoom() {
+  Optional<Integer> nodeWithoutRoom() {
     List<WorkerClient> working =
         usable().filter(worker -> worker.task().filter(due::contains).isPresent()).toList();
     return working.stream()

@@ -40,6 +40,16 @@ public final class BuildReconciler implements BuildStatus.Source {
     if (building == null) {
       return;
     }
+    Optional<Integer> full = of(building).flatMap(BuildCoordinator::nodeWithoutRoom);
+    if (full.isPresent()) {
+      // A ring needs room only for the forest itself, so a full disk can still be cut.
+      LOG.warn(
+          "Node {} has no room for the spill files of generation {}, so its links go through a ring instead, which is slower",
+          full.get(),
+          building.id());
+      pendingState.revise(metadata.building(building.jobsThrough()));
+      return;
+    }
     DirectoryAssignment directory = building.directory();
     if (directory.base() == null && directory.partitions().isEmpty()) {
       ForestBase unbuilt = ForestBase.unbuilt(pendingState.positions());
@@ -82,7 +92,7 @@ public final class BuildReconciler implements BuildStatus.Source {
     var unstarted = new BuildProgress(JobStep.READING, 0, generation.earlierLinks());
     return of(generation)
         .flatMap(BuildCoordinator::status)
-        .or(() -> Optional.of(new BuildStatus(unstarted, JobMatchCounts.NONE, Optional.empty())))
+        .or(() -> Optional.of(new BuildStatus(unstarted, JobMatchCounts.NONE)))
         .filter(_ -> generation.directory().awaitsBase());
   }
 

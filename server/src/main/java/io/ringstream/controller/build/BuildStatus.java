@@ -9,10 +9,8 @@ import java.util.Optional;
  * Where a bulk build stands.
  *
  * @param counts what the generation's jobs have matched at least
- * @param nodeWithoutRoom one whose full disk has brought the build to a stop
  */
-public record BuildStatus(
-    BuildProgress progress, JobMatchCounts counts, Optional<Integer> nodeWithoutRoom) {
+public record BuildStatus(BuildProgress progress, JobMatchCounts counts) {
   /** Knows the status of the running builds. */
   public interface Source {
     /** Empty once the generation's base is ready. */

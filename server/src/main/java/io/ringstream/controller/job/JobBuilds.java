@@ -127,7 +127,6 @@ final class JobBuilds {
     for (JobRecord job : jobs) {
       Optional<Failed> failure =
           lackOfRoom(pendingState, job, building)
-              .or(() -> base.flatMap(BuildStatus::nodeWithoutRoom).map(this::noRoomOn))
               .or(() -> CountLimits.failure(job, counts.of(job, building)));
       if (failure.isPresent()) {
         JobScheduler.end(pendingState, job, failure.get());

@@ -35,6 +35,8 @@ public final class DiskLedger {
   public enum Priority {
     /** Gaps and the index. Only these keep within the disk's limit and leave the cut's reserve. */
     BACKGROUND,
+    /** The spill files of a bulk build, which must never make the disk count as full. */
+    BUILD,
     /** The files of a forest's directory, and merges. */
     FOREST,
     /** The stages of a ring, and the entries that a log has missed. */
@@ -49,17 +51,23 @@ public final class DiskLedger {
    * @param freeBytes within the disk's limit, and beyond the reserve for a cut
    * @param marginBytes the disk counts as full when less than this is free
    * @param forestBytes the size of the forest on this node
+   * @param buildBytes how much more a bulk build may write
    */
-  public record Limits(long freeBytes, long marginBytes, long forestBytes) {
+  public record Limits(long freeBytes, long marginBytes, long forestBytes, long buildBytes) {
     /** For a disk whose size is not known. */
     public static final Limits NONE = new Limits(UNLIMITED_BYTES, 0, 0);
+
+    /** For a disk that keeps no reserve for a cut. */
+    public Limits(long freeBytes, long marginBytes, long forestBytes) {
+      this(freeBytes, marginBytes, forestBytes, freeBytes);
+    }
 
     /** Left to the writes that reserve nothing: votes, metadata, and batches that have credit. */
     long floorBytes(Priority priority) {
       long least = Math.min(MAX_FLOOR_BYTES, marginBytes / 4);
       return switch (priority) {
         case BACKGROUND -> marginBytes / 2;
-        case FOREST -> Math.clamp(forestBytes, least, marginBytes / 2);
+        case BUILD, FOREST -> Math.clamp(forestBytes, least, marginBytes / 2);
         case JOURNAL -> least;
         case PURGE -> least / 4;
       };
@@ -135,6 +143,8 @@ public final class DiskLedger {
     long room = unused - reservedBytes;
     if (priority == Priority.BACKGROUND) {
       room = Math.min(room, limits.freeBytes() - unmeasuredBytes);
+    } else if (priority == Priority.BUILD) {
+      room = Math.min(room, limits.buildBytes() - unmeasuredBytes + limits.floorBytes(priority));
     }
     return room - limits.floorBytes(priority);
   }
@@ -146,7 +156,7 @@ public final class DiskLedger {
     private long writtenBytes;
 
     private Reservation(Priority priority, long bytes) {
-      this.isBackground = priority == Priority.BACKGROUND;
+      this.isBackground = priority == Priority.BACKGROUND || priority == Priority.BUILD;
       this.bytes = bytes;
       reservedBytes += bytes;
       unmeasuredBytes += isBackground ? bytes : 0;
