@@ -15,10 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Queues of records that share a pool of pages outside the heap. A queue that is spilled goes to
- * the scratch file in one piece, so that it is read back with few seeks.
+ * the scratch file in large pieces, so that it is read back with few seeks.
  */
 final class BucketStore implements AutoCloseable {
   private static final int NO_PAGE = -1;
+  private static final int EXTENTS_PER_SPILL = 16;
 
   private final Supplier<TaskOutput.ScratchFile> newFile;
   private final int pageLongs;
@@ -93,9 +94,9 @@ final class BucketStore implements AutoCloseable {
     return longsInPage[page];
   }
 
-  /** Frees the queue's pages. */
+  /** Frees the queue's oldest pages, up to a few megabytes. */
   void spill(Queue queue) {
-    while (queue.firstPage != NO_PAGE) {
+    for (int extent = 0; extent < EXTENTS_PER_SPILL && queue.firstPage != NO_PAGE; extent++) {
       if (file == null) {
         file = newFile.get();
         extentBuffer = ByteBuffer.allocate(extentLongs * Long.BYTES).order(ByteOrder.nativeOrder());

@@ -31,8 +31,9 @@ final class HookTask extends PartitionTask {
 
   @Override
   boolean advance() {
-    if (!hasStreamed()) {
-      return false;
+    if (!hasStreamed() || weights.isFull()) {
+      endSlice();
+      return weights.sendSome() || hasStreamed();
     }
     if (!hasVertex || streamed(0) != low || streamed(1) != high) {
       if (oldWeights.sorted.isBefore(streamed(0), streamed(1))) {
@@ -48,7 +49,7 @@ final class HookTask extends PartitionTask {
 
   @Override
   TaskSummary finish() {
-    return TaskSummary.ofRound(0, vertexCount, weights.finish(), 0);
+    return TaskSummary.ofRound(0, vertexCount, weights.sent(), 0);
   }
 
   private void decide() {

@@ -15,6 +15,7 @@ final class OfferTask extends PartitionTask {
   private final RecordSender offers = context.newSender(Channel.OFFERS);
   private final RecordSender waiting = context.newSender(Channel.WAITING_EDGES);
   private final int round;
+  private int nextToOffer;
 
   OfferTask(TaskContext context, int round) {
     super(context);
@@ -30,8 +31,8 @@ final class OfferTask extends PartitionTask {
   @Override
   boolean advance() {
     if (!hasStreamed() || batch.room() < 2) {
-      sendOffers();
-      return hasStreamed();
+      endSlice();
+      return sendSomeOffers() || hasStreamed();
     }
     int a = batch.add(streamed(0), streamed(1));
     int b = batch.add(streamed(3), streamed(4));
@@ -54,8 +55,10 @@ final class OfferTask extends PartitionTask {
     }
   }
 
-  private void sendOffers() {
-    for (int vertex = 0; vertex < batch.size(); vertex++) {
+  /** Returns whether more of the batch is left. */
+  private boolean sendSomeOffers() {
+    int end = Math.min(batch.size(), nextToOffer + RECORDS_PER_SLICE);
+    for (int vertex = nextToOffer; vertex < end; vertex++) {
       int other = (int) batch.get(vertex, OTHER) - 1;
       long low = batch.low(vertex);
       offers.send(
@@ -67,8 +70,11 @@ final class OfferTask extends PartitionTask {
           batch.low(other),
           batch.high(other));
     }
-    sets.clear(batch.size());
-    batch.startNextBatch();
-    endSlice();
+    nextToOffer = end < batch.size() ? end : 0;
+    if (nextToOffer == 0) {
+      sets.clear(batch.size());
+      batch.startNextBatch();
+    }
+    return nextToOffer > 0;
   }
 }

@@ -2,6 +2,7 @@ package io.ringstream.forest.bulk;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ObjectArrays;
 import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.concurrent.Future.State;
@@ -13,11 +14,12 @@ import org.jspecify.annotations.Nullable;
  * sorters. The last input may instead be <i>streamed</i>: read record by record, beside the others.
  */
 abstract class PartitionTask implements BuildTask {
-  private static final int ADVANCES_PER_SLICE = 8192;
+  static final int RECORDS_PER_SLICE = 8192;
 
   final TaskContext context;
 
   private final EnumMap<Channel, ObjIntConsumer<long[]>> collectors = new EnumMap<>(Channel.class);
+  private RecordSorter[] sorters = {};
   private long[] block = {};
   private int streamWidth;
   private int streamAt;
@@ -52,6 +54,7 @@ abstract class PartitionTask implements BuildTask {
   final RecordSorter collectSorted(Channel channel, int eighths) {
     RecordSorter sorter = context.newVertexSorter(channel, eighths);
     collect(channel, sorter::add);
+    sorters = ObjectArrays.concat(sorters, sorter);
     return sorter;
   }
 
@@ -81,11 +84,11 @@ abstract class PartitionTask implements BuildTask {
 
   @Override
   public final State work() {
-    for (advancesLeft = ADVANCES_PER_SLICE; summary == null; advancesLeft--) {
+    for (advancesLeft = RECORDS_PER_SLICE; summary == null; advancesLeft--) {
       if (!hasStreamed() && !inputEnded) {
         return State.NEEDS_INPUT;
       }
-      if (advancesLeft <= 0) {
+      if (advancesLeft <= 0 || !prepareSorters()) {
         return State.WORKING;
       }
       if (streamAt == prefetchedEnd && hasStreamed()) {
@@ -132,5 +135,14 @@ abstract class PartitionTask implements BuildTask {
   @Override
   public final void close() {
     context.close();
+  }
+
+  private boolean prepareSorters() {
+    for (RecordSorter sorter : sorters) {
+      if (!sorter.prepare()) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -40,6 +40,7 @@ final class RecordSorter implements AutoCloseable {
   private int dealtWord;
   private long dealtMin;
   private int dealtShift;
+  private int lastSpilled;
   private @Nullable Bucket splitting;
 
   // The records that are being read.
@@ -136,9 +137,15 @@ final class RecordSorter implements AutoCloseable {
 
   /** Does a little of the work of {@link #hasRecord}, and returns whether none is left. */
   boolean prepare() {
-    if (place < loadedCount) {
-      return true;
-    }
+    return place < loadedCount || prepareBucket();
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+
+  private boolean prepareBucket() {
     if (splitting != null) {
       int length = store.take(splitting.queue, loadedWithRoom(extentLongs), 0);
       deal(loaded, length);
@@ -163,11 +170,6 @@ final class RecordSorter implements AutoCloseable {
         next.min[word] ^ Long.MIN_VALUE,
         next.max[word] - next.min[word]);
     return false;
-  }
-
-  @Override
-  public void close() {
-    store.close();
   }
 
   private boolean loadMore() {
@@ -256,13 +258,13 @@ final class RecordSorter implements AutoCloseable {
     for (var later = waiting.descendingIterator(); store.isFull() && later.hasNext(); ) {
       store.spill(later.next().queue);
     }
-    if (store.isFull()) {
-      for (Bucket bucket : filling) {
-        store.spill(bucket.queue);
-      }
-      if (splitting != null) {
-        store.spill(splitting.queue);
-      }
+    if (store.isFull() && splitting != null) {
+      store.spill(splitting.queue);
+    }
+    // In turn, so that each bucket has grown to twice the mean when it is spilled.
+    while (store.isFull()) {
+      lastSpilled = (lastSpilled + 1) % filling.length;
+      store.spill(filling[lastSpilled].queue);
     }
   }
 

@@ -1,6 +1,5 @@
 package io.ringstream.forest.bulk;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
@@ -11,7 +10,8 @@ import java.lang.foreign.MemorySegment;
  * cache. An <i>entry</i> is the offset of a set.
  *
  * <pre>
- * line = 3 fingerprints (16 bytes each) | 3 sets (i32) | 3 counts of uses (i8) | 3 marks (1 bit)
+ * line = 3 fingerprints (16 bytes each) | 3 sets (i32) | state (i32)
+ * state = a byte for each name, with a count of its uses and its mark
  * </pre>
  */
 final class SetCache {
@@ -21,10 +21,10 @@ final class SetCache {
   private static final int WAYS = 3;
   private static final int FINGERPRINT_BYTES = 16;
   private static final int SETS = WAYS * FINGERPRINT_BYTES;
-  private static final int COUNTS = SETS + WAYS * Integer.BYTES;
-  private static final int MARKS = COUNTS + WAYS;
+  private static final int STATE = SETS + WAYS * Integer.BYTES;
+  private static final int MARK = 0x80;
   private static final int COUNT_PER_USE = 2;
-  private static final int MAX_COUNT = 30;
+  private static final int MAX_COUNT = 31;
   private static final int PUTS_PER_AGING = 8;
 
   private final TaskContext context;
@@ -55,7 +55,9 @@ final class SetCache {
     if (way == WAYS) {
       return ABSENT;
     }
-    setCount(line, way, Math.min(MAX_COUNT, count(line, way) + COUNT_PER_USE));
+    int state = memory.get(JAVA_INT_UNALIGNED, line + STATE);
+    int more = Math.min(COUNT_PER_USE, MAX_COUNT - count(state, way));
+    memory.set(JAVA_INT_UNALIGNED, line + STATE, state + inWay(more, way));
     return line + SETS + (long) way * Integer.BYTES;
   }
 
@@ -63,9 +65,9 @@ final class SetCache {
   boolean mark(long low, long high) {
     long line = lineOf(high);
     int way = wayOf(line, low, high);
-    int marks = memory.get(JAVA_BYTE, line + MARKS);
-    memory.set(JAVA_BYTE, line + MARKS, (byte) (marks | 1 << way));
-    return way == WAYS || (marks & 1 << way) == 0;
+    int state = memory.get(JAVA_INT_UNALIGNED, line + STATE);
+    memory.set(JAVA_INT_UNALIGNED, line + STATE, state | inWay(MARK, way));
+    return way == WAYS || (state & inWay(MARK, way)) == 0;
   }
 
   int set(long entry) {
@@ -79,17 +81,19 @@ final class SetCache {
   /** Puts an absent name in the place of its line's least used. */
   void put(long low, long high, int set) {
     long line = lineOf(high);
+    int state = memory.get(JAVA_INT_UNALIGNED, line + STATE);
     int way =
-        Math.min(count(line, 0) << 2, Math.min(count(line, 1) << 2 | 1, count(line, 2) << 2 | 2))
+        Math.min(count(state, 0) << 2, Math.min(count(state, 1) << 2 | 1, count(state, 2) << 2 | 2))
             & 3;
     if (++puts % PUTS_PER_AGING == 0) {
       for (int each = 0; each < WAYS; each++) {
-        int count = count(line, each);
-        setCount(line, each, Math.max(Math.min(count, 1), count - 1));
+        state -= count(state, each) > 1 ? inWay(1, each) : 0;
       }
     }
-    setCount(line, way, COUNT_PER_USE);
-    memory.set(JAVA_BYTE, line + MARKS, (byte) (memory.get(JAVA_BYTE, line + MARKS) & ~(1 << way)));
+    memory.set(
+        JAVA_INT_UNALIGNED,
+        line + STATE,
+        (state & ~inWay(MARK | MAX_COUNT, way)) | inWay(COUNT_PER_USE, way));
     long at = line + (long) way * FINGERPRINT_BYTES;
     memory.set(JAVA_LONG_UNALIGNED, at, high);
     memory.set(JAVA_LONG_UNALIGNED, at + Long.BYTES, low);
@@ -114,12 +118,12 @@ final class SetCache {
         : WAYS;
   }
 
-  private int count(long line, int way) {
-    return memory.get(JAVA_BYTE, line + COUNTS + way);
+  private static int count(int state, int way) {
+    return (state >>> (way * Byte.SIZE)) & MAX_COUNT;
   }
 
-  private void setCount(long line, int way, int count) {
-    memory.set(JAVA_BYTE, line + COUNTS + way, (byte) count);
+  private static int inWay(int bits, int way) {
+    return bits << (way * Byte.SIZE);
   }
 
   private long lineOf(long high) {

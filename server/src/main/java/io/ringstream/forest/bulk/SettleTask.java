@@ -30,14 +30,18 @@ final class SettleTask extends PartitionTask {
 
   @Override
   boolean advance() {
-    if (nameCount > 0 && sightings.isAt(low, high)) {
+    if (weights.isFull()) {
+      endSlice();
+      weights.sendSome();
+    } else if (nameCount > 0 && sightings.isAt(low, high)) {
       addEdge();
     } else if (sightings.hasRecord() && !pins.isBefore(sightings.get(0), sightings.get(1))) {
       addName(sightings);
     } else if (pins.hasRecord()) {
       addName(pins);
     } else {
-      return false;
+      endSlice();
+      return weights.sendSome();
     }
     return true;
   }
@@ -45,7 +49,7 @@ final class SettleTask extends PartitionTask {
   @Override
   TaskSummary finish() {
     filterEdges();
-    return TaskSummary.ofRound(nameCount, vertexCount, weights.finish(), edgeCount);
+    return TaskSummary.ofRound(nameCount, vertexCount, weights.sent(), edgeCount);
   }
 
   private void addName(RecordSorter next) {

@@ -15,14 +15,16 @@ final class WeightSender {
   private final RecordSender tickets;
 
   /** The arguments of the latest calls, held back so that their misses in the batch overlap. */
-  private final long[] held = new long[TaskContext.RECORDS_PER_PREFETCH * HELD_WIDTH];
+  private final long[] held;
 
   private int heldEnd;
+  private int nextToSend;
   private long sent;
 
   WeightSender(TaskContext context, Channel ticketChannel) {
     this.context = context;
     batch = new VertexBatch(context, context.spec.weightsPerBatch());
+    held = new long[Math.clamp(batch.room() / 4, 1, TaskContext.RECORDS_PER_PREFETCH) * HELD_WIDTH];
     weights = new Weights(batch);
     sender = context.newSender(Channel.WEIGHTS);
     tickets = context.newSender(ticketChannel);
@@ -53,28 +55,16 @@ final class WeightSender {
     }
   }
 
-  /** Returns how many weights have been sent in all. */
-  long finish() {
+  /** Whether the batch must be sent before anything more is added. */
+  boolean isFull() {
+    return batch.room() * HELD_WIDTH < held.length;
+  }
+
+  /** Sends a slice of the batch, and returns whether more is left. */
+  boolean sendSome() {
     addHeld();
-    sendBatch();
-    return sent;
-  }
-
-  private void addHeld() {
-    batch.prefetch(held, 4, heldEnd, HELD_WIDTH);
-    for (int at = 0; at < heldEnd; at += HELD_WIDTH) {
-      if (batch.room() == 0) {
-        sendBatch();
-      }
-      int number = batch.add(held[at + 3], held[at + 4]);
-      weights.add(number, held[at + 5], held[at + 6], held[at + 7]);
-      tickets.send(context.task, held[at], held[at + 1], held[at + 2], batch.ticket(number));
-    }
-    heldEnd = 0;
-  }
-
-  private void sendBatch() {
-    for (int number = 0; number < batch.size(); number++) {
+    int end = Math.min(batch.size(), nextToSend + PartitionTask.RECORDS_PER_SLICE);
+    for (int number = nextToSend; number < end; number++) {
       long low = batch.low(number);
       sender.send(
           context.home(low),
@@ -85,7 +75,25 @@ final class WeightSender {
           weights.smallestLow(number),
           weights.smallestHigh(number));
     }
-    sent += batch.size();
-    batch.startNextBatch();
+    sent += end - nextToSend;
+    nextToSend = end < batch.size() ? end : 0;
+    if (nextToSend == 0) {
+      batch.startNextBatch();
+    }
+    return nextToSend > 0;
+  }
+
+  long sent() {
+    return sent;
+  }
+
+  private void addHeld() {
+    batch.prefetch(held, 4, heldEnd, HELD_WIDTH);
+    for (int at = 0; at < heldEnd; at += HELD_WIDTH) {
+      int number = batch.add(held[at + 3], held[at + 4]);
+      weights.add(number, held[at + 5], held[at + 6], held[at + 7]);
+      tickets.send(context.task, held[at], held[at + 1], held[at + 2], batch.ticket(number));
+    }
+    heldEnd = 0;
   }
 }

@@ -33,6 +33,17 @@ class BulkBuildTest {
     BuildSpec spec =
         graph.spec(1 + random.nextInt(9), (long) Math.pow(2, random.nextDouble(10, 20)));
 
+    buildAndCheck(graph, spec, random);
+  }
+
+  @Test
+  void aBatchThatIsSentInSeveralSlicesArrivesWhole() {
+    var random = new Random(1);
+    var graph = new TestGraph(Shape.SPARSE, 45_000, 2, random);
+    buildAndCheck(graph, graph.spec(1, 1_800_000), random);
+  }
+
+  private void buildAndCheck(TestGraph graph, BuildSpec spec, Random random) {
     ForestTotals totals = build(graph, spec, 1 + random.nextInt(500)).run();
 
     try (var base = new LocalBase(folder, spec.partitions(), graph)) {
