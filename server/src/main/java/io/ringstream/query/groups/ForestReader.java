@@ -19,6 +19,9 @@ public interface ForestReader {
   /** What every question has. {@code token} is limited to a fair share of the forest's time. */
   record Attempt(Freshness freshness, String token, ReplyMemory memory, long timeoutMillis) {}
 
+  /** A chain of tree links, and where the shards' links end at its watermark. */
+  record TreePath(Answer.Chain chain, QuerySnapshot snapshot) {}
+
   /** The group of each name, and the shards' positions at the same watermark. */
   CompletableFuture<QuerySnapshot> resolve(List<String> names, Attempt attempt);
 
@@ -29,7 +32,7 @@ public interface ForestReader {
       String entity, int limit, boolean withLinks, @Nullable String cursor, Attempt attempt);
 
   /** The first links of the chain that joins two entities in their group's spanning tree. */
-  CompletableFuture<Answer.Chain> path(String a, String b, int limit, Attempt attempt);
+  CompletableFuture<TreePath> path(String a, String b, int limit, Attempt attempt);
 
   CompletableFuture<Answer.Histogram> histogram(Attempt attempt);
 

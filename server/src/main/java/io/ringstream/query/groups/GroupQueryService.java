@@ -119,6 +119,12 @@ public final class GroupQueryService implements ClusterApi.Questions {
 
   @Override
   public CompletableFuture<Answer.Chain> path(String a, String b, int limit, Freshness freshness) {
+    return treePath(a, b, limit, freshness).thenApply(ForestReader.TreePath::chain);
+  }
+
+  /** Like {@link #path}, with all that is needed to read the links at the same watermark. */
+  public CompletableFuture<ForestReader.TreePath> treePath(
+      String a, String b, int limit, Freshness freshness) {
     return ask(freshness, attempt -> forest.path(a, b, limit, attempt));
   }
 

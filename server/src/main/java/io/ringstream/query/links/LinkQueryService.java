@@ -5,13 +5,13 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Code;
-import io.ringstream.api.Freshness;
 import io.ringstream.api.LinkFilter;
 import io.ringstream.api.Refusal;
 import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.platform.fair.FairSemaphore;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.query.groups.ForestReader.TreePath;
 import io.ringstream.query.groups.QuerySnapshot;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ClusterApi.LinkQueries.Options;
@@ -142,8 +142,8 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
       long startMillis = timer.nowMillis();
       return contexts
           .forest(options)
-          .path(a, b, options.limit(), options.freshness())
-          .thenCompose(chain -> shorten(chain, a, b, options, startMillis));
+          .treePath(a, b, options.limit(), options.freshness())
+          .thenCompose(tree -> shorten(tree, a, b, options, startMillis));
     }
     return answer(
         List.of(a, b),
@@ -184,7 +184,8 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
 
   /** Never fails, and never takes long: the forest's chain will do if no better one is found. */
   private CompletableFuture<Answer.Path> shorten(
-      Answer.Chain chain, String a, String b, Options options, long startMillis) {
+      TreePath tree, String a, String b, Options options, long startMillis) {
+    Answer.Chain chain = tree.chain();
     boolean direct = !chain.truncated() && chain.links().size() <= 1;
     long leftMillis =
         Math.min(SHORTEN_MILLIS + FETCH_MILLIS, startMillis + PATH_MILLIS - timer.nowMillis());
@@ -195,15 +196,15 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
     timer.after(leftMillis, () -> answer.complete(path(chain, false)));
     // Without a permit it looks only for a direct link, which needs no memory.
     boolean placed = tryTake(options.sender());
-    var freshness = new Freshness(options.freshness().allowStale(), chain.watermark());
+    int maxLinks = chain.truncated() ? Integer.MAX_VALUE : chain.links().size() - 1;
     contexts
-        .open(
-            List.of(a, b),
-            new Options(LinkFilter.NONE, options.limit(), freshness, options.sender()),
+        .openAt(
+            tree.snapshot(),
+            options,
             leftMillis - FETCH_MILLIS,
             context ->
                 new ShortestPathSearch(context.optional(), a, b, options.limit(), options.memory())
-                    .find(placed ? Integer.MAX_VALUE : 1)
+                    .find(placed ? maxLinks : 1)
                     .thenApply(result -> better(chain, context.snapshot(), result)))
         .whenComplete(
             (better, failure) -> {
@@ -225,11 +226,7 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
       case ShortestPathSearch.Found found -> path(at, found, List.of());
       case ShortestPathSearch.NoChain _ -> path(chain, false);
       case ShortestPathSearch.GaveUp gaveUp ->
-          path(
-              chain,
-              at.watermark() == chain.watermark()
-                  && !chain.truncated()
-                  && chain.links().size() <= gaveUp.fewestLinks());
+          path(chain, !chain.truncated() && chain.links().size() <= gaveUp.fewestLinks());
     };
   }
 

@@ -95,6 +95,17 @@ public final class LinkQueryStarter {
     return open(names, options, calendar.millis(), workMillis, work);
   }
 
+  /** Runs a question without a filter once, at a snapshot that the forest has given. */
+  <T> CompletableFuture<T> openAt(
+      QuerySnapshot snapshot,
+      Options options,
+      long workMillis,
+      Function<LinkQueryContext, CompletableFuture<T>> work) {
+    long startMillis = loop.nowMillis();
+    return loop.submitReadOnly(
+        () -> work.apply(context(snapshot, Optional.empty(), options, startMillis, workMillis)));
+  }
+
   /** The cluster's time of day. */
   long nowMillis() {
     return calendar.millis();

@@ -33,20 +33,7 @@ public record StagedForestReader(LoopRpc endpoint, MetadataCache metadataCache, 
 
   @Override
   public CompletableFuture<QuerySnapshot> resolve(List<String> names, Attempt attempt) {
-    return ask(names, attempt)
-        .thenApply(
-            seen -> {
-              ReadView at = seen.readView();
-              return new QuerySnapshot(
-                  at.watermark(),
-                  at.stale(),
-                  at.mutes(),
-                  at.metadataVersion(),
-                  at.positions(),
-                  IntStream.range(0, names.size())
-                      .mapToObj(i -> entity(names.get(i), seen.entityLookups().get(i)))
-                      .toList());
-            });
+    return ask(names, attempt).thenApply(seen -> snapshotOf(names, seen));
   }
 
   @Override
@@ -69,12 +56,13 @@ public record StagedForestReader(LoopRpc endpoint, MetadataCache metadataCache, 
   }
 
   @Override
-  public CompletableFuture<Answer.Chain> path(String a, String b, int limit, Attempt attempt) {
+  public CompletableFuture<TreePath> path(String a, String b, int limit, Attempt attempt) {
     return ask(List.of(a, b), attempt)
         .thenCompose(
             seen ->
                 new PathFinder(queryContext(seen, attempt), limit)
-                    .find(a, b, seen.entityLookups()));
+                    .find(a, b, seen.entityLookups())
+                    .thenApply(chain -> new TreePath(chain, snapshotOf(List.of(a, b), seen))));
   }
 
   @Override
@@ -115,6 +103,19 @@ public record StagedForestReader(LoopRpc endpoint, MetadataCache metadataCache, 
         .mapToObj(names::get)
         .distinct()
         .toList();
+  }
+
+  private static QuerySnapshot snapshotOf(List<String> names, LookupResponse seen) {
+    ReadView at = seen.readView();
+    return new QuerySnapshot(
+        at.watermark(),
+        at.stale(),
+        at.mutes(),
+        at.metadataVersion(),
+        at.positions(),
+        IntStream.range(0, names.size())
+            .mapToObj(i -> entity(names.get(i), seen.entityLookups().get(i)))
+            .toList());
   }
 
   private static Answer.Entity entity(String name, EntityLookup seen) {
