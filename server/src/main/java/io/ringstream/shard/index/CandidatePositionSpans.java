@@ -1,9 +1,11 @@
 package io.ringstream.shard.index;
 
+import io.ringstream.model.StringDictionary;
 import io.ringstream.shard.store.PositionRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CandidatePositionSpans {
   private static final int NAMES_PER_CALL = 128;
+
+  /** Testing more names against each unindexed chunk would cost as much as reading it. */
+  private static final int MAX_TESTED_NAMES = 512;
 
   private final LinkIndex index;
   private final List<NameHashSet> sets;
@@ -26,6 +31,7 @@ public final class CandidatePositionSpans {
   private BitSet common = new BitSet();
 
   private BitSet ofSet = new BitSet();
+
   private int set;
   private int nextName;
 
@@ -33,8 +39,8 @@ public final class CandidatePositionSpans {
   public CandidatePositionSpans(
       LinkIndex index, List<NameHashSet> sets, Predicate<IndexRun> mayMatch) {
     this.index = index;
-    this.sets = sets;
-    this.sorted = sets.stream().map(NameHashSet::sorted).toList();
+    this.sets = sets.stream().sorted(Comparator.comparingInt(NameHashSet::size)).toList();
+    this.sorted = this.sets.stream().map(NameHashSet::sorted).toList();
     this.mayMatch = mayMatch;
   }
 
@@ -62,7 +68,9 @@ public final class CandidatePositionSpans {
       LinkIndex.Source source = index.sourceAt(position);
       current = source.run();
       if (current == null) {
-        return source.span();
+        return canSkipUnindexed()
+            ? index.unindexedChunks().firstCandidate(source.span(), sets.getFirst().hashes())
+            : source.span();
       }
       begin(current);
     }
@@ -78,6 +86,18 @@ public final class CandidatePositionSpans {
     }
     PositionRange span = current.positionsOf(first, common.nextClearBit(first));
     return new PositionRange(Math.max(position, span.from()), span.to());
+  }
+
+  /** Tells of a chunk that has been read, so that later scans may skip it until it is indexed. */
+  public void noteRead(PositionRange chunk, StringDictionary names) {
+    IndexRun current = run;
+    if (canSkipUnindexed() && (current == null || !current.span().covers(chunk))) {
+      index.unindexedChunks().note(chunk, () -> sets.getFirst().hashesOf(names));
+    }
+  }
+
+  private boolean canSkipUnindexed() {
+    return !sets.isEmpty() && sets.getFirst().size() <= MAX_TESTED_NAMES;
   }
 
   private void begin(IndexRun next) {

@@ -25,6 +25,9 @@ final class IndexFileCursor {
     int length;
     int keyLength;
 
+    /** How many bytes of the key are those of the entry before. */
+    int shared;
+
     /** The next unread byte of the current entry's value. */
     int at;
 
@@ -41,13 +44,27 @@ final class IndexFileCursor {
         return false;
       }
       at = valueEnd;
-      int shared = varint();
+      shared = varint();
       int rest = varint();
       int valueLength = varint();
       System.arraycopy(entries, at, key, shared, rest);
       keyLength = shared + rest;
       at += rest;
       valueEnd = at + valueLength;
+      return true;
+    }
+
+    /** Moves from a smaller entry to the first that is not smaller. False if there is none. */
+    boolean skipTo(byte[] other, int from, int to) {
+      do {
+        // An entry that shares the byte by which this one is smaller is smaller too.
+        int differsAt = Arrays.mismatch(key, 0, keyLength, other, from, to);
+        do {
+          if (!next()) {
+            return false;
+          }
+        } while (shared > differsAt);
+      } while (compareTo(other, from, to) < 0);
       return true;
     }
 
@@ -109,8 +126,8 @@ final class IndexFileCursor {
         descendTo(level);
       }
       // An inner entry has the last key of its child, so only the root can run out.
-      while (!ended && path[level].compareTo(key, from, to) < 0) {
-        ended = !path[level].next();
+      if (path[level].compareTo(key, from, to) < 0) {
+        ended = !path[level].skipTo(key, from, to);
         moved = true;
       }
     }

@@ -32,6 +32,7 @@ public final class LinkIndex implements AutoCloseable {
   private final IndexDirectory directory;
   private final Set<RunDraft> drafts = new HashSet<>();
   private final Map<IndexRun, Integer> filteredThrough = new ConcurrentHashMap<>();
+  private final UnindexedChunks unindexedChunks = new UnindexedChunks();
   private volatile List<IndexRun> runs = List.of();
   private volatile Purge purge;
   private long lastSerial;
@@ -125,6 +126,7 @@ public final class LinkIndex implements AutoCloseable {
 
   /** Deletes the runs over links that are about to change. No {@link Indexer} may be running. */
   public synchronized void deleteRunsIn(PositionRange span) {
+    unindexedChunks.forget(span);
     runs.stream().filter(run -> run.span().overlaps(span)).forEach(this::remove);
     directory.sync();
   }
@@ -134,6 +136,10 @@ public final class LinkIndex implements AutoCloseable {
   public synchronized void close() {
     closed = true;
     runs = List.of();
+  }
+
+  UnindexedChunks unindexedChunks() {
+    return unindexedChunks;
   }
 
   // For the indexer.
@@ -312,6 +318,7 @@ public final class LinkIndex implements AutoCloseable {
         Stream.concat(earlier.stream(), Stream.of(added))
             .sorted(Comparator.comparingLong(run -> run.span().from()))
             .toList();
+    unindexedChunks.forget(new PositionRange(0, added.span().to()));
     for (IndexRun run : earlier) {
       if (added.span().covers(run.span())
           || (added.span().overlaps(run.span()) && isCoveredByNewerRuns(run))) {

@@ -101,6 +101,20 @@ public final class NameHashSet {
     return numbers;
   }
 
+  int[] hashes() {
+    int[] hashes = new int[size];
+    Arrays.setAll(hashes, number -> (int) hash(seed, bytes, start(number), end(number)));
+    return hashes;
+  }
+
+  /** The hashes that a dictionary's words would have here. */
+  int[] hashesOf(StringDictionary words) {
+    int[] hashes = new int[words.size()];
+    Arrays.setAll(
+        hashes, word -> (int) hash(seed, words.bytes(), words.start(word), words.end(word)));
+    return hashes;
+  }
+
   /** Adds a string that is known to be new, and will never be looked up. */
   int append(byte[] name, int from, int to) {
     int start = starts[size];

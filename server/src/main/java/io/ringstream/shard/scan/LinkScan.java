@@ -92,6 +92,9 @@ final class LinkScan {
         // The rest of the chunk is taken too, so that no later span unpacks it again.
         ScopedLinkSource.Slice slice = source.slice(stored, new PositionRange(position, end));
         Rows rows = slice.rows();
+        if (rows != null) {
+          candidates.noteRead(stored.span(), rows.chunk().names());
+        }
         int left = rows == null ? Visitor.ALL_ROWS : visitor.visit(rows);
         if (rows != null && left != Visitor.ALL_ROWS) {
           position = rows.positions()[left];

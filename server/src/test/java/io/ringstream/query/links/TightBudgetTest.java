@@ -18,7 +18,10 @@ import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.compile.PredicateCompiler;
 import io.ringstream.query.groups.QuerySnapshot;
 import io.ringstream.service.ReplyMemory;
+import io.ringstream.shard.index.CandidatePositionSpans;
 import io.ringstream.shard.index.IndexService;
+import io.ringstream.shard.index.NameHashSet;
+import io.ringstream.shard.read.WatermarkLinkReader;
 import io.ringstream.shard.scan.ScanMessages;
 import io.ringstream.shard.scan.ScanService;
 import io.ringstream.shard.state.LocalShards;
@@ -276,6 +279,24 @@ class TightBudgetTest {
   }
 
   @Test
+  void aScanSkipsUnindexedChunksThatAnEarlierOneHasReadButMissesNoLink() {
+    long before = shards.ends()[1];
+    shards.append(1, linksOf(List.of("early")));
+    assertThat(anyLinkOf("nobody")).isNull();
+    shards.append(1, linksOf(List.of("late")));
+
+    var late =
+        NameHashSet.of(WatermarkLinkReader.seedOf(metadataCache.metadata()), List.of("late"));
+    assertThat(
+            new CandidatePositionSpans(shards.index(1), List.of(late), _ -> true)
+                .next(before)
+                .from())
+        .isEqualTo(before + 1);
+    assertThat(anyLinkOf("early").src()).isEqualTo("early");
+    assertThat(anyLinkOf("late").src()).isEqualTo("late");
+  }
+
+  @Test
   void aDirectLinkBetweenTwoHubsNeedsNoMemory() {
     assertThat(
             await(
@@ -482,6 +503,10 @@ class TightBudgetTest {
   private CompletableFuture<ResultPage<Answer.Neighbor>> neighborsOfHub(
       LinkQueryContext context, int limit, LinkPageCursor at) {
     return new NeighborPageBuilder(context, HUB, limit, at, loop.nowMillis()).fill();
+  }
+
+  private Link anyLinkOf(String name) {
+    return await(context(ANY, 1 << 20).anyLink(List.of(name), List.of())).link();
   }
 
   private CompletableFuture<Answer.Search> search(String pattern, int limit) {
