@@ -15,13 +15,16 @@ import io.ringstream.model.PackedChunk;
 import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ClusterApi.LinkQueries.Options;
+import io.ringstream.shard.scan.ScanMessages.FindLinks;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The search for a shortest chain has its time, however long the forest took over its own. */
@@ -52,13 +55,28 @@ class SlowChainTest {
           new Batch(new Batch.Origin("chain", 0, 0), client, List.of(PackedChunk.of(links.take())));
       ask(node -> node.links().save(batch));
       world.runFor(60 * SECOND);
+      var caughtUp = new AtomicBoolean();
+      while (!caughtUp.get()) {
+        fleet.ask(
+            node -> node.questions().summary(Freshness.FRESH), _ -> caughtUp.set(true), _ -> {});
+        world.runFor(5 * SECOND);
+        assertThat(world.nowMicros()).isLessThan(120 * SECOND);
+      }
+      fleet
+          .network()
+          .listen(
+              (_, _, request) -> {
+                if (request instanceof FindLinks) {
+                  delayMessages(0);
+                }
+              });
       var options = new Options(LinkFilter.NONE, 1_000, Freshness.FRESH, client);
 
-      // The forest's time depends on where its stages happen to lie, so the chain grows until it is
-      // slow.
+      // Messages are delayed until the search begins, and more each time, until the forest is slow.
       long tookMicros = 0;
       for (int end = STEP; end <= LINKS && tookMicros <= 2 * SECOND; end += STEP) {
         String far = "n" + end;
+        delayMessages(400L * end);
         long start = world.nowMicros();
         Answer.Path path = ask(node -> node.linkQueries().path("n0", far, options));
         tookMicros = world.nowMicros() - start;
@@ -68,6 +86,10 @@ class SlowChainTest {
       }
       assertThat(tookMicros).as("the time that it took").isGreaterThan(2 * SECOND);
     }
+  }
+
+  private void delayMessages(long micros) {
+    IntStream.range(0, SHAPE.nodes()).forEach(node -> fleet.network().slowDown(node, micros));
   }
 
   private <T> T ask(Function<ClusterApi, CompletableFuture<T>> request) {
