@@ -2,11 +2,13 @@ import { svg } from "../dom.js";
 import { count, number } from "../text.js";
 
 const RADIUS = 76;
+const HOMES_RADIUS = 113;
 const COMPACT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
 /**
  * A generation's ring, clockwise from the head, with an arc for each stage in memory. The disc
  * inside stands for the retired stages. The ring has no capacity, so it shows no free places.
+ * Homes surround it, since a link passes them first.
  */
 export function dial(ring, down) {
   const stages = ring?.stages ?? [];
@@ -34,14 +36,31 @@ export function dial(ring, down) {
   const label = ring
     ? `${count(stages.length, "stage")} in memory, ${number(retired)} on disk`
     : "Empty";
+  const homes = ring?.homes ?? [];
+  const edge = homes.length > 0 ? HOMES_RADIUS + 3 : 106;
   return svg(
     "svg.dial",
-    { viewBox: "-106 -106 212 212", role: "img", "aria-label": label },
+    { viewBox: `${-edge} ${-edge} ${2 * edge} ${2 * edge}`, role: "img", "aria-label": label },
+    homes.map((node, partition) => home(node, partition, homes.length, down.has(node))),
     stages.length === 0 && arc("free", 0, 1),
     retired > 0 && svg("circle.retired", { r: RADIUS - 16 }),
     stages.map(filled),
     stages.map(numbered),
     ring && centre(ring.directory),
+  );
+}
+
+function home(node, partition, partitions, isDown) {
+  const gap = Math.min(0.012, 0.25 / partitions);
+  return svg(
+    isDown ? "circle.home.down" : "circle.home",
+    {
+      r: HOMES_RADIUS,
+      pathLength: 1,
+      "stroke-dasharray": `${1 / partitions - gap} 1`,
+      transform: `rotate(${360 * (partition / partitions + gap / 2) - 90})`,
+    },
+    svg("title", {}, `The home of partition ${partition} is node ${node}`),
   );
 }
 

@@ -118,10 +118,10 @@ function generation(ring, purpose, status, orders = []) {
       (stage) => (down.has(stage.host) ? badge("bad", `${stage.host} down`) : stage.host),
       "number",
     ],
-    ["Followers", (stage) => stage.keepers.join(", "), "tight"],
+    ring.homes.length === 0 && ["Followers", (stage) => stage.keepers.join(", "), "tight"],
     ["Fill", (stage) => bar(share(stage), stage.sealed ? "plain" : "busy"), "wide"],
     ["Blocks", (stage) => number(stage.blocks), "number"],
-  ];
+  ].filter(Boolean);
   const tone = { running: "good", recovering: "warn" }[ring.state];
   return panel(
     `Generation ${ring.id}, ${purpose}`,
@@ -145,13 +145,15 @@ function generation(ring, purpose, status, orders = []) {
   );
 }
 
-function whereItIs({ directory }) {
+function whereItIs({ directory, homes }) {
   const { retired_stages, entities_on_disk, entities_in_memory, replicas_missing } = directory;
   const size = directory.bytes > 0 && ` Its replicas take ${bytes(directory.bytes)}.`;
   return [
     el(
       "span",
       {},
+      homes.length > 0 &&
+        `Homes on ${count(new Set(homes).size, "node")} record new names, and the ring joins their sets. `,
       retired_stages === 0
         ? `No stage has retired to disk yet. Memory holds ${count(entities_in_memory, "entity")}.`
         : [
