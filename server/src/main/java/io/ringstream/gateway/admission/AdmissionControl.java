@@ -1,5 +1,8 @@
 package io.ringstream.gateway.admission;
 
+import java.util.OptionalLong;
+import io.ringstream.platform.fair.FairQueue;
+
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.platform.fair.ClientKey;
@@ -16,6 +19,9 @@ import java.util.List;
 public final class AdmissionControl {
   /** The objects that stand for one request, whatever its body. */
   public static final int REQUEST_BYTES = 2048;
+
+/** The reserve for retries comes on top of the room. */
+private static final int ROOM_PER_RESERVE = 8;
 
   /** What a route asks of the node. */
   public enum Cost {
@@ -37,6 +43,7 @@ public final class AdmissionControl {
   }
 
   private final FairShareLimiter memory;
+private final RetryReserve reserve;
   private final FairSemaphore questions;
   private final FairSemaphore costlyQuestions;
   private final FairSemaphore plainPaths;
@@ -48,23 +55,24 @@ public final class AdmissionControl {
     this.plainPaths = new FairSemaphore(limits.plainPaths());
     this.listings = new FairSemaphore(limits.listings());
     this.memory = new FairShareLimiter(limits.roomBytes());
+this.reserve = new RetryReserve(limits.roomBytes() / ROOM_PER_RESERVE);
   }
 
   /** Opens an empty claim, unless a body of the declared length would be refused anyway. */
   public Claim admit(ClientKey sender, Cost cost, long declaredBytes) {
-    return admit(sender, cost, 0, declaredBytes);
+    return admit(sender, cost, 0, declaredBytes, 0);
   }
 
   /**
    * A head that takes more than {@link #REQUEST_BYTES} is charged at once, and until the reply. It
    * counts twice, for the decoder's buffer.
+ *
+ * @param waitedMillis since the first try of a batch that was refused before, or else 0
    */
-  public synchronized Claim admit(ClientKey sender, Cost cost, long headBytes, long declaredBytes) {
+  public synchronized Claim admit(ClientKey sender, Cost cost, long headBytes, long declaredBytes, long waitedMillis) {
     requireAllowedLength(declaredBytes);
-    if (declaredBytes > 0) {
-      requireMemory(sender, 0, declaredBytes + REQUEST_BYTES);
-    }
-    var claim = new Claim(sender, cost, headBytes > REQUEST_BYTES ? 2 * headBytes : REQUEST_BYTES);
+    var claim = new Claim(sender, cost, headBytes > REQUEST_BYTES ? 2 * headBytes : REQUEST_BYTES, waitedMillis);
+if (declaredBytes > 0) { claim.poolFor(declaredBytes + REQUEST_BYTES); }
     if (headBytes > REQUEST_BYTES) {
       claim.growTo(0);
     }
@@ -72,7 +80,7 @@ public final class AdmissionControl {
   }
 
   public synchronized long heldBytes() {
-    return memory.used();
+    return memory.used() + reserve.used();
   }
 
   public static void requireAllowedLength(long bodyBytes) {
@@ -81,40 +89,38 @@ public final class AdmissionControl {
     }
   }
 
-  private void requireMemory(ClientKey sender, long heldBytes, long wantedBytes) {
-    if (!memory.everAllows(wantedBytes)) {
-      throw new Refusal(
-          Code.TOO_LARGE,
-          "This needs more memory than a node has. Send it, or ask for it, in parts.");
-    }
-    if (!memory.allows(sender, wantedBytes - heldBytes)) {
-      throw new Refusal(Code.BACKPRESSURE, "This node has no room just now. Send it again.");
-    }
-  }
+private enum Pool { SHARED, RESERVE }
 
   /** All that one request holds, from its first byte to its reply. */
   public final class Claim implements AutoCloseable {
     private final ClientKey sender;
     private final Cost cost;
     private final long ownBytes;
+private final OptionalLong firstTryMillis;
+private Pool pool = Pool.SHARED;
     private long heldBytes;
     private boolean placed;
     private boolean closed;
 
-    private Claim(ClientKey sender, Cost cost, long ownBytes) {
+    private Claim(ClientKey sender, Cost cost, long ownBytes, long waitedMillis) {
+this.firstTryMillis = FairQueue.firstTry(System.nanoTime() / 1_000_000, waitedMillis);
       this.ownBytes = ownBytes;
       this.sender = sender;
       this.cost = cost;
     }
 
-    /** Reserves at least this many bytes, or throws the refusal. */
+    /** When the batch was first tried, if it has been refused before. */
+public OptionalLong firstTryMillis() { return firstTryMillis; }
+
+/** Reserves at least this many bytes, or throws the refusal. */
     public void growTo(long bytes) {
       synchronized (AdmissionControl.this) {
         if (closed) {
           throw Refusal.unavailable("This request took too long. Send it again.");
         }
         if (bytes + ownBytes > heldBytes) {
-          requireMemory(sender, heldBytes, bytes + ownBytes);
+          Pool next = poolFor(bytes + ownBytes);
+if (next != pool) { hold(0); pool = next; }
           hold(bytes + ownBytes);
         }
       }
@@ -153,8 +159,24 @@ public final class AdmissionControl {
       }
     }
 
-    private void hold(long bytes) {
-      memory.add(sender, bytes - heldBytes);
+    /** Finds where that many bytes fit, or throws the refusal. */
+private Pool poolFor(long bytes) {
+    if (!memory.everAllows(bytes)) {
+      throw new Refusal(
+          Code.TOO_LARGE,
+          "This needs more memory than a node has. Send it, or ask for it, in parts.");
+    }
+    if (pool == Pool.RESERVE && reserve.allowsMore(sender, bytes - heldBytes)) { return Pool.RESERVE; }
+    if (memory.allows(sender, pool == Pool.SHARED ? bytes - heldBytes : bytes)) { return Pool.SHARED; }
+    if (firstTryMillis.isPresent() && reserve.admits(sender, firstTryMillis.getAsLong(), bytes)) { return Pool.RESERVE; }
+    throw new Refusal(Code.BACKPRESSURE, "This node has no room just now. Send it again.");
+}
+
+private void hold(long bytes) {
+switch (pool) {
+case SHARED -> memory.add(sender, bytes - heldBytes);
+case RESERVE -> reserve.resize(sender, firstTryMillis.orElseThrow(), heldBytes, bytes);
+}
       heldBytes = bytes;
     }
 

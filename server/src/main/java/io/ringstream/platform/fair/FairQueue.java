@@ -6,48 +6,108 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
-/** A queue in which tokens take turns, and within each token's turns its clients do. */
+/**
+ * A queue in which tokens take turns, and within each token's turns its clients do.
+ *
+ * <p>Items that were refused before get three in four of their token's turns, the longest waiter
+ * first. The fourth still goes round the clients, so that a quiet one need not wait for the backlog
+ * of a flood.
+ */
 public final class FairQueue<T extends FairQueue.Item> {
+  private static final int MAX_RETRIES_IN_A_ROW = 3;
+
+  /** A retry counts as one more for each such weight, so that large ones do not come in threes. */
+  private static final long WEIGHT_PER_RETRY = 1 << 20;
+
+  private static final Comparator<Entry<?>> LONGEST_WAITER_FIRST =
+      Comparator.<Entry<?>>comparingLong(entry -> entry.item.firstTryMillis().orElseThrow())
+          .thenComparingLong(entry -> entry.serial);
+
   private final RoundRobin<TokenQueue<T>> tokens = new RoundRobin<>();
+  private long added;
+  private long weight;
 
   /** Something that waits. */
   public interface Item {
     ClientKey sender();
 
-    /** How much of the queue it takes up, in any unit. */
+    /** How much of the queue it takes up: its bytes, if it has any. */
     long weight();
+
+    /** When it was first tried, if it has been refused before. */
+    default OptionalLong firstTryMillis() {
+      return OptionalLong.empty();
+    }
   }
 
-  private static final class TokenQueue<T> {
+  private static final class TokenQueue<T extends Item> {
     final RoundRobin<ClientQueue<T>> clients = new RoundRobin<>();
+    final NavigableSet<Entry<T>> retries = new TreeSet<>(LONGEST_WAITER_FIRST);
+    long retriesInARow;
     long weight;
   }
 
-  private static final class ClientQueue<T> {
-    final Deque<T> items = new ArrayDeque<>(2);
+  private static final class ClientQueue<T extends Item> {
+    final Deque<Entry<T>> entries = new ArrayDeque<>(2);
     long weight;
   }
 
-  public boolean isEmpty() {
+  private static final class Entry<T extends Item> {
+    final T item;
+    final ClientQueue<T> client;
+    final long serial;
+
+    Entry(T item, ClientQueue<T> client, long serial) {
+      this.item = item;
+      this.client = client;
+      this.serial = serial;
+    }
+  }
+
+  /** An item's {@link Item#firstTryMillis}. Only a first try has waited no time at all. */
+public static OptionalLong firstTry(long nowMillis, long waitedMillis) {
+return waitedMillis == 0 ? OptionalLong.empty() : OptionalLong.of(nowMillis - waitedMillis);
+}
+
+public boolean isEmpty() {
     return tokens.isEmpty();
+  }
+
+  /** The weight of all that waits. */
+  public long weight() {
+    return weight;
   }
 
   public void add(T item) {
     TokenQueue<T> token = tokens.findOrAdd(item.sender().token(), TokenQueue::new);
     ClientQueue<T> client = token.clients.findOrAdd(item.sender().client(), ClientQueue::new);
-    client.items.add(item);
+    var entry = new Entry<>(item, client, added++);
+    client.entries.add(entry);
+    if (item.firstTryMillis().isPresent()) {
+      token.retries.add(entry);
+    }
     client.weight += item.weight();
     token.weight += item.weight();
+    weight += item.weight();
   }
 
-  /** The oldest item of the sender whose turn it is. There must be one. */
+  /** The item whose turn it is. There must be one. */
   public T takeNext() {
     TokenQueue<T> token = tokens.next();
-    ClientQueue<T> client = token.clients.next();
-    return taken(token, client, client.items.removeFirst());
+    if (token.retries.isEmpty() || token.retriesInARow >= MAX_RETRIES_IN_A_ROW) {
+      token.retriesInARow = 0;
+      return taken(token, token.clients.next().entries.removeFirst());
+    }
+    Entry<T> oldest = token.retries.getFirst();
+    token.retriesInARow += 1 + oldest.item.weight() / WEIGHT_PER_RETRY;
+    oldest.client.entries.removeLastOccurrence(oldest);
+    return taken(token, oldest);
   }
 
   /**
@@ -70,8 +130,8 @@ public final class FairQueue<T extends FairQueue.Item> {
     var due = new ArrayList<T>();
     for (TokenQueue<T> token : tokens.all().toList()) {
       for (ClientQueue<T> client : token.clients.all().toList()) {
-        while (!client.items.isEmpty() && isDue.test(client.items.getFirst())) {
-          due.add(taken(token, client, client.items.removeFirst()));
+        while (!client.entries.isEmpty() && isDue.test(client.entries.getFirst().item)) {
+          due.add(taken(token, client.entries.removeFirst()));
         }
       }
     }
@@ -83,11 +143,11 @@ public final class FairQueue<T extends FairQueue.Item> {
     var due = new ArrayList<T>();
     for (TokenQueue<T> token : tokens.all().toList()) {
       for (ClientQueue<T> client : token.clients.all().toList()) {
-        for (Iterator<T> items = client.items.iterator(); items.hasNext(); ) {
-          T item = items.next();
-          if (isDue.test(item)) {
-            items.remove();
-            due.add(taken(token, client, item));
+        for (Iterator<Entry<T>> entries = client.entries.iterator(); entries.hasNext(); ) {
+          Entry<T> entry = entries.next();
+          if (isDue.test(entry.item)) {
+            entries.remove();
+            due.add(taken(token, entry));
           }
         }
       }
@@ -101,13 +161,19 @@ public final class FairQueue<T extends FairQueue.Item> {
         .all()
         .filter(client -> client.weight > aboveWeight)
         .max(Comparator.comparingLong(client -> client.weight))
-        .map(client -> taken(token, client, client.items.removeLast()));
+        .map(client -> taken(token, client.entries.removeLast()));
   }
 
-  private T taken(TokenQueue<T> token, ClientQueue<T> client, T item) {
-    client.weight -= item.weight();
+  /** The entry has left its client's line. */
+  private T taken(TokenQueue<T> token, Entry<T> entry) {
+    T item = entry.item;
+    if (item.firstTryMillis().isPresent()) {
+      token.retries.remove(entry);
+    }
+    entry.client.weight -= item.weight();
     token.weight -= item.weight();
-    if (client.items.isEmpty()) {
+    weight -= item.weight();
+    if (entry.client.entries.isEmpty()) {
       token.clients.remove(item.sender().client());
     }
     if (token.clients.isEmpty()) {

@@ -1,0 +1,46 @@
+package io.ringstream.gateway.request;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.ringstream.api.Code;
+import io.ringstream.service.ClusterApi;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
+
+/**
+ * One try of a batch, which inherits the waiting time of the tries before it. The batch is
+ * recognized by its request's head, because most refused bodies are thrown away unread.
+ */
+public final class BatchAttempt {
+  private final ClusterApi.RefusedBatches table;
+  private final long batch;
+  private final long waitedMillis;
+
+  public BatchAttempt(ClusterApi.RefusedBatches table, String token, HttpServerRequest request) {
+    this.table = table;
+    this.batch = Hashing.komihash5_0().hashCharsToLong(token + "\n" + identity(request));
+    this.waitedMillis = table.waitedMillis(batch);
+  }
+
+  /** The time from the batch's first try until this one, or 0 if this is the first. */
+  public long waitedMillis() {
+    return waitedMillis;
+  }
+
+  public void refused(Code code, long tookMillis) {
+    if (code == Code.BACKPRESSURE || code == Code.UNAVAILABLE) {
+      table.refused(batch, waitedMillis + tookMillis);
+    }
+  }
+
+  public void saved() {
+    table.saved(batch);
+  }
+
+  /** Two batches without a producer may be taken for one. That changes only their order. */
+  private static String identity(HttpServerRequest request) {
+    String producer = request.getHeader(AdmittedRequest.PRODUCER);
+    return producer == null
+        ? request.remoteAddress().hostAddress() + "\n" + request.getHeader(HttpHeaders.CONTENT_LENGTH)
+        : producer + "\n" + request.getHeader(AdmittedRequest.SEQUENCE);
+  }
+}
