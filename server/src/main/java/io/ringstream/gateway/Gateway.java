@@ -42,6 +42,7 @@ public final class Gateway implements AutoCloseable {
   private final Authenticator authenticator;
   private final ChangeGate changes;
   private final AdmissionControl admission;
+  private final ClusterApi.RefusedBatches refusedBatches;
   private final IngestEndpoint ingest;
   private final MonitoringEndpoints watching;
   private final Routes routes;
@@ -56,6 +57,7 @@ public final class Gateway implements AutoCloseable {
       ClusterApi cluster, GatewayLimits limits, @Nullable TlsContexts tls, Counters counters) {
     this.limits = limits;
     this.admission = new AdmissionControl(limits);
+    this.refusedBatches = cluster.refusedBatches();
     this.ingest = new IngestEndpoint(cluster);
     this.watching = new MonitoringEndpoints(cluster, counters);
     this.authenticator = new Authenticator(cluster.tokens(), watching::forbiddenByRole);
@@ -179,7 +181,7 @@ public final class Gateway implements AutoCloseable {
           && !watching.probe(request, exchange)
           && !console.serve(request, exchange, connection)) {
 
-        exchange.begin(routes, admission);
+        exchange.begin(routes, admission, refusedBatches);
       }
     }
   }

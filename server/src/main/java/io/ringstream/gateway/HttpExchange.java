@@ -13,11 +13,13 @@ import io.ringstream.gateway.admission.GatewayLimits;
 import io.ringstream.gateway.admission.MinimumUploadRate;
 import io.ringstream.gateway.request.AdmittedRequest;
 import io.ringstream.gateway.request.Authenticator;
+import io.ringstream.gateway.request.BatchAttempt;
 import io.ringstream.gateway.request.Caller;
 import io.ringstream.gateway.request.HttpReply;
 import io.ringstream.gateway.request.RequestDeadline;
 import io.ringstream.gateway.request.Route;
 import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.service.ClusterApi.RefusedBatches;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
@@ -58,6 +60,7 @@ final class HttpExchange {
   private final long beganNanos = System.nanoTime();
   private final long idleMillis;
   private boolean isBatch;
+  private @Nullable BatchAttempt attempt;
   private String tokenName = BatchOutcomes.UNKNOWN_TOKEN;
   private long receivedBytes;
 
@@ -86,7 +89,7 @@ final class HttpExchange {
     this.waitedMillis = connection.takeHandshakeMillis();
   }
 
-  void begin(Routes routes, AdmissionControl admission) {
+  void begin(Routes routes, AdmissionControl admission, RefusedBatches refused) {
     if (request.decoderResult().isFailure()) {
       refuseMalformed(request.decoderResult().cause());
       return;
@@ -98,9 +101,9 @@ final class HttpExchange {
       CompletableFuture<Caller> token =
           authenticator.admit(route, request.headers().getAll(HttpHeaders.AUTHORIZATION));
       if (token.isDone()) {
-        enter(route, token, admission);
+        enter(route, token, admission, refused);
       } else {
-        awaitAuthentication(token, () -> enter(route, token, admission));
+        awaitAuthentication(token, () -> enter(route, token, admission, refused));
       }
     } catch (Authenticator.Crowded crowded) {
       turnAwaySlowly(crowded, System.nanoTime());
@@ -176,14 +179,19 @@ final class HttpExchange {
         connection.loop());
   }
 
-  private void enter(Route route, CompletableFuture<Caller> token, AdmissionControl admission) {
+  private void enter(
+      Route route,
+      CompletableFuture<Caller> token,
+      AdmissionControl admission,
+      RefusedBatches refused) {
     try {
       Caller caller = token.join();
       tokenName = caller.name();
       if (caller.secretSha256() != null) {
         connection.tokenShown(caller.name());
       }
-      arriving = new AdmittedRequest(request, route, caller, admission);
+      attempt = isBatch ? new BatchAttempt(refused, tokenName, request) : null;
+      arriving = new AdmittedRequest(request, route, caller, admission, attempt);
       if (caller.secretSha256() != null) {
         connection.headCharged();
       }
@@ -345,6 +353,9 @@ final class HttpExchange {
               : HttpReply.json(call.route().status(), value, reserve);
       reserve.accept(reply.body().length);
       call.claim().shrinkTo(reply.body().length);
+      if (attempt != null) {
+        attempt.saved();
+      }
       watching.served(
           tokenName, call.route(), value, Duration.ofNanos(System.nanoTime() - beganNanos));
       return reply;
@@ -359,6 +370,9 @@ final class HttpExchange {
       watching.refused(refusal.code());
       if (isBatch) {
         watching.refusedBatch(tokenName, refusal.code());
+      }
+      if (attempt != null) {
+        attempt.refused(refusal.code());
       }
     }
     return HttpReply.problem(refusal);

@@ -6,7 +6,6 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.model.Batch;
-import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.platform.loop.LeaderClient;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.service.ClusterApi;
@@ -76,7 +75,7 @@ public final class BatchRouter implements ClusterApi.Links {
                 send(
                     node,
                     shard,
-                    batch.sender(),
+                    batch,
                     BatchFragment.split(batch, random.nextLong()),
                     deadlineMillis),
             origin != null,
@@ -109,7 +108,7 @@ public final class BatchRouter implements ClusterApi.Links {
   }
 
   private CompletableFuture<Saved> send(
-      int node, int shard, ClientKey sender, List<BatchFragment> fragments, long deadlineMillis) {
+      int node, int shard, Batch batch, List<BatchFragment> fragments, long deadlineMillis) {
     CompletableFuture<Saved> reply =
         wayTo(shard)
             .coalescer()
@@ -117,10 +116,11 @@ public final class BatchRouter implements ClusterApi.Links {
                 node,
                 new Save(
                     shard,
-                    sender,
+                    batch.sender(),
                     fragments.getFirst(),
                     leftMillis(deadlineMillis),
-                    fragments.stream().mapToLong(BatchFragment::links).sum()));
+                    fragments.stream().mapToLong(BatchFragment::links).sum(),
+                    batch.waitedMillis()));
     if (fragments.size() == 1) {
       return reply;
     }
@@ -130,7 +130,7 @@ public final class BatchRouter implements ClusterApi.Links {
         saved ->
             saved.watermark() > 0
                 ? completedFuture(saved)
-                : send(node, shard, sender, fragments.subList(1, fragments.size()), deadlineMillis),
+                : send(node, shard, batch, fragments.subList(1, fragments.size()), deadlineMillis),
         endpoint.loop());
   }
 }

@@ -1,9 +1,5 @@
 package io.ringstream.ingest;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
-import java.util.stream.LongStream;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Ticker;
@@ -13,9 +9,11 @@ import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.service.ClusterApi;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /**
  * Remembers when each refused batch was first tried. A client may send its retry to any node, so
@@ -33,7 +31,6 @@ public final class RefusedBatchTable implements ClusterApi.RefusedBatches {
 
   private static final int MAX_BATCHES_PER_MESSAGE = 8_192;
   private static final long CALL_MILLIS = 2_000;
-  
 
   private final LoopRpc endpoint;
   private final Supplier<Collection<Integer>> nodes;
@@ -100,10 +97,10 @@ public final class RefusedBatchTable implements ClusterApi.RefusedBatches {
   }
 
   private synchronized ShareRefusals takeUnshared() {
-long[] batches = unshared.stream().mapToLong(Long::longValue).toArray();
-unshared.clear();
-return new ShareRefusals(batches, LongStream.of(batches).map(this::waitedMillis).toArray());
-}
+    long[] batches = unshared.stream().mapToLong(Long::longValue).toArray();
+    unshared.clear();
+    return new ShareRefusals(batches, LongStream.of(batches).map(this::waitedMillis).toArray());
+  }
 
   private void share() {
     ShareRefusals news = takeUnshared();

@@ -9,12 +9,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param origin absent if the sender gave no producer and sequence
  * @param deferrable whether it may wait a moment, to be saved together with others
+ * @param waitedMillis since its first try, if it has been refused before, or else 0
  */
 public record Batch(
-    @Nullable Origin origin, ClientKey sender, List<PackedChunk> chunks, boolean deferrable) {
+    @Nullable Origin origin,
+    ClientKey sender,
+    List<PackedChunk> chunks,
+    boolean deferrable,
+    long waitedMillis) {
   /** A batch that is saved as soon as possible. */
   public Batch(@Nullable Origin origin, ClientKey sender, List<PackedChunk> chunks) {
-    this(origin, sender, chunks, false);
+    this(origin, sender, chunks, false, 0);
   }
 
   /**

@@ -26,6 +26,7 @@ import io.ringstream.controller.protocol.WatchMessages.Watches;
 import io.ringstream.directory.DirectoryServer;
 import io.ringstream.home.HomeServer;
 import io.ringstream.ingest.BatchRouter;
+import io.ringstream.ingest.RefusedBatchTable;
 import io.ringstream.job.JobService;
 import io.ringstream.job.PolicyRunner;
 import io.ringstream.job.TaggingCounter;
@@ -81,6 +82,7 @@ public final class Node implements ClusterApi {
   private final RingNode ring;
   private final BuildWorker builds;
   private final BatchRouter dispatch;
+  private final RefusedBatchTable refusedBatches;
   private final GroupQueryService groupQueries;
   private final LinkQueryService linkQueries;
   private final JobService service;
@@ -170,6 +172,7 @@ public final class Node implements ClusterApi {
             world.ledger());
     this.dispatch =
         new BatchRouter(main, metadataCache, new SplittableRandom(random.nextLong()), clock);
+    this.refusedBatches = new RefusedBatchTable(main, metadataCache::ready);
     this.groupQueries =
         new GroupQueryService(
             main,
@@ -220,6 +223,11 @@ public final class Node implements ClusterApi {
   @Override
   public Links links() {
     return asMember(dispatch);
+  }
+
+  @Override
+  public RefusedBatches refusedBatches() {
+    return refusedBatches;
   }
 
   @Override

@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 public interface ClusterApi {
   Links links();
 
+  RefusedBatches refusedBatches();
+
   Questions questions();
 
   LinkQueries linkQueries();
@@ -93,6 +95,16 @@ public interface ClusterApi {
     default CompletableFuture<Long> save(Batch batch) {
       return save(batch, USUAL_TIMEOUT_MILLIS);
     }
+  }
+
+  /** Remembers how long each refused batch has waited. A batch is known by a hash. */
+  interface RefusedBatches {
+    /** Since its first try at any node, or 0 if no refusal is known. */
+    long waitedMillis(long batch);
+
+    void refused(long batch, long waitedMillis);
+
+    void saved(long batch);
   }
 
   /** Asks about the graph. */

@@ -21,7 +21,11 @@ import io.ringstream.api.Token;
 import io.ringstream.api.Upgrade;
 import io.ringstream.controller.protocol.ControllerMessages.Jobs;
 import io.ringstream.controller.protocol.WatchMessages.Watches;
+import io.ringstream.ingest.RefusedBatchTable;
 import io.ringstream.model.Batch;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.loop.ManualEventLoop;
+import io.ringstream.platform.rpc.ManualRpc;
 import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ClusterApi.LinkQueries;
@@ -118,6 +122,11 @@ public final class FakeCluster
   @Override
   public long nowMillis() {
     return System.currentTimeMillis() + clockAheadMillis;
+  }
+
+  @Override
+  public RefusedBatches refusedBatches() {
+    return new RefusedBatchTable(new LoopRpc(new ManualRpc(), new ManualEventLoop()), List::of);
   }
 
   @Override

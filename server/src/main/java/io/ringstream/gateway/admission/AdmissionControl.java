@@ -1,14 +1,13 @@
 package io.ringstream.gateway.admission;
 
-import java.util.OptionalLong;
-import io.ringstream.platform.fair.FairQueue;
-
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.platform.fair.ClientKey;
+import io.ringstream.platform.fair.FairQueue;
 import io.ringstream.platform.fair.FairSemaphore;
 import io.ringstream.platform.fair.FairShareLimiter;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * Decides which requests the node has memory for. It does no I/O, and any thread may call it.
@@ -20,8 +19,8 @@ public final class AdmissionControl {
   /** The objects that stand for one request, whatever its body. */
   public static final int REQUEST_BYTES = 2048;
 
-/** The reserve for retries comes on top of the room. */
-private static final int ROOM_PER_RESERVE = 8;
+  /** The reserve for retries comes on top of the room. */
+  private static final int ROOM_PER_RESERVE = 8;
 
   /** What a route asks of the node. */
   public enum Cost {
@@ -43,7 +42,7 @@ private static final int ROOM_PER_RESERVE = 8;
   }
 
   private final FairShareLimiter memory;
-private final RetryReserve reserve;
+  private final RetryReserve reserve;
   private final FairSemaphore questions;
   private final FairSemaphore costlyQuestions;
   private final FairSemaphore plainPaths;
@@ -55,7 +54,7 @@ private final RetryReserve reserve;
     this.plainPaths = new FairSemaphore(limits.plainPaths());
     this.listings = new FairSemaphore(limits.listings());
     this.memory = new FairShareLimiter(limits.roomBytes());
-this.reserve = new RetryReserve(limits.roomBytes() / ROOM_PER_RESERVE);
+    this.reserve = new RetryReserve(limits.roomBytes() / ROOM_PER_RESERVE);
   }
 
   /** Opens an empty claim, unless a body of the declared length would be refused anyway. */
@@ -66,13 +65,18 @@ this.reserve = new RetryReserve(limits.roomBytes() / ROOM_PER_RESERVE);
   /**
    * A head that takes more than {@link #REQUEST_BYTES} is charged at once, and until the reply. It
    * counts twice, for the decoder's buffer.
- *
- * @param waitedMillis since the first try of a batch that was refused before, or else 0
+   *
+   * @param waitedMillis since the first try of a batch that was refused before, or else 0
    */
-  public synchronized Claim admit(ClientKey sender, Cost cost, long headBytes, long declaredBytes, long waitedMillis) {
+  public synchronized Claim admit(
+      ClientKey sender, Cost cost, long headBytes, long declaredBytes, long waitedMillis) {
     requireAllowedLength(declaredBytes);
-    var claim = new Claim(sender, cost, headBytes > REQUEST_BYTES ? 2 * headBytes : REQUEST_BYTES, waitedMillis);
-if (declaredBytes > 0) { claim.poolFor(declaredBytes + REQUEST_BYTES); }
+    var claim =
+        new Claim(
+            sender, cost, headBytes > REQUEST_BYTES ? 2 * headBytes : REQUEST_BYTES, waitedMillis);
+    if (declaredBytes > 0) {
+      claim.poolFor(declaredBytes + REQUEST_BYTES);
+    }
     if (headBytes > REQUEST_BYTES) {
       claim.growTo(0);
     }
@@ -89,30 +93,35 @@ if (declaredBytes > 0) { claim.poolFor(declaredBytes + REQUEST_BYTES); }
     }
   }
 
-private enum Pool { SHARED, RESERVE }
+  private enum Pool {
+    SHARED,
+    RESERVE
+  }
 
   /** All that one request holds, from its first byte to its reply. */
   public final class Claim implements AutoCloseable {
     private final ClientKey sender;
     private final Cost cost;
     private final long ownBytes;
-private final OptionalLong firstTryMillis;
-private Pool pool = Pool.SHARED;
+    private final OptionalLong firstTryMillis;
+    private Pool pool = Pool.SHARED;
     private long heldBytes;
     private boolean placed;
     private boolean closed;
 
     private Claim(ClientKey sender, Cost cost, long ownBytes, long waitedMillis) {
-this.firstTryMillis = FairQueue.firstTry(System.nanoTime() / 1_000_000, waitedMillis);
+      this.firstTryMillis = FairQueue.firstTry(System.nanoTime() / 1_000_000, waitedMillis);
       this.ownBytes = ownBytes;
       this.sender = sender;
       this.cost = cost;
     }
 
     /** When the batch was first tried, if it has been refused before. */
-public OptionalLong firstTryMillis() { return firstTryMillis; }
+    public OptionalLong firstTryMillis() {
+      return firstTryMillis;
+    }
 
-/** Reserves at least this many bytes, or throws the refusal. */
+    /** Reserves at least this many bytes, or throws the refusal. */
     public void growTo(long bytes) {
       synchronized (AdmissionControl.this) {
         if (closed) {
@@ -120,7 +129,10 @@ public OptionalLong firstTryMillis() { return firstTryMillis; }
         }
         if (bytes + ownBytes > heldBytes) {
           Pool next = poolFor(bytes + ownBytes);
-if (next != pool) { hold(0); pool = next; }
+          if (next != pool) {
+            hold(0);
+            pool = next;
+          }
           hold(bytes + ownBytes);
         }
       }
@@ -160,23 +172,29 @@ if (next != pool) { hold(0); pool = next; }
     }
 
     /** Finds where that many bytes fit, or throws the refusal. */
-private Pool poolFor(long bytes) {
-    if (!memory.everAllows(bytes)) {
-      throw new Refusal(
-          Code.TOO_LARGE,
-          "This needs more memory than a node has. Send it, or ask for it, in parts.");
+    private Pool poolFor(long bytes) {
+      if (!memory.everAllows(bytes)) {
+        throw new Refusal(
+            Code.TOO_LARGE,
+            "This needs more memory than a node has. Send it, or ask for it, in parts.");
+      }
+      if (pool == Pool.RESERVE && reserve.allowsMore(sender, bytes - heldBytes)) {
+        return Pool.RESERVE;
+      }
+      if (memory.allows(sender, pool == Pool.SHARED ? bytes - heldBytes : bytes)) {
+        return Pool.SHARED;
+      }
+      if (firstTryMillis.isPresent() && reserve.admits(sender, firstTryMillis.getAsLong(), bytes)) {
+        return Pool.RESERVE;
+      }
+      throw new Refusal(Code.BACKPRESSURE, "This node has no room just now. Send it again.");
     }
-    if (pool == Pool.RESERVE && reserve.allowsMore(sender, bytes - heldBytes)) { return Pool.RESERVE; }
-    if (memory.allows(sender, pool == Pool.SHARED ? bytes - heldBytes : bytes)) { return Pool.SHARED; }
-    if (firstTryMillis.isPresent() && reserve.admits(sender, firstTryMillis.getAsLong(), bytes)) { return Pool.RESERVE; }
-    throw new Refusal(Code.BACKPRESSURE, "This node has no room just now. Send it again.");
-}
 
-private void hold(long bytes) {
-switch (pool) {
-case SHARED -> memory.add(sender, bytes - heldBytes);
-case RESERVE -> reserve.resize(sender, firstTryMillis.orElseThrow(), heldBytes, bytes);
-}
+    private void hold(long bytes) {
+      switch (pool) {
+        case SHARED -> memory.add(sender, bytes - heldBytes);
+        case RESERVE -> reserve.resize(sender, firstTryMillis.orElseThrow(), heldBytes, bytes);
+      }
       heldBytes = bytes;
     }
 

@@ -8,8 +8,10 @@ import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
 import io.ringstream.gateway.admission.AdaptiveIngestWindow;
 import io.ringstream.gateway.admission.AdmissionControl;
+import io.ringstream.gateway.admission.DeferralPolicy;
 import io.ringstream.gateway.admission.GatewayLimits;
 import io.ringstream.gateway.request.AdmittedRequest;
+import io.ringstream.gateway.request.BatchAttempt;
 import io.ringstream.gateway.request.QueryParameters;
 import io.ringstream.gateway.request.RawBody;
 import io.ringstream.gateway.request.RequestDeadline;
@@ -30,6 +32,7 @@ import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.ClusterApi;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -208,6 +211,7 @@ public final class IngestEndpoint implements AutoCloseable {
   private final class ParseTask implements FairQueue.Item {
     private final CompletableFuture<Receipt> receipt = new CompletableFuture<>();
     private final RequestDeadline deadline;
+    private final BatchAttempt attempt;
     private final ClientKey sender;
     private final @Nullable String producer;
     private final long sequence;
@@ -226,6 +230,7 @@ public final class IngestEndpoint implements AutoCloseable {
             "Content-Type", "must not be multipart: send the file as the body");
       }
       deadline = call.deadline();
+      attempt = call.attempt();
       sender = call.sender();
       producer = call.producer();
       sequence = sequence(call);
@@ -245,6 +250,11 @@ public final class IngestEndpoint implements AutoCloseable {
     @Override
     public long weight() {
       return rawBytes;
+    }
+
+    @Override
+    public OptionalLong firstTryMillis() {
+      return claim.firstTryMillis();
     }
 
     private boolean isOverdue() {
@@ -317,7 +327,7 @@ public final class IngestEndpoint implements AutoCloseable {
           cluster
               .links()
               .save(
-                  new Batch(origin, sender, body.chunks(), deferrable),
+                  new Batch(origin, sender, body.chunks(), deferrable, attempt.waitedMillis()),
                   deadline.leftMillis() - REPLY_MARGIN_MILLIS);
       ingestWindow.sent(rawBytes);
       return saved

@@ -43,6 +43,7 @@ public final class AdmittedRequest {
   private final QueryParameters query;
   private final @Nullable String producer;
   private final AdmissionControl.Claim claim;
+  private final @Nullable BatchAttempt attempt;
   private final RawBody body = new RawBody();
   private @Nullable RequestDeadline deadline;
   private boolean deferrable;
@@ -51,7 +52,12 @@ public final class AdmittedRequest {
 
   /** Judges a request by its head alone, and throws the refusal if it can go no further. */
   public AdmittedRequest(
-      HttpServerRequest request, Route route, Caller caller, AdmissionControl admission) {
+      HttpServerRequest request,
+      Route route,
+      Caller caller,
+      AdmissionControl admission,
+      @Nullable BatchAttempt attempt) {
+    this.attempt = attempt;
     this.caller = caller;
     this.request = request;
     this.route = route;
@@ -65,7 +71,8 @@ public final class AdmittedRequest {
             sender(),
             route.costOf(query),
             headBytes(request.uri(), request.headers()),
-            declaredBytes());
+            declaredBytes(),
+            attempt == null ? 0 : attempt.waitedMillis());
   }
 
   /** About what a head takes on the heap, with its query parsed. */
@@ -95,6 +102,11 @@ public final class AdmittedRequest {
   /** Whether it is a batch that may wait a moment, to be saved together with others. */
   public boolean isDeferrable() {
     return deferrable;
+  }
+
+  /** Only for a batch. */
+  public BatchAttempt attempt() {
+    return requireNonNull(attempt);
   }
 
   public Route route() {

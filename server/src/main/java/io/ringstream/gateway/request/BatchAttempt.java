@@ -13,22 +13,23 @@ import io.vertx.core.http.HttpServerRequest;
 public final class BatchAttempt {
   private final ClusterApi.RefusedBatches table;
   private final long batch;
-  private final long waitedMillis;
+  private final long waitedBeforeMillis;
+  private final long beganNanos = System.nanoTime();
 
   public BatchAttempt(ClusterApi.RefusedBatches table, String token, HttpServerRequest request) {
     this.table = table;
     this.batch = Hashing.komihash5_0().hashCharsToLong(token + "\n" + identity(request));
-    this.waitedMillis = table.waitedMillis(batch);
+    this.waitedBeforeMillis = table.waitedMillis(batch);
   }
 
-  /** The time from the batch's first try until this one, or 0 if this is the first. */
+  /** The time since the batch's first try, or 0 if this is the first. Any thread may call. */
   public long waitedMillis() {
-    return waitedMillis;
+    return waitedBeforeMillis == 0 ? 0 : totalMillis();
   }
 
-  public void refused(Code code, long tookMillis) {
+  public void refused(Code code) {
     if (code == Code.BACKPRESSURE || code == Code.UNAVAILABLE) {
-      table.refused(batch, waitedMillis + tookMillis);
+      table.refused(batch, totalMillis());
     }
   }
 
@@ -36,11 +37,17 @@ public final class BatchAttempt {
     table.saved(batch);
   }
 
+  private long totalMillis() {
+    return waitedBeforeMillis + (System.nanoTime() - beganNanos) / 1_000_000;
+  }
+
   /** Two batches without a producer may be taken for one. That changes only their order. */
   private static String identity(HttpServerRequest request) {
     String producer = request.getHeader(AdmittedRequest.PRODUCER);
     return producer == null
-        ? request.remoteAddress().hostAddress() + "\n" + request.getHeader(HttpHeaders.CONTENT_LENGTH)
+        ? request.remoteAddress().hostAddress()
+            + "\n"
+            + request.getHeader(HttpHeaders.CONTENT_LENGTH)
         : producer + "\n" + request.getHeader(AdmittedRequest.SEQUENCE);
   }
 }

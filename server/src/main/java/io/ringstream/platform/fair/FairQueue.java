@@ -71,11 +71,11 @@ public final class FairQueue<T extends FairQueue.Item> {
   }
 
   /** An item's {@link Item#firstTryMillis}. Only a first try has waited no time at all. */
-public static OptionalLong firstTry(long nowMillis, long waitedMillis) {
-return waitedMillis == 0 ? OptionalLong.empty() : OptionalLong.of(nowMillis - waitedMillis);
-}
+  public static OptionalLong firstTry(long nowMillis, long waitedMillis) {
+    return waitedMillis == 0 ? OptionalLong.empty() : OptionalLong.of(nowMillis - waitedMillis);
+  }
 
-public boolean isEmpty() {
+  public boolean isEmpty() {
     return tokens.isEmpty();
   }
 

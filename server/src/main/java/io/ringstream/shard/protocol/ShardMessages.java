@@ -24,13 +24,19 @@ public final class ShardMessages {
    * Asks the leader to save a fragment. Only the reply to a batch's last fragment has a watermark.
    *
    * @param linksLeft those of this fragment and of its batch's later ones
+   * @param waitedMillis since the batch's first try, if it has been refused before, or else 0
    */
   public record Save(
-      int shard, ClientKey sender, BatchFragment fragment, long timeoutMillis, long linksLeft)
+      int shard,
+      ClientKey sender,
+      BatchFragment fragment,
+      long timeoutMillis,
+      long linksLeft,
+      long waitedMillis)
       implements RpcRequest<Saved> {
     /** For a batch's last fragment. */
     public Save(int shard, ClientKey sender, BatchFragment fragment, long timeoutMillis) {
-      this(shard, sender, fragment, timeoutMillis, fragment.links());
+      this(shard, sender, fragment, timeoutMillis, fragment.links(), 0);
     }
 
     @Override

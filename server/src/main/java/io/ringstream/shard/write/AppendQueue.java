@@ -91,6 +91,7 @@ public final class AppendQueue {
             batch.fragments(),
             batch.bytes(),
             deadlineMillis,
+            FairQueue.firstTry(nowMillis, save.waitedMillis()),
             new CompletableFuture<>());
     queue.add(waiting);
     links += waiting.links();

@@ -5,6 +5,7 @@ import io.ringstream.platform.fair.FairQueue;
 import io.ringstream.shard.protocol.BatchFragment;
 import io.ringstream.shard.protocol.ShardMessages;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** A whole batch that waits for the log, and the reply that its sender waits for. */
@@ -13,6 +14,7 @@ record PendingBatch(
     List<BatchFragment> fragments,
     long bytes,
     long deadlineMillis,
+    OptionalLong firstTryMillis,
     CompletableFuture<ShardMessages.Saved> reply)
     implements FairQueue.Item {
   @Override
