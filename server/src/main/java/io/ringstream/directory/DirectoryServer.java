@@ -86,7 +86,7 @@ public final class DirectoryServer {
     this.ledger = ledger;
     DurableFiles.createDirectories(folders.forest());
     peers.serve(
-        LookUp.class, request -> queue(request, request.live() ? loops.feed() : loops.scan()));
+        LookUp.class, request -> queue(request, request.live() ? loops.workers() : loops.scan()));
     endpoint.answer(ReadPages.class, this::readPages);
     metadataCache.watch(endpoint.loop(), this::arrange);
     endpoint

@@ -58,7 +58,7 @@ public final class Gateway implements AutoCloseable {
     this.limits = limits;
     this.admission = new AdmissionControl(limits);
     this.refusedBatches = cluster.refusedBatches();
-    this.ingest = new IngestEndpoint(cluster);
+    this.ingest = new IngestEndpoint(cluster, limits.parsers());
     this.watching = new MonitoringEndpoints(cluster, counters);
     this.authenticator = new Authenticator(cluster.tokens(), watching::forbiddenByRole);
     this.changes = new ChangeGate(cluster, System::nanoTime);
@@ -82,7 +82,7 @@ public final class Gateway implements AutoCloseable {
         config.listen(),
         config.self().httpPort(),
         tls,
-        GatewayLimits.of(config.budget(), tls != null),
+        GatewayLimits.of(config.budget(), tls != null).withParsers(config.cores().count()),
         cluster,
         counters);
   }

@@ -66,7 +66,7 @@ public final class HomeServer {
       EventLoops loops,
       MetadataCache metadataCache,
       DirectoryServer directory) {
-    this.endpoint = new LoopRpc(peers, loops.feed());
+    this.endpoint = new LoopRpc(peers, loops.home());
     this.directoryLoop = loops.directory();
     this.incarnation = incarnation;
     this.metadataCache = metadataCache;

@@ -61,7 +61,7 @@ public final class Main {
   private static void start(NodeConfig config) {
     requireZstd();
     TlsContexts tls = TlsContexts.of(config);
-    EventLoops loops = ThreadEventLoop.forNode();
+    EventLoops loops = ThreadEventLoop.forNode(config.cores().count());
     var watchdog = new ThreadEventLoop("watchdog");
     EventLoopWatchdog.watch(loops.main(), watchdog);
     loops.besidesMain().forEach(loop -> EventLoopWatchdog.watchForSpinning(loop, watchdog));

@@ -127,6 +127,7 @@ public final class LocalShardReplicas {
     this.reads =
         new ShardReadService(
             new LoopRpc(peers, loops.feed()),
+            loops.workers(),
             new LoopRpc(peers, loops.scan()),
             metadataCache,
             this::machine,

@@ -1,5 +1,7 @@
 package io.ringstream.cli.local;
 
+import io.ringstream.platform.config.NodeConfig;
+
 import io.ringstream.platform.config.ConfigFile;
 import java.io.IOException;
 import java.net.URI;
@@ -27,7 +29,9 @@ final class NodeJvm {
     // With an arena for each thread, the C library holds memory that the budget cannot count.
     var command = new ArrayList<>(List.of("env", "MALLOC_ARENA_MAX=2"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(ConfigFile.read(configFiles.getFirst()).budget().jvmOptions());
+    NodeConfig config = ConfigFile.read(configFiles.getFirst());
+command.addAll(config.budget().jvmOptions());
+command.addAll(config.cores().jvmOptions());
     if (System.getProperty("os.name").equals("Linux")) {
       command.add("-XX:+UseTransparentHugePages"); // No other system's JVM knows the option.
     }

@@ -21,7 +21,8 @@ public record GatewayLimits(
     int costlyQuestions,
     long tickMillis,
     long replyMillis,
-    long backpressureDelayMillis) {
+    long backpressureDelayMillis,
+    int parsers) {
 
   public static final int MAX_BODY_BYTES = 16 << 20;
   public static final long USUAL_REPLY_MILLIS = 4_500;
@@ -43,14 +44,26 @@ public record GatewayLimits(
       int costlyQuestions,
       long tickMillis,
       long replyMillis) {
-    this(roomBytes, connections, questions, costlyQuestions, tickMillis, replyMillis, 0);
+    this(roomBytes, connections, questions, costlyQuestions, tickMillis, replyMillis, 0, 1);
   }
 
   public static GatewayLimits of(MemoryBudget budget, boolean tls) {
     long room = budget.gatewayBytes();
     long each = tls ? ROOM_BYTES_PER_TLS_CONNECTION : ROOM_BYTES_PER_CONNECTION;
     long connections = Math.min(room / each, spareDescriptors());
-    return new GatewayLimits(room, (int) connections, 1024, 16, 1000, USUAL_REPLY_MILLIS, 1500);
+    return new GatewayLimits(room, (int) connections, 1024, 16, 1000, USUAL_REPLY_MILLIS, 1500, 1);
+  }
+
+  public GatewayLimits withParsers(int threads) {
+    return new GatewayLimits(
+        roomBytes,
+        connections,
+        questions,
+        costlyQuestions,
+        tickMillis,
+        replyMillis,
+        backpressureDelayMillis,
+        threads);
   }
 
   public int listings() {

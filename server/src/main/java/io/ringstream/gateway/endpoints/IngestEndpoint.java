@@ -1,14 +1,12 @@
 package io.ringstream.gateway.endpoints;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Queues;
 import io.ringstream.api.Code;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
 import io.ringstream.gateway.admission.AdaptiveIngestWindow;
 import io.ringstream.gateway.admission.AdmissionControl;
-import io.ringstream.gateway.admission.DeferralPolicy;
 import io.ringstream.gateway.admission.GatewayLimits;
 import io.ringstream.gateway.request.AdmittedRequest;
 import io.ringstream.gateway.request.BatchAttempt;
@@ -25,8 +23,6 @@ import io.ringstream.ingest.format.ParsedBody;
 import io.ringstream.ingest.format.RealmNames;
 import io.ringstream.model.Batch;
 import io.ringstream.platform.fair.ClientKey;
-import io.ringstream.platform.fair.FairQueue;
-import io.ringstream.platform.os.ThreadPriorities;
 import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.ClusterApi;
@@ -36,18 +32,13 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves {@code POST /v1/links}: queues each body for the parser's thread, and saves its batch.
- * Senders take turns in the queue. {@link io.ringstream.gateway.admission.AdmissionControl} bounds
- * its bytes, and each request's {@link io.ringstream.gateway.request.RequestDeadline} bounds its
- * wait.
+ * Serves {@code POST /v1/links}: queues each body for a parser, and saves its batch. Senders take
+ * turns in the queue. {@link io.ringstream.gateway.admission.AdmissionControl} bounds its bytes,
+ * and each request's {@link io.ringstream.gateway.request.RequestDeadline} bounds its wait.
  */
 public final class IngestEndpoint implements AutoCloseable {
   public static final List<String> PARAMETERS =
@@ -59,118 +50,29 @@ public final class IngestEndpoint implements AutoCloseable {
   /** The cluster's result must reach the event loop before the request times out there. */
   private static final long REPLY_MARGIN_MILLIS = 500;
 
-  /**
-   * Such a body is parsed even while the window is closed. It costs little and may be a quiet
-   * producer's, so the shard decides whose turn it is.
-   */
-  private static final int NEVER_HELD_BYTES = 32 << 10;
-
-  private static final long REVIEW_EVERY_MILLIS = 50;
-
-  /** Waking the parser costs more than a small body does, so those that may wait share a call. */
-  private static final long DEFERRED_CALL_MILLIS = 25;
-
-  /**
-   * After such a parse, all that other tokens have waiting goes first, and not just one body each.
-   */
-  private static final long LONG_PARSE_MILLIS = 400;
+  private static final ThreadLocal<BodyParser> READER = ThreadLocal.withInitial(BodyParser::new);
 
   private final ClusterApi cluster;
-  private final FairQueue<ParseTask> queue = new FairQueue<>();
   private final AdaptiveIngestWindow ingestWindow = new AdaptiveIngestWindow();
-  private final BodyParser reader = new BodyParser();
+  private final ParserPool parsers;
 
-  /** It holds at most one call to work, one deferred call, and one review. */
-  private final ScheduledExecutorService parser =
-      Executors.newSingleThreadScheduledExecutor(
-          ThreadPriorities.low(Thread.ofPlatform().name("parser").daemon()));
+  /** The last bodies that took too long, by token and size. */
+  private final Queue<String> tooSlow = Queues.synchronizedQueue(EvictingQueue.create(256));
 
-  private final AtomicBoolean called = new AtomicBoolean();
-  private final AtomicBoolean calledForLater = new AtomicBoolean();
-
-  /** The last bodies that took too long, by token and size. Only the parser touches it. */
-  private final Queue<String> tooSlow = EvictingQueue.create(256);
-
-  private boolean reviewing;
-  private long expiredNanos = System.nanoTime();
-
-  public IngestEndpoint(ClusterApi cluster) {
+  public IngestEndpoint(ClusterApi cluster, int parserThreads) {
     this.cluster = cluster;
+    this.parsers = new ParserPool(parserThreads, ingestWindow);
   }
 
   public CompletableFuture<Receipt> save(AdmittedRequest call) {
     ParseTask job = new ParseTask(call);
-    synchronized (queue) {
-      queue.add(job);
-    }
-    AtomicBoolean pending = job.deferrable ? calledForLater : called;
-    if (!pending.getAndSet(true)) {
-      parser.schedule(
-          () -> answerCall(pending), job.deferrable ? DEFERRED_CALL_MILLIS : 0, MILLISECONDS);
-    }
+    parsers.add(job, job.deferrable);
     return job.receipt;
   }
 
   @Override
   public void close() {
-    parser.shutdownNow();
-  }
-
-  private void answerCall(AtomicBoolean pending) {
-    pending.set(false);
-    work();
-  }
-
-  private void work() {
-    while (ingestWindow.isOpen() && hasWaiting()) {
-      ParseTask task = takeNext();
-      task.start();
-      if (task.cpuMillis >= LONG_PARSE_MILLIS) {
-        takeWhile(other -> !other.sender.token().equals(task.sender.token()))
-            .forEach(ParseTask::start);
-      }
-      if (System.nanoTime() - expiredNanos >= MILLISECONDS.toNanos(REVIEW_EVERY_MILLIS)) {
-        expire();
-      }
-    }
-    if (hasWaiting() && !reviewing) {
-      reviewing = true;
-      parser.schedule(this::review, REVIEW_EVERY_MILLIS, MILLISECONDS);
-    }
-  }
-
-  private boolean hasWaiting() {
-    synchronized (queue) {
-      return !queue.isEmpty();
-    }
-  }
-
-  private ParseTask takeNext() {
-    synchronized (queue) {
-      return queue.takeNext();
-    }
-  }
-
-  private List<ParseTask> takeWhile(Predicate<ParseTask> isDue) {
-    synchronized (queue) {
-      return queue.takeWhile(isDue);
-    }
-  }
-
-  private void review() {
-    reviewing = false;
-    expire();
-    takeWhile(job -> job.rawBytes <= NEVER_HELD_BYTES).forEach(ParseTask::start);
-    work();
-  }
-
-  /**
-   * Refuses all overdue bodies. If each waited for its turn, a flood's line would grow without
-   * limit for as long as other senders kept the parser busy.
-   */
-  private void expire() {
-    expiredNanos = System.nanoTime();
-    takeWhile(ParseTask::isOverdue).forEach(ParseTask::turnAway);
+    parsers.close();
   }
 
   private ParseOptions reading(AdmittedRequest call) {
@@ -208,7 +110,7 @@ public final class IngestEndpoint implements AutoCloseable {
   }
 
   /** All that the parser's thread needs of a request, taken from it on the event loop. */
-  private final class ParseTask implements FairQueue.Item {
+  private final class ParseTask implements ParserPool.Task {
     private final CompletableFuture<Receipt> receipt = new CompletableFuture<>();
     private final RequestDeadline deadline;
     private final BatchAttempt attempt;
@@ -257,18 +159,21 @@ public final class IngestEndpoint implements AutoCloseable {
       return claim.firstTryMillis();
     }
 
-    private boolean isOverdue() {
+    @Override
+    public boolean isOverdue() {
       return deadline.isTooLateToParse();
     }
 
-    private void turnAway() {
+    @Override
+    public void turnAway() {
       receipt.completeExceptionally(
           new Refusal(
               Code.BACKPRESSURE,
               "Links arrive faster than this node can read them. Send them again."));
     }
 
-    private void start() {
+    @Override
+    public long start() {
       if (isOverdue()) {
         turnAway();
       } else {
@@ -277,6 +182,7 @@ public final class IngestEndpoint implements AutoCloseable {
                 .thenCompose(this::nameAndSave),
             receipt);
       }
+      return cpuMillis;
     }
 
     private boolean wasTooSlowBefore() {
@@ -291,7 +197,7 @@ public final class IngestEndpoint implements AutoCloseable {
           new ParseTimer(
               deadline::leftMillis, GatewayLimits.USUAL_REPLY_MILLIS, this::wasTooSlowBefore);
       try (raw) {
-        return reader.read(raw, encoding, reading, this::countPacked, timer::requireTimeLeft);
+        return READER.get().read(raw, encoding, reading, this::countPacked, timer::requireTimeLeft);
       } finally {
         cpuMillis = timer.cpuMillis();
         claim.shrinkTo(packedBytes);
@@ -314,7 +220,7 @@ public final class IngestEndpoint implements AutoCloseable {
               body.newRealms(),
               table ->
                   CompletableFuture.supplyAsync(
-                          () -> RealmNames.rename(body, table, this::countPacked), parser)
+                          () -> RealmNames.rename(body, table, this::countPacked), parsers)
                       .thenCompose(this::save));
     }
 

@@ -81,6 +81,10 @@ public final class ConfigFile {
   public NodeConfig config() {
     List<NodeAddress> members = required(ConfigKey.MEMBERS, ConfigFile::members);
     NodeAddress self = required(ConfigKey.ID, id -> find(id, members));
+    MemoryBudget budget =
+        MemoryBudget.of(
+            required(ConfigKey.MEMORY, UnitParser::bytes),
+            optional(ConfigKey.FOREST_MEMORY, UnitParser::bytes, Long.MAX_VALUE));
     return new NodeConfig(
         file,
         required(ConfigKey.CLUSTER, name -> name),
@@ -88,9 +92,9 @@ public final class ConfigFile {
         members,
         optional(ConfigKey.LISTEN, address -> address, self.host()),
         required(ConfigKey.DATA, this::localPath),
-        MemoryBudget.of(
-            required(ConfigKey.MEMORY, UnitParser::bytes),
-            optional(ConfigKey.FOREST_MEMORY, UnitParser::bytes, Long.MAX_VALUE)),
+        budget,
+        CoreBudget.of(
+            optional(ConfigKey.CORES, ConfigFile::cores, CoreBudget.detect(self, members)), budget),
         required(ConfigKey.REPLACE_AFTER, UnitParser::duration),
         required(ConfigKey.SCRUB_EVERY, ConfigFile::period),
         optional(ConfigKey.DISK_LIMIT, UnitParser::bytes, Long.MAX_VALUE),
@@ -170,6 +174,13 @@ public final class ConfigFile {
       throw new StartupException(
           "The setting %s cannot be \"%s\": %s.".formatted(setting.key(), text, bad.getMessage()));
     }
+  }
+
+  private static int cores(String text) {
+    if (!text.matches("[1-9]\\d{0,3}")) {
+      throw new IllegalArgumentException("write a whole number from 1 to 9999");
+    }
+    return Integer.parseInt(text);
   }
 
   private static Duration period(String text) {

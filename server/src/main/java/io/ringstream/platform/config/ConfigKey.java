@@ -19,6 +19,8 @@ public enum ConfigKey {
   DATA("data", "The folder for all of this node's state, counted from this file's folder."),
   MEMORY("2g", "All that the process may hold resident: 1g or more."),
   FOREST_MEMORY("", "Lowers the forest's share of the memory, down to 4m."),
+  CORES(
+      "", "How many cores to spread the work over. By default, this node's share of the machine."),
   REPLACE_AFTER("2m", "How long a member may stay away before its replicas are made elsewhere."),
   SCRUB_EVERY("6h", "How often all files are read, to find damage before they are needed."),
   DISK_LIMIT("", "The most that the data folder may take. By default, all of its disk."),

@@ -106,8 +106,6 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
         "-XX:FreqInlineSize=120",
         "-XX:InlineSmallCode=1000",
         "-XX:MaxInlineLevel=9",
-        "-XX:+UseSerialGC",
-        "-XX:ActiveProcessorCount=2",
         "-XX:+UseCompactObjectHeaders",
         "-XX:+ExitOnOutOfMemoryError",
         "-XX:-UsePerfData",

@@ -26,6 +26,7 @@ public record NodeConfig(
     String listen,
     Path data,
     MemoryBudget budget,
+    CoreBudget cores,
     Duration replaceAfter,
     Duration scrubEvery,
     long diskLimitBytes,

@@ -2,9 +2,10 @@ package io.ringstream.platform.loop;
 
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
- * A node's loops. They share one core; there are several so that slow work cannot hold up quick.
+ * A node's loops. Even on one core there are several, so that slow work cannot hold up quick.
  *
  * @param main decisions and bookkeeping, none of it long
  * @param ring this node's stages, and the head if it has it
@@ -16,6 +17,9 @@ import java.util.function.Function;
  * @param index building the index of the links
  * @param compiler checking the predicates that clients send
  * @param build the tasks of a bulk build
+ * @param home this node's homes. On one core, it is the feed loop.
+ * @param workers the feed's reads and lookups, which keep no state and so may run at once. On one
+ *     core, it is the feed loop.
  */
 public record EventLoops(
     EventLoop main,
@@ -27,7 +31,9 @@ public record EventLoops(
     EventLoop query,
     EventLoop index,
     EventLoop compiler,
-    EventLoop build) {
+    EventLoop build,
+    EventLoop home,
+    EventLoop workers) {
   static final String RING = "ring";
   static final String FEED = "feed";
   static final String SCAN = "scan";
@@ -36,22 +42,35 @@ public record EventLoops(
   static final String INDEX = "index";
   static final String COMPILER = "compiler";
   static final String BUILD = "build";
+  static final String HOME = "home";
+  static final String WORKER = "worker";
 
   public static EventLoops named(Function<String, EventLoop> newLoop) {
+    return named(newLoop, 1);
+  }
+
+  static EventLoops named(Function<String, EventLoop> newLoop, int cores) {
+    EventLoop feed = newLoop.apply(FEED);
     return new EventLoops(
         newLoop.apply("main"),
         newLoop.apply(RING),
-        newLoop.apply(FEED),
+        feed,
         newLoop.apply(SCAN),
         newLoop.apply(DIRECTORY),
         newLoop.apply("upkeep"),
         newLoop.apply(QUERY),
         newLoop.apply(INDEX),
         newLoop.apply(COMPILER),
-        newLoop.apply(BUILD));
+        newLoop.apply(BUILD),
+        cores == 1 ? feed : newLoop.apply(HOME),
+        cores == 1
+            ? feed
+            : new WorkerPool(Stream.generate(() -> newLoop.apply(WORKER)).limit(cores).toList()));
   }
 
   public List<EventLoop> besidesMain() {
-    return List.of(ring, feed, scan, directory, maintenance, query, index, compiler, build);
+    return Stream.of(ring, feed, scan, directory, maintenance, query, index, compiler, build, home)
+        .distinct()
+        .toList();
   }
 }

@@ -25,16 +25,22 @@ public final class ThreadEventLoop implements EventLoop {
    * first. Those that carry links through the ring and into the directory have a higher one,
    * because the whole cluster waits for them.
    */
-  public static EventLoops forNode() {
+  public static EventLoops forNode(int cores) {
     return EventLoops.named(
         name ->
             switch (name) {
               case EventLoops.SCAN, EventLoops.QUERY, EventLoops.COMPILER, EventLoops.BUILD ->
                   deferring(name);
               case EventLoops.INDEX -> new BackgroundEventLoop(deferring(name));
-              case EventLoops.RING, EventLoops.FEED, EventLoops.DIRECTORY -> preferred(name);
+              case EventLoops.RING,
+                  EventLoops.FEED,
+                  EventLoops.DIRECTORY,
+                  EventLoops.HOME,
+                  EventLoops.WORKER ->
+                  preferred(name);
               default -> new ThreadEventLoop(name);
-            });
+            },
+        cores);
   }
 
   private static ThreadEventLoop deferring(String name) {

@@ -34,6 +34,7 @@ final class RingFeedService {
 
   private final LabelLookupClient live;
   private final LabelLookupClient rebuild;
+  private final EventLoop workers;
   private final MetadataCache metadataCache;
   private final Function<Feed, FeedSlice> reader;
   private final ForestMemoryLimits limits;
@@ -41,6 +42,7 @@ final class RingFeedService {
 
   RingFeedService(
       LoopRpc feed,
+      EventLoop workers,
       LoopRpc scan,
       MetadataCache metadataCache,
       Function<Feed, FeedSlice> reader,
@@ -48,6 +50,7 @@ final class RingFeedService {
     this.live = new LabelLookupClient(feed, metadataCache, true);
     this.rebuild = new LabelLookupClient(scan, metadataCache, false);
     this.metadataCache = metadataCache;
+    this.workers = workers;
     this.reader = reader;
     this.limits = limits;
     metadataCache.watch(feed.loop(), _ -> closeUnusedCaches());
@@ -57,7 +60,11 @@ final class RingFeedService {
   CompletableFuture<FeedResponse> feed(Feed request) {
     LabelLookupClient directory = request.live() ? live : rebuild;
     EventLoop loop = directory.endpoint().loop();
-    return read(loop, request, new ArrayList<>(), loop.nowMillis() + MAX_READ_MILLIS)
+    return read(
+            request.live() ? workers : loop,
+            request,
+            new ArrayList<>(),
+            loop.nowMillis() + MAX_READ_MILLIS)
         .thenCompose(feedSlices -> loop.submit(() -> resolve(directory, request, feedSlices)));
   }
 

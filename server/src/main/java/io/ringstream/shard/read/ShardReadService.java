@@ -56,10 +56,12 @@ public final class ShardReadService {
   private record RulesKey(long metadataVersion, int shard, AppliedJobs jobs, int purgedThrough) {}
 
   /**
-   * Live feeds and questions have the feed loop; whatever goes through history has the scan loop.
+   * Live feeds and questions have the feed loop and its workers; whatever goes through history has
+   * the scan loop.
    */
   public ShardReadService(
       LoopRpc feed,
+      EventLoop workers,
       LoopRpc scan,
       MetadataCache metadataCache,
       IntFunction<ShardStateMachine> replicas,
@@ -71,12 +73,12 @@ public final class ShardReadService {
     feed.peers()
         .serve(
             Feed.class,
-            new RingFeedService(feed, scan, metadataCache, this::feedSlice, limits)::feed);
+            new RingFeedService(feed, workers, scan, metadataCache, this::feedSlice, limits)::feed);
     var homes = new WindowFeeder(feed, metadataCache, limits.labelCacheBytes());
     feed.peers()
         .serve(
             FeedWindow.class,
-            new WindowFeedService(feed.loop(), scan.loop(), this::feedSlice, homes)::feed);
+            new WindowFeedService(feed.loop(), workers, scan.loop(), this::feedSlice, homes)::feed);
     feed.answerReadOnly(Fetch.class, this::fetch);
     scan.answer(FetchRange.class, this::serveRange);
     scan.answerReadOnly(

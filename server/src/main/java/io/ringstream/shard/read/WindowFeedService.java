@@ -14,14 +14,18 @@ import java.util.function.Function;
  * Serves a head's request for a window: it reads one slice of a shard, and takes it to the homes.
  */
 record WindowFeedService(
-    EventLoop feed, EventLoop scan, Function<Feed, FeedSlice> reader, WindowFeeder homes) {
+    EventLoop feed,
+    EventLoop workers,
+    EventLoop scan,
+    Function<Feed, FeedSlice> reader,
+    WindowFeeder homes) {
   /** Any thread may call. */
   CompletableFuture<WindowResponse> feed(FeedWindow request) {
     Feed read = request.read();
     var round =
         new WindowFeeder.Context(
             read.ringEpoch(), request.era(), request.watermark(), read.retired());
-    return (read.live() ? feed : scan)
+    return (read.live() ? workers : scan)
         .submit(() -> completedFuture(reader.apply(read)))
         .thenCompose(
             slice ->

@@ -179,7 +179,9 @@ public final class ShardLeader {
             || (hasWatermarksToStore() && sinceEntryMillis >= STORE_WATERMARKS_WITHIN_MILLIS);
     if (!appending && hasWork) {
       appending = true;
-      loop.after(toAppend.isEmpty() ? pacer.delayMillis(loop.nowMillis()) : 0, this::append);
+      // Waiting could not make a full entry any cheaper.
+boolean isFull = !toAppend.isEmpty() || appendQueue.bytes() >= FULL_ENTRY_BYTES;
+loop.after(isFull ? 0 : pacer.delayMillis(loop.nowMillis()), this::append);
     }
     boolean needsCredit = !appendQueue.isEmpty() && !mayTakeMore();
     if (state == State.LEADING
