@@ -1,5 +1,8 @@
 package io.ringstream.cli;
 
+import java.util.List;
+import picocli.CommandLine.Mixin;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ringstream.api.Refusal;
@@ -123,7 +126,11 @@ import picocli.CommandLine.UnmatchedArgumentException;
       CompletionCommand.class
     })
 public final class Main {
-  @Option(
+  @Mixin Options options = new Options();
+
+/** The options that come before a command. */
+static final class Options {
+@Option(
       names = {"-h", "--help"},
       usageHelp = true,
       scope = ScopeType.INHERIT,
@@ -131,9 +138,15 @@ public final class Main {
   boolean help;
 
   @Option(names = "--version", versionHelp = true, description = "Show the version.")
-  boolean version;
+  boolean version; }
 
-  private Main() {}
+  /** Setting up all the other commands would delay a node's start by a second. */
+@Command(name = "ringstream", subcommands = {LocalCommand.class, NodeCommand.class})
+static final class NodeCommands {
+@Mixin Options options = new Options();
+}
+
+private Main() {}
 
   @SuppressWarnings("CatchAndPrintStackTrace")
   public static void main(String[] arguments) {
@@ -145,7 +158,7 @@ public final class Main {
               new StandardOutput(new FileOutputStream(FileDescriptor.out), System.err::println),
               true,
               UTF_8);
-      code = commands().setOut(out).execute(arguments);
+      code = commands(startsNodes(arguments) ? new NodeCommands() : new Main()).setOut(out).execute(arguments);
     } catch (Error fatal) {
       fatal.printStackTrace();
     } finally {
@@ -154,8 +167,13 @@ public final class Main {
     }
   }
 
-  public static CommandLine commands() {
-    var commands = new CommandLine(new Main());
+  private static boolean startsNodes(String[] arguments) {
+return arguments.length > 0 && List.of("node", "local").contains(arguments[0]);
+}
+
+public static CommandLine commands() { return commands(new Main()); }
+
+private static CommandLine commands(Object root) { var commands = new CommandLine(root);
     commands.getCommandSpec().version(Main.class.getPackage().getImplementationVersion());
     return commands
         .setExpandAtFiles(false) // An entity's name may start with @.

@@ -400,7 +400,11 @@ public final class LocalShardReplicas {
       main.loop()
           .when(
               controller.call(read, FLOOR_TIMEOUT_MILLIS),
-              taken.log()::learnFloor,
+              floor -> {
+taken.log().learnFloor(floor);
+// After a power cut, the replica can then replay its log while a leader is elected.
+taken.log().commitThrough(floor);
+},
               _ -> main.loop().after(FLOOR_RETRY_MILLIS, () -> fetchFloor(read, replica, taken)));
     }
   }
