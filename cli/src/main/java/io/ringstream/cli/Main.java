@@ -1,8 +1,5 @@
 package io.ringstream.cli;
 
-import java.util.List;
-import picocli.CommandLine.Mixin;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ringstream.api.Refusal;
@@ -60,12 +57,14 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
@@ -128,25 +127,28 @@ import picocli.CommandLine.UnmatchedArgumentException;
 public final class Main {
   @Mixin Options options = new Options();
 
-/** The options that come before a command. */
-static final class Options {
-@Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      scope = ScopeType.INHERIT,
-      description = "Show this help.")
-  boolean help;
+  /** The options that come before a command. */
+  static final class Options {
+    @Option(
+        names = {"-h", "--help"},
+        usageHelp = true,
+        scope = ScopeType.INHERIT,
+        description = "Show this help.")
+    boolean help;
 
-  @Option(names = "--version", versionHelp = true, description = "Show the version.")
-  boolean version; }
+    @Option(names = "--version", versionHelp = true, description = "Show the version.")
+    boolean version;
+  }
 
   /** Setting up all the other commands would delay a node's start by a second. */
-@Command(name = "ringstream", subcommands = {LocalCommand.class, NodeCommand.class})
-static final class NodeCommands {
-@Mixin Options options = new Options();
-}
+  @Command(
+      name = "ringstream",
+      subcommands = {LocalCommand.class, NodeCommand.class})
+  static final class NodeCommands {
+    @Mixin Options options = new Options();
+  }
 
-private Main() {}
+  private Main() {}
 
   @SuppressWarnings("CatchAndPrintStackTrace")
   public static void main(String[] arguments) {
@@ -158,7 +160,10 @@ private Main() {}
               new StandardOutput(new FileOutputStream(FileDescriptor.out), System.err::println),
               true,
               UTF_8);
-      code = commands(startsNodes(arguments) ? new NodeCommands() : new Main()).setOut(out).execute(arguments);
+      code =
+          commands(startsNodes(arguments) ? new NodeCommands() : new Main())
+              .setOut(out)
+              .execute(arguments);
     } catch (Error fatal) {
       fatal.printStackTrace();
     } finally {
@@ -168,12 +173,15 @@ private Main() {}
   }
 
   private static boolean startsNodes(String[] arguments) {
-return arguments.length > 0 && List.of("node", "local").contains(arguments[0]);
-}
+    return arguments.length > 0 && List.of("node", "local").contains(arguments[0]);
+  }
 
-public static CommandLine commands() { return commands(new Main()); }
+  public static CommandLine commands() {
+    return commands(new Main());
+  }
 
-private static CommandLine commands(Object root) { var commands = new CommandLine(root);
+  private static CommandLine commands(Object root) {
+    var commands = new CommandLine(root);
     commands.getCommandSpec().version(Main.class.getPackage().getImplementationVersion());
     return commands
         .setExpandAtFiles(false) // An entity's name may start with @.

@@ -401,10 +401,10 @@ public final class LocalShardReplicas {
           .when(
               controller.call(read, FLOOR_TIMEOUT_MILLIS),
               floor -> {
-taken.log().learnFloor(floor);
-// After a power cut, the replica can then replay its log while a leader is elected.
-taken.log().commitThrough(floor);
-},
+                taken.log().learnFloor(floor);
+                // After a power cut, the replica can then replay its log while a leader is elected.
+                taken.log().commitThrough(floor);
+              },
               _ -> main.loop().after(FLOOR_RETRY_MILLIS, () -> fetchFloor(read, replica, taken)));
     }
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.config.Configs;
+import io.ringstream.platform.config.CoreBudget;
 import io.ringstream.platform.config.MemoryBudget;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.config.SecurityConfig;
@@ -210,6 +211,7 @@ class DataFolderTest {
         "127.0.0.1",
         data,
         MemoryBudget.of(MemoryBudget.MIN_TOTAL_BYTES, Long.MAX_VALUE),
+        new CoreBudget(1),
         Duration.ZERO,
         Duration.ZERO,
         bytes,

@@ -5,7 +5,6 @@ import java.util.List;
 
 /** How many cores a node spreads its work over. See journal/larger-nodes.md. */
 public record CoreBudget(int count) {
-  public static final CoreBudget ONE = new CoreBudget(1);
 
   /** A node's JVM is told of two processors, so its launcher passes on the real number. */
   private static final String PROPERTY = "ringstream.cores";

@@ -24,6 +24,27 @@ class AdmissionControlTest {
       new AdmissionControl(new GatewayLimits(ROOM, 1, 3, 2, 1, 1));
 
   @Test
+  void aFullGatewayStillAdmitsTheBatchesThatHaveWaitedLongest() {
+    List<Claim> claims = new ArrayList<>(takeAll("flood"));
+    for (int i = 0; i < 6; i++) {
+      claims.add(retry(600_000L * (i + 1)));
+    }
+
+    assertThat(refusalOf(() -> retry(0))).isEqualTo(Code.BACKPRESSURE);
+    assertThat(refusalOf(() -> retry(600_000))).isEqualTo(Code.BACKPRESSURE);
+    assertThat(refusalOf(() -> claims.add(retry(3_600_000)))).isNull();
+    claims.forEach(Claim::close);
+    assertThat(admission.heldBytes()).isZero();
+  }
+
+  private Claim retry(long waitedMillis) {
+    Claim claim = admission.admit(client("flood"), BATCH, 0, MIB, waitedMillis);
+    claim.growTo(1);
+    claim.growTo(MIB);
+    return claim;
+  }
+
+  @Test
   void aLoneSenderMayUseMostOfTheRoom() {
     assertThat(takeAll("alone").size() * MIB).isGreaterThan(ROOM * 85 / 100);
   }

@@ -104,7 +104,7 @@ class IngestOverHttpTest extends GatewayFixture {
 
   @Test
   void aBatchWithoutRoomHoldsNoMemoryAndIsToldOnlyAfterADelay() throws Exception {
-    start(new GatewayLimits(1 << 20, 100, 10, 2, NEVER_MILLIS, NEVER_MILLIS, 500));
+    start(new GatewayLimits(1 << 20, 100, 10, 2, NEVER_MILLIS, NEVER_MILLIS, 500, 1));
     RawHttpClient hoarder = connect().head(POST, "Content-Length: 800001").write(new byte[800_000]);
     long hoarded = 800_000 + AdmissionControl.REQUEST_BYTES;
     await("the room is taken", () -> gateway.heldBytes() == hoarded);
@@ -118,6 +118,21 @@ class IngestOverHttpTest extends GatewayFixture {
     hoarder.close();
     await("the room is free", () -> gateway.heldBytes() == 0);
     assertThat(refused.call(POST, LARGE).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aBatchThatIsOnlySentAgainKeepsItsWaitingTime() throws Exception {
+    start();
+    cluster.gate = failedFuture(new Refusal(Code.BACKPRESSURE, "The shard has no credit."));
+    assertThat(connect().call(POST, LINK).code()).isEqualTo("backpressure");
+    cluster.gate = CompletableFuture.completedFuture(null);
+    for (String body : List.of(LARGE, LINK, LINK)) {
+      assertThat(connect().call(POST, body).status()).isEqualTo(200);
+    }
+
+    assertThat(cluster.batches)
+        .extracting(batch -> batch.waitedMillis() > 0)
+        .containsExactly(false, false, true, false);
   }
 
   /** Large bodies wait unparsed until the result is completed. */

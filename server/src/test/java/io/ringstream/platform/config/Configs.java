@@ -34,6 +34,7 @@ public final class Configs {
         "127.0.0.1",
         data,
         new MemoryBudget(MemoryBudget.MIN_TOTAL_BYTES, 421 * MemoryBudget.MIB, 64 * 1024),
+        new CoreBudget(1),
         replaceAfter,
         scrubEvery,
         Long.MAX_VALUE,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 class FairQueueTest {
@@ -11,6 +12,41 @@ class FairQueueTest {
 
   private record Waiting(ClientKey sender, long weight, long sinceMillis)
       implements FairQueue.Item {}
+
+  private record Retry(ClientKey sender, long weight, OptionalLong firstTryMillis)
+      implements FairQueue.Item {}
+
+  @Test
+  void theLongestWaitersGoFirstButAQuietClientGetsATurn() {
+    assertThat(orderOfRetries(100)).startsWith(1L, 2L, 3L, 0L, 4L, 5L, 6L);
+    assertThat(orderOfRetries(16 << 20)).startsWith(1L, 0L, 2L);
+  }
+
+  /** A quiet client's first try is 0. A flood's retries follow it, the youngest first. */
+  private static List<Long> orderOfRetries(long weight) {
+    var retries = new FairQueue<Retry>();
+    retries.add(new Retry(client("quiet"), 100, OptionalLong.empty()));
+    for (long since = 9; since > 0; since--) {
+      retries.add(new Retry(client("flood"), weight, OptionalLong.of(since)));
+    }
+    var order = new ArrayList<Long>();
+    while (!retries.isEmpty()) {
+      order.add(retries.takeNext().firstTryMillis().orElse(0));
+    }
+    assertThat(order).hasSize(10).doesNotHaveDuplicates();
+    return order;
+  }
+
+  @Test
+  void retriesTakeNoTurnFromAnotherToken() {
+    var retries = new FairQueue<Retry>();
+    retries.add(new Retry(client("flood"), 1, OptionalLong.of(1)));
+    retries.add(new Retry(client("flood"), 1, OptionalLong.of(1)));
+    var other = new Retry(new ClientKey("another", "quiet"), 1, OptionalLong.empty());
+    retries.add(other);
+    retries.takeNext();
+    assertThat(retries.takeNext()).isEqualTo(other);
+  }
 
   @Test
   void sendersTakeTurnsHoweverMuchOneHasWaiting() {

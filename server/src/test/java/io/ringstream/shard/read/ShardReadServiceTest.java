@@ -64,6 +64,7 @@ class ShardReadServiceTest {
     metadataCache = TestMetadata.metadataCache(folder, founding);
     new ShardReadService(
         new LoopRpc(peers, new ManualEventLoop()),
+        new ManualEventLoop(),
         new LoopRpc(peers, scan),
         metadataCache,
         _ -> copy,

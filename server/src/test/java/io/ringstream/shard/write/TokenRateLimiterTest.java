@@ -81,7 +81,7 @@ class TokenRateLimiterTest {
     var fragment = new BatchFragment(1, index, true, null, List.of(LINKS));
     try {
       limiter.admit(
-          new Save(0, new ClientKey(token, "client"), fragment, 0, linksLeft), METADATA, millis);
+          new Save(0, new ClientKey(token, "client"), fragment, 0, linksLeft, 0), METADATA, millis);
       return true;
     } catch (Refusal refusal) {
       assertThat(refusal.code()).isEqualTo(Code.RATE_LIMITED);
