@@ -1,5 +1,8 @@
 package io.ringstream.node;
 
+import io.ringstream.platform.os.CompilerPriority;
+import io.ringstream.platform.loop.EventLoop;
+
 import com.github.luben.zstd.util.Native;
 import com.sun.management.OperatingSystemMXBean;
 import io.ringstream.controller.client.ClusterClock;
@@ -35,7 +38,13 @@ public final class Main {
   /** What one request of a head may take of a shard's heap: about ten megabytes. */
   private static final int FEED_LABELS = 1 << 17;
 
-  private Main() {}
+  /** Once a node is ready, the ring needs about this long to load its stages and answer. */
+private static final long RING_START_MILLIS = 2_000;
+
+private static final long MAX_START_MILLIS = 15_000;
+private static final long READY_POLL_MILLIS = 200;
+
+private Main() {}
 
   public static void main(String[] args) {
     Thread.setDefaultUncaughtExceptionHandler(
@@ -59,7 +68,8 @@ public final class Main {
   }
 
   private static void start(NodeConfig config) {
-    requireZstd();
+    Runnable restoreCompiler = CompilerPriority.lower();
+requireZstd();
     TlsContexts tls = TlsContexts.of(config);
     EventLoops loops = ThreadEventLoop.forNode(config.cores().count());
     var watchdog = new ThreadEventLoop("watchdog");
@@ -88,13 +98,20 @@ public final class Main {
             peers.counters(),
             forestLimits(config),
             DedupSettings.standard(loops.main()::nowMillis));
-    Gateway gateway = Gateway.start(config, tls, new Node(config, world), peers.counters());
+    var node = new Node(config, world);
+afterStart(node, watchdog, MAX_START_MILLIS, restoreCompiler);
+Gateway gateway = Gateway.start(config, tls, node, peers.counters());
     EventLoopWatchdog.watchForSpinning(gateway.eventLoop(), watchdog);
     LoggerFactory.getLogger(Main.class)
         .info("Node {} listens on port {}", config.id(), config.self().httpPort());
   }
 
-  private static LatencyProbes.Machine machine(DataFolder folder) {
+  private static void afterStart(Node node, EventLoop loop, long leftMillis, Runnable task) {
+if (node.isReady() || leftMillis <= 0) { loop.after(RING_START_MILLIS, task); } else {
+loop.after(READY_POLL_MILLIS, () -> afterStart(node, loop, leftMillis - READY_POLL_MILLIS, task)); }
+}
+
+private static LatencyProbes.Machine machine(DataFolder folder) {
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     var syncs = new ThreadEventLoop("disk-probe");
     return new LatencyProbes.Machine(
