@@ -1,8 +1,5 @@
 package io.ringstream.node;
 
-import io.ringstream.platform.os.CompilerPriority;
-import io.ringstream.platform.loop.EventLoop;
-
 import com.github.luben.zstd.util.Native;
 import com.sun.management.OperatingSystemMXBean;
 import io.ringstream.controller.client.ClusterClock;
@@ -13,11 +10,13 @@ import io.ringstream.platform.config.ConfigFile;
 import io.ringstream.platform.config.MemoryBudget;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.config.StartupException;
+import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.EventLoopWatchdog;
 import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.loop.FatalExit;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ThreadEventLoop;
+import io.ringstream.platform.os.CompilerPriority;
 import io.ringstream.platform.raft.RatisLogFactory;
 import io.ringstream.platform.rpc.TcpRpc;
 import io.ringstream.platform.rpc.TlsContexts;
@@ -39,12 +38,12 @@ public final class Main {
   private static final int FEED_LABELS = 1 << 17;
 
   /** Once a node is ready, the ring needs about this long to load its stages and answer. */
-private static final long RING_START_MILLIS = 2_000;
+  private static final long RING_START_MILLIS = 2_000;
 
-private static final long MAX_START_MILLIS = 15_000;
-private static final long READY_POLL_MILLIS = 200;
+  private static final long MAX_START_MILLIS = 15_000;
+  private static final long READY_POLL_MILLIS = 200;
 
-private Main() {}
+  private Main() {}
 
   public static void main(String[] args) {
     Thread.setDefaultUncaughtExceptionHandler(
@@ -69,7 +68,7 @@ private Main() {}
 
   private static void start(NodeConfig config) {
     Runnable restoreCompiler = CompilerPriority.lower();
-requireZstd();
+    requireZstd();
     TlsContexts tls = TlsContexts.of(config);
     EventLoops loops = ThreadEventLoop.forNode(config.cores().count());
     var watchdog = new ThreadEventLoop("watchdog");
@@ -99,19 +98,23 @@ requireZstd();
             forestLimits(config),
             DedupSettings.standard(loops.main()::nowMillis));
     var node = new Node(config, world);
-afterStart(node, watchdog, MAX_START_MILLIS, restoreCompiler);
-Gateway gateway = Gateway.start(config, tls, node, peers.counters());
+    afterStart(node, watchdog, MAX_START_MILLIS, restoreCompiler);
+    Gateway gateway = Gateway.start(config, tls, node, peers.counters());
     EventLoopWatchdog.watchForSpinning(gateway.eventLoop(), watchdog);
     LoggerFactory.getLogger(Main.class)
         .info("Node {} listens on port {}", config.id(), config.self().httpPort());
   }
 
   private static void afterStart(Node node, EventLoop loop, long leftMillis, Runnable task) {
-if (node.isReady() || leftMillis <= 0) { loop.after(RING_START_MILLIS, task); } else {
-loop.after(READY_POLL_MILLIS, () -> afterStart(node, loop, leftMillis - READY_POLL_MILLIS, task)); }
-}
+    if (node.isReady() || leftMillis <= 0) {
+      loop.after(RING_START_MILLIS, task);
+    } else {
+      loop.after(
+          READY_POLL_MILLIS, () -> afterStart(node, loop, leftMillis - READY_POLL_MILLIS, task));
+    }
+  }
 
-private static LatencyProbes.Machine machine(DataFolder folder) {
+  private static LatencyProbes.Machine machine(DataFolder folder) {
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     var syncs = new ThreadEventLoop("disk-probe");
     return new LatencyProbes.Machine(

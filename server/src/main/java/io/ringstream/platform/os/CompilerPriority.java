@@ -22,7 +22,7 @@ public final class CompilerPriority {
       return () -> {};
     }
     int usual = LinuxSyscalls.niceness();
-    
+
     for (int thread : compilerThreads()) {
       boolean mayRaise = LinuxSyscalls.setNiceness(thread, usual - 1);
       if (mayRaise) {

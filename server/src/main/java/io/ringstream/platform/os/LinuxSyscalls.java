@@ -31,8 +31,9 @@ public final class LinuxSyscalls {
     static final MethodHandle MUNMAP =
         link("munmap", FunctionDescriptor.ofVoid(ADDRESS, JAVA_LONG));
     static final MethodHandle NICE = link("nice", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
-    static final MethodHandle SET_PRIORITY = link("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
-static final MethodHandle SET_SCHEDULER =
+    static final MethodHandle SET_PRIORITY =
+        link("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+    static final MethodHandle SET_SCHEDULER =
         link("sched_setscheduler", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, ADDRESS));
   }
 
@@ -65,9 +66,11 @@ static final MethodHandle SET_SCHEDULER =
   }
 
   /** Takes the kernel's id of a thread of this process. Returns false if the system refuses. */
-static boolean setNiceness(int thread, int niceness) { return (int) requireNonNull(call(Libc.SET_PRIORITY, 0, thread, niceness)) == 0; }
+  static boolean setNiceness(int thread, int niceness) {
+    return (int) requireNonNull(call(Libc.SET_PRIORITY, 0, thread, niceness)) == 0;
+  }
 
-public static int niceness() {
+  public static int niceness() {
     return (int) requireNonNull(call(Libc.NICE, 0));
   }
 
