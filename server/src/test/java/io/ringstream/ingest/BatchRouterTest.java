@@ -70,7 +70,8 @@ class BatchRouterTest {
             new Batch.Origin("sensor", 0, 0),
             new ClientKey("token", "client"),
             List.of(new PackedChunk(new byte[100])),
-            true);
+            true,
+            0);
     long endMillis =
         (loop.nowMillis() / PeriodicRelease.PERIOD_MILLIS + 1) * PeriodicRelease.PERIOD_MILLIS;
 

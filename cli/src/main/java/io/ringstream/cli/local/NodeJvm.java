@@ -1,8 +1,7 @@
 package io.ringstream.cli.local;
 
-import io.ringstream.platform.config.NodeConfig;
-
 import io.ringstream.platform.config.ConfigFile;
+import io.ringstream.platform.config.NodeConfig;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -30,8 +29,8 @@ final class NodeJvm {
     var command = new ArrayList<>(List.of("env", "MALLOC_ARENA_MAX=2"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     NodeConfig config = ConfigFile.read(configFiles.getFirst());
-command.addAll(config.budget().jvmOptions());
-command.addAll(config.cores().jvmOptions());
+    command.addAll(config.budget().jvmOptions());
+    command.addAll(config.cores().jvmOptions());
     if (System.getProperty("os.name").equals("Linux")) {
       command.add("-XX:+UseTransparentHugePages"); // No other system's JVM knows the option.
     }

@@ -96,7 +96,8 @@ public final class TrainCommand implements Callable<Integer> {
       ConfigFile.blank(node.configFile())
           .with(ConfigKey.CLUSTER, cluster)
           .with(ConfigKey.ID, Integer.toString(member.id()))
-          .with(ConfigKey.MEMORY, "1g").with(ConfigKey.CORES, "1")
+          .with(ConfigKey.MEMORY, "1g")
+          .with(ConfigKey.CORES, "1")
           // Stages then fill, retire and merge within seconds.
           .with(ConfigKey.FOREST_MEMORY, "32m")
           .with(ConfigKey.DISK_LIMIT, "4g")

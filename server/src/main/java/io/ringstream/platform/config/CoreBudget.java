@@ -12,7 +12,7 @@ public record CoreBudget(int count) {
   /** A parser may need 12 MiB, mostly for a zstd window, out of the JVM's slack. */
   private static final long BYTES_PER_CORE = 224 * MemoryBudget.MIB;
 
-private static final long BASE_BYTES = 256 * MemoryBudget.MIB;
+  private static final long BASE_BYTES = 256 * MemoryBudget.MIB;
 
   /** Beyond this, the node's single threads are the limit. */
   private static final int MAX_USED = 8;
@@ -21,7 +21,8 @@ private static final long BASE_BYTES = 256 * MemoryBudget.MIB;
 
   static CoreBudget of(int cores, MemoryBudget memory) {
     return new CoreBudget(
-        Math.min(cores, Math.clamp((memory.totalBytes() - BASE_BYTES) / BYTES_PER_CORE, 1, MAX_USED)));
+        Math.min(
+            cores, Math.clamp((memory.totalBytes() - BASE_BYTES) / BYTES_PER_CORE, 1, MAX_USED)));
   }
 
   /** The cores on which this process may run, but no more than its share of the machine's. */

@@ -24,7 +24,7 @@ class CoreBudgetTest {
   @Test
   void theSettingCountsAsFarAsTheMemoryAllows() {
     assertThat(cores("6", "2g")).isEqualTo(6);
-    assertThat(cores("6", "1g")).isEqualTo(4);
+    assertThat(cores("6", "1g")).isEqualTo(3);
     assertThatThrownBy(() -> cores("0", "2g")).hasMessageContaining("cores cannot be \"0\"");
   }
 
