@@ -385,15 +385,15 @@ final class HttpExchange {
    */
   private void refuseWhenDue(Throwable why) {
     long tookMillis = waitedMillis + Duration.ofNanos(System.nanoTime() - beganNanos).toMillis();
-    long dueMillis =
-        limits.backpressureDelayMillisAfter(attempt == null ? 0 : attempt.waitedMillis());
     if (isBatch
-        && tookMillis < dueMillis
+        && tookMillis < limits.backpressureDelayMillis()
         && RpcException.cause(why) instanceof Refusal refusal
         && refusal.code() == Code.BACKPRESSURE
         && !hasLongHead()) {
       abandon();
-      connection.loop().schedule(() -> refuse(why), dueMillis - tookMillis, MILLISECONDS);
+      connection
+          .loop()
+          .schedule(() -> refuse(why), limits.backpressureDelayMillis() - tookMillis, MILLISECONDS);
     } else {
       refuse(why);
     }

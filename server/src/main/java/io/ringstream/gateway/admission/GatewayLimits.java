@@ -85,11 +85,6 @@ public record GatewayLimits(
     return replyMillis * 2 / 3;
   }
 
-  /** The longer an overload lasts, the more seldom each refused body should be sent and read. */
-  public long backpressureDelayMillisAfter(long waitedMillis) {
-    return Math.clamp(waitedMillis / 3, backpressureDelayMillis, 2 * backpressureDelayMillis);
-  }
-
   /** The connections, and sockets that are on their way to becoming one or have ceased to be. */
   public int sockets() {
     return connections + SOCKETS_IN_TRANSIT;
