@@ -191,9 +191,11 @@ function nodes(status, generations) {
   const shardsOf = (node) => status.shards.filter((shard) => shard.members.includes(node.id));
   const rolesOf = (node, ring) => {
     const stages = ring.stages.filter(({ host }) => host === node.id).map(({ index }) => index);
+    const homes = ring.homes.filter((home) => home === node.id).length;
     return [
       ring.head === node.id && "head",
       stages.length > 0 && `${stages.length > 1 ? "stages" : "stage"} ${stages.join(", ")}`,
+      homes > 0 && count(homes, "home"),
     ]
       .filter(Boolean)
       .join(", ");
