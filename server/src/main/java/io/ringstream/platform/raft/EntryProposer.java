@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -50,7 +51,9 @@ final class EntryProposer {
 
   private CompletableFuture<RaftClientReply> submitNow(RaftClientRequest request) {
     try {
-      return server.submitClientRequestAsync(request);
+      // The server's own method would hand this call to yet another thread, and wait for that.
+      var member = (RaftClientAsynchronousProtocol) server.getDivision(groupId);
+      return member.submitClientRequestAsync(request);
     } catch (IOException failure) {
       return failedFuture(failure);
     }

@@ -19,6 +19,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.util.AwaitToRun;
+import org.apache.ratis.util.JvmPauseMonitor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,7 @@ final class RatisInternals {
   private static final Field ELECTION = field("RoleInfo", "leaderElection");
   private static final Field CONFIGURATIONS = field("ServerState", "configurationManager");
   private static final Field BY_INDEX = field("ConfigurationManager", "configurations");
+  private static final Field PAUSE_MONITOR = field("RaftServerProxy", "pauseMonitor");
   private static final Field EVICTOR = field(SegmentedRaftLog.class, "cacheEviction");
 
   private RatisInternals() {}
@@ -57,6 +59,18 @@ final class RatisInternals {
       ((AwaitToRun) EVICTOR.get(member.getRaftLog())).close();
     } catch (IllegalStateException neverOpened) {
       // Ratis does not close such a log.
+    } catch (IllegalAccessException impossible) {
+      throw new LinkageError(impossible.getMessage(), impossible);
+    }
+  }
+
+  /**
+   * Ends the thread that looks for pauses of the JVM, of which every log would have one. A leader
+   * that was paused steps down without it, once it has lost its majority or hears of a later term.
+   */
+  static void stopPauseMonitor(RaftServer server) {
+    try {
+      ((JvmPauseMonitor) PAUSE_MONITOR.get(server)).stop();
     } catch (IllegalAccessException impossible) {
       throw new LinkageError(impossible.getMessage(), impossible);
     }

@@ -142,6 +142,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
     division = server.getDivision(groupId);
     elections.pause();
     server.start();
+    RatisInternals.stopPauseMonitor(server);
     // Ratis would wait for the missing entries for ever.
     SnapshotInfo snapshot = machine.getLatestSnapshot();
     if (division().getRaftLog().getStartIndex()
