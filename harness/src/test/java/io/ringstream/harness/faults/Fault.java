@@ -36,4 +36,13 @@ enum Fault {
       case KILL, POWER_LOSS, WIPE, OLDER_DISK -> () -> drill.nodes.restart(node);
     };
   }
+
+  /** The same for a node that is paused. If the fault is in the network, the node runs on. */
+  Runnable beginWhilePaused(Drill drill, int node, Path olderDisk) {
+    Runnable end = begin(drill, node, olderDisk);
+    if (this == CUT_OFF) {
+      drill.nodes.resume(node);
+    }
+    return end;
+  }
 }

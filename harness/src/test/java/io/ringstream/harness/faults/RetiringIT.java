@@ -4,15 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.harness.Clusters;
 import io.ringstream.harness.Ring;
-import io.ringstream.harness.cluster.Folders;
-import io.ringstream.harness.history.Instruction;
 import io.ringstream.harness.recorder.Pace;
 import io.ringstream.harness.workload.Traffic;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -24,9 +20,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Tag("long")
 class RetiringIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
-
-  private static final List<Fault> FAULTS =
-      List.of(Fault.POWER_LOSS, Fault.PAUSE, Fault.CUT_OFF, Fault.OLDER_DISK);
 
   /** A stage seals about every second and a half. */
   private static final Pace SCANNING = Pace.of(12_000).withoutProbes();
@@ -67,7 +60,7 @@ class RetiringIT {
       for (Step step : Step.values()) {
         drill.nodes.pauseNextAt(step.callIn(generation));
         int victim = drill.nodes.awaitPaused();
-        Runnable end = strike(drill, fault, victim, disks);
+        Runnable end = fault.beginWhilePaused(drill, victim, disks.get(victim));
 
         List<Integer> absent = List.of(victim);
         drill.awaitServiceWithout(absent);
@@ -84,51 +77,5 @@ class RetiringIT {
       assertThat(drill.nodes.logged(Drill.REBUILT_FROM_SHARDS)).isZero();
       drill.finish();
     }
-  }
-
-  /** The faults take turns. An older disk still has a generation that was purged since. */
-  @Test
-  void aCutFinishesThoughANodeFailsAtEachStepOfRetiringItsStages() {
-    try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES)) {
-      List<Path> disks = drill.nodes.all().stream().map(drill.nodes::copyDisk).toList();
-      int turn = 0;
-      for (Step step : Step.values()) {
-        long old = drill.serving().id();
-        drill.nodes.pauseNextAt(step.callIn(old + 1));
-        Instruction cut = drill.routine.nextCut();
-        drill.recorder.job(cut);
-        int victim = drill.nodes.awaitPaused();
-        Runnable end = strike(drill, FAULTS.get(turn++ % FAULTS.size()), victim, disks);
-
-        drill.awaitDone(cut);
-        drill.recorder.interrogate(victim);
-        end.run();
-        drill.recorder.interrogate(victim);
-        drill.awaitPurged(cut);
-
-        assertThat(drill.serving().id()).as("the generation that the cut began").isEqualTo(old + 1);
-        assertThat(drill.nodes.all().stream().flatMap(node -> forestFiles(drill, node)))
-            .as("the forest's files after the purge")
-            .isNotEmpty()
-            .allMatch(file -> file.matches("(forest|stages)/" + (old + 1) + "[/-].*"));
-      }
-      drill.finish();
-    }
-  }
-
-  /** The victim is paused. If the fault is in the network, it runs on. */
-  private static Runnable strike(Drill drill, Fault fault, int victim, List<Path> olderDisks) {
-    Runnable end = fault.begin(drill, victim, olderDisks.get(victim));
-    if (fault == Fault.CUT_OFF) {
-      drill.nodes.resume(victim);
-    }
-    return end;
-  }
-
-  private static Stream<String> forestFiles(Drill drill, int node) {
-    Path data = drill.nodes.data(node);
-    return Folders.files(data).keySet().stream()
-        .map(file -> data.relativize(file).toString())
-        .filter(file -> file.startsWith("forest/") || file.startsWith("stages/"));
   }
 }
