@@ -23,7 +23,7 @@ final class BlockFetcher {
   private static final long RETRY_MILLIS = 100;
 
   /** Replies shrink when they take longer than this, to leave a slow network to the ring. */
-  private static final long SLOW_REPLY_MILLIS = 500;
+  private static final long SLOW_REPLY_MILLIS = 1_000;
 
   private final LoopRpc endpoint;
   private final int receiver;

@@ -74,7 +74,7 @@ public final class BuildWorker {
     endpoint.answer(ListOutputs.class, this::list);
     endpoint.serve(RunTask.class, this::run);
     endpoint.serve(HandOverBase.class, this::handOver);
-    new LoopRpc(peers, loops.scan()).answer(ReadBlocks.class, store::read);
+    endpoint.answer(ReadBlocks.class, store::read);
     metadataCache.watch(endpoint.loop(), this::arrange);
   }
 

@@ -22,12 +22,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -52,7 +52,7 @@ final class OutputStore {
   private static final String MANIFEST = "manifest";
 
   private final Path root;
-  private final Map<TaskId, Manifest> manifests = new ConcurrentHashMap<>();
+  private final Map<TaskId, Manifest> manifests = new LinkedHashMap<>();
 
   /** The generations that may have files here; null until the folder has been looked at. */
   private volatile @Nullable Set<Long> generations;
@@ -147,7 +147,7 @@ final class OutputStore {
     }
   }
 
-  /** Any thread may call. An output that turns out to be damaged is no longer listed. */
+  /** An output that turns out to be damaged is no longer listed. */
   ReadBlocks.Blocks read(ReadBlocks request) {
     BlockSource source = request.source();
     Manifest manifest = manifests.get(source.sender());
