@@ -1,7 +1,7 @@
 # Running a bulk build on the cluster
 
 - **Decision:** each task keeps its output on its own disk, and later tasks pull from there. A task's id includes a digest of all earlier results, and the controller commits only a build's start and its result. After a loss, the missing tasks run again.
-- **Still stands:** yes.
+- **Stands:** yes.
 - **Evidence:** reasoned, with fault tests. No rival was built. The times come from a machine with a load of about 120 on 32 cores, or from the simulation.
 - **Repeat it:** `BuildRecoveryTest`, `BuildStepsIT` and `bin/simulate 1 250`. The active controller logs each step with its time.
 
@@ -62,6 +62,7 @@ A shuffled byte is written once, read once and sent once. It is checksummed four
 ## Wrong guesses
 
 - The first design failed a job whose spill files did not fit. It also let them use all free room, so a build could make a disk count as full, and aging would then have deleted links for it.
+- A build first got only its generation's caches, which is 2 MB with `forest-memory = 8m`. A fault test's 314,000 entities then took 30 steps, so it now gets at least 16 MiB.
 - The replay through the ring was to be deleted. Catching up uses the same code, so only the jobs' counts in the feed would have gone, and a full disk needs those.
 
 ## Next

@@ -141,7 +141,9 @@ record StatusBuilder(
         generation.id(),
         serving,
         generation.ringEpoch(),
-        running ? Status.RingState.RUNNING : Status.RingState.RECOVERING,
+        running || generation.directory().awaitsBase()
+            ? Status.RingState.RUNNING
+            : Status.RingState.RECOVERING,
         Math.max(0, Math.max(ringProgress.stoodAt(generation), generation.base().watermark())),
         generation.isLaidOut() ? generation.head() : null,
         stages,

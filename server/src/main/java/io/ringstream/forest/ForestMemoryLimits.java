@@ -5,11 +5,22 @@ package io.ringstream.forest;
  *
  * @param stageCapacity the blocks that one stage holds
  * @param feedLabels how many labels a shard reads and resolves for one request
+ * @param buildBytes what a task of a bulk build may use
  */
 public record ForestMemoryLimits(
-    int stageCapacity, long filterCacheBytes, long labelCacheBytes, int feedLabels) {
-  /** A bulk build borrows the caches of its generation, which are empty until the base is ready. */
-  public long buildBytes() {
-    return filterCacheBytes + labelCacheBytes;
+    int stageCapacity,
+    long filterCacheBytes,
+    long labelCacheBytes,
+    int feedLabels,
+    long buildBytes) {
+  /** Limits under which a bulk build gets just the caches' memory. */
+  public ForestMemoryLimits(
+      int stageCapacity, long filterCacheBytes, long labelCacheBytes, int feedLabels) {
+    this(
+        stageCapacity,
+        filterCacheBytes,
+        labelCacheBytes,
+        feedLabels,
+        filterCacheBytes + labelCacheBytes);
   }
 }

@@ -142,6 +142,7 @@ public final class Main {
         Stage.capacityOf(DataFolder.stageBytes(config)),
         budget.filterCacheBytes(),
         budget.labelCacheBytes(),
-        FEED_LABELS);
+        FEED_LABELS,
+        budget.buildBytes());
   }
 }

@@ -23,6 +23,7 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
   private static final long MAX_STAGE_BYTES = 62 * MIB;
 
   private static final long MAX_LABEL_CACHE_BYTES = 96 * MIB;
+  private static final long MIN_BUILD_BYTES = 16 * MIB;
   private static final long JVM_BYTES = 240 * MIB;
   private static final long DIRECT_BYTES = 64 * MIB;
 
@@ -55,6 +56,14 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
   /** For each generation: the filters of this node's partitions, at two bytes an entity. */
   public long filterCacheBytes() {
     return (forestBytes - STAGES_PER_NODE * stageBytes()) / 2 - labelCacheBytes();
+  }
+
+  /**
+   * For a task of a bulk build. It borrows its generation's caches, which are empty until the base
+   * is ready. A forest that is limited to less leaves the node enough for the minimum.
+   */
+  public long buildBytes() {
+    return Math.max(MIN_BUILD_BYTES, filterCacheBytes() + labelCacheBytes());
   }
 
   /** For request bodies and the batches made of them, from their first byte to their reply. */

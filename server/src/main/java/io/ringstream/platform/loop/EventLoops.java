@@ -10,7 +10,7 @@ import java.util.stream.Stream;
  * @param main decisions and bookkeeping, none of it long
  * @param ring this node's stages, and the head if it has it
  * @param feed reading fresh links for the ring, and links for answers
- * @param scan reading history, for a ring that catches up, a build's shuffle and dry runs
+ * @param scan reading history, for a ring that catches up and for dry runs
  * @param directory fetching, merging and scrubbing the files of the forest
  * @param maintenance whatever waits for the disk
  * @param query questions about the stored links
