@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Chooses each partition's home among its replicas, and decides when homes must move. Every round
@@ -70,18 +71,14 @@ final class HomePlacer {
   HomeAssignment place(ClusterMetadata metadata, ForestGeneration generation) {
     List<HomeAssignment.Host> hosts =
         bestHomes(metadata, generation).stream()
-            .map(
-                node ->
-                    new HomeAssignment.Host(
-                        node,
-                        liveness.lastNodeReport(node).map(NodeReport::incarnation).orElse(0L)))
+            .map(node -> new HomeAssignment.Host(node, incarnation(generation, node).orElse(0L)))
             .toList();
     int stageCapacity =
         metadata.workers().stream()
             .flatMap(node -> liveness.lastNodeReport(node).stream())
             .mapToInt(NodeReport::stageCapacity)
             .min()
-            .orElseThrow();
+            .orElseGet(() -> requireNonNull(generation.ring().homes()).stageCapacity());
     better.remove(generation.id());
     return new HomeAssignment(hosts, avoided(metadata), stageCapacity);
   }
@@ -154,8 +151,22 @@ final class HomePlacer {
                     Comparator.comparing(
                             (Integer node) -> fitness(metadata, generation, partition, node))
                         .thenComparing(liveness::isSuspect)
-                        .thenComparing(node -> !liveness.isUp(node))))
+                        .thenComparing(node -> incarnation(generation, node).isEmpty())))
         .toList();
+  }
+
+  /** A new controller goes by the last ring epoch until it hears from a node. */
+  private Optional<Long> incarnation(ForestGeneration generation, int node) {
+    return liveness
+        .lastNodeReport(node)
+        .map(NodeReport::incarnation)
+        .or(
+            () ->
+                Stream.ofNullable(generation.ring().homes())
+                    .flatMap(homes -> homes.hosts().stream())
+                    .filter(host -> host.node() == node)
+                    .map(HomeAssignment.Host::incarnation)
+                    .findFirst());
   }
 
   /** A node that a new controller has yet to hear from counts as fit. */
