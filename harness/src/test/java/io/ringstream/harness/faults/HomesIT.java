@@ -1,5 +1,6 @@
 package io.ringstream.harness.faults;
 
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Answer;
@@ -54,8 +55,8 @@ class HomesIT {
 
   @Test
   void bothForestsGiveTheSameAnswersThroughAKillAndACut() {
-    LocalCluster stagedNodes = clusters.start(Saboteur.within(SPEC, "RINGSTREAM_HOMES=false"));
-    LocalCluster homeNodes = clusters.start(Saboteur.within(SPEC, "RINGSTREAM_HOMES=true"));
+    LocalCluster stagedNodes = start(false);
+    LocalCluster homeNodes = start(true);
     try (Ringstream staged = connect(stagedNodes);
         Ringstream homes = connect(homeNodes)) {
       sendPart("early", staged, homes);
@@ -81,7 +82,9 @@ class HomesIT {
     }
   }
 
-  private void sendPart(String sensor, Ringstream... clients) {
+  private static LocalCluster start(boolean hasHomes) { return clusters.start(Saboteur.preloading(SPEC, Path.of(""), "RINGSTREAM_HOMES=" + hasHomes)); }
+
+private void sendPart(String sensor, Ringstream... clients) {
     List<Link> links = Stream.generate(() -> nextLink(sensor)).limit(LINKS_PER_PART).toList();
     stored.addAll(links);
     for (Ringstream client : clients) {
