@@ -97,6 +97,5 @@ retries, the deadline and the forms of the answers stay in `GroupQueryService`, 
 
 ## What the next steps must still settle
 
-- **A generation's kind.** `ForestGeneration` still has the ring's and the directory's assignments as fields, and the ledger stores `RingCheckpoint`s. The reconcilers, the status, the
-  disk account and `check` read them. A sealed type needs its second member to be designed well, so it should come with homes. `MovedFields` lets the stored shape change.
+- **A generation's kind** became a flag of its directory, and no sealed type, because [homes](homes.md) use the same ring, directory and checkpoints.
 - **`serving()` and `building()` without a view** mean the main forest. Their callers, the freeze and the memory budget need a view when views are built.

@@ -90,7 +90,8 @@ public record RingCheckpoint(
 
   @Override
   public long blocks() {
-    return totals().blocks();
+    // With homes, a name takes no block.
+    return Math.max(totals().blocks(), totals().entities());
   }
 
   public ForestTotals totals() {

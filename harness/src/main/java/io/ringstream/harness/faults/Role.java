@@ -16,7 +16,9 @@ public enum Role {
   /** It serves retired stages. Every node does; this one has the least part in the ring. */
   DIRECTORY,
   BUILDER,
-  /** It keeps a copy of the builder's journal. */
+  /**
+   * It keeps a copy of the builder's journal, or, in a forest with homes, some of the era's names.
+   */
   KEEPER;
 
   /** In the generation that answers. */
@@ -47,7 +49,10 @@ public enum Role {
                   .map(Status.Node::id)
                   .sorted(Comparator.comparing(node -> isInRing(ring, node)));
           case BUILDER -> hosts(ring).reversed().stream();
-          case KEEPER -> stages.reversed().stream().flatMap(stage -> stage.keepers().stream());
+          case KEEPER ->
+              Stream.concat(
+                  stages.reversed().stream().flatMap(stage -> stage.keepers().stream()),
+                  ring.homes().stream().filter(node -> !isInRing(ring, node)));
         };
     return players.findFirst();
   }

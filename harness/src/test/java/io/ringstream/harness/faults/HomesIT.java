@@ -1,6 +1,5 @@
 package io.ringstream.harness.faults;
 
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Answer;
@@ -13,6 +12,7 @@ import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Endpoint;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -82,9 +82,11 @@ class HomesIT {
     }
   }
 
-  private static LocalCluster start(boolean hasHomes) { return clusters.start(Saboteur.preloading(SPEC, Path.of(""), "RINGSTREAM_HOMES=" + hasHomes)); }
+  private static LocalCluster start(boolean hasHomes) {
+    return clusters.start(Saboteur.preloading(SPEC, Path.of(""), "RINGSTREAM_HOMES=" + hasHomes));
+  }
 
-private void sendPart(String sensor, Ringstream... clients) {
+  private void sendPart(String sensor, Ringstream... clients) {
     List<Link> links = Stream.generate(() -> nextLink(sensor)).limit(LINKS_PER_PART).toList();
     stored.addAll(links);
     for (Ringstream client : clients) {

@@ -60,12 +60,13 @@ final class StagePlacer {
         .min(preference)
         .map(
             host -> {
+              if (generation.directory().hasEras()) {
+                return new StageAssignment(host, incarnation(liveness, host), List.of());
+              }
               List<Integer> followers =
                   holders.stream().filter(node -> !node.equals(host)).toList();
               var assignment = new StageAssignment(host, incarnation(liveness, host), followers);
-              return generation.directory().hasEras()
-                  ? assignment
-                  : withAllFollowers(metadata, liveness, assignment, stage);
+              return withAllFollowers(metadata, liveness, assignment, stage);
             });
   }
 

@@ -90,10 +90,17 @@ public final class DiskRoom {
     int firstUnretired = Math.max(reached.firstStage(), metadata.serving().directory().retired());
     long sealedBlocks =
         IntStream.range(firstUnretired, reached.endStage() - 1).mapToLong(reached::blocks).sum();
+    // With homes, a name takes no block.
+    long sealedNames =
+        IntStream.range(firstUnretired, reached.endStage() - 1)
+            .mapToLong(stage -> reached.stages().get(stage - reached.firstStage()).entities())
+            .sum();
     // A forest that is built again takes in a whole history, whose links share their entities. Only
     // the links that were admitted since it began have been promised two entities each.
     long firstPromised = Math.max(reached.fed(), metadata.serving().earlierLinks());
-    long bytes = sealedBlocks * ENTITY_BYTES + Math.max(0, savedLinks - firstPromised) * LINK_BYTES;
+    long bytes =
+        Math.max(sealedBlocks, sealedNames) * ENTITY_BYTES
+            + Math.max(0, savedLinks - firstPromised) * LINK_BYTES;
     accounts.values().forEach(it -> it.promisedBytes += (long) (bytes * it.forestShare));
   }
 

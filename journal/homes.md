@@ -1,0 +1,77 @@
+# Names get homes, and the ring joins only sets
+
+- **Decision:** Build a second kind of forest, in which each name has a home on some node and the builder sees only what happens to sets. Claims win in the order of their arrival, within rounds.
+- **Stands:** open. Homes are off by default until both kinds have been compared on 64 machines. The loser will be deleted.
+- **Evidence:** Tests, and CPU times from a machine that other work overloaded four times. No rate or recovery time here is fit to quote.
+- **Repeat it:** Set `RINGSTREAM_HOMES=true` for `bin/bench` or for any test on real processes. `bin/simulate 3000001 3000300` and `HomesIT` need no switch.
+
+## The problem
+
+Every new name passed one head and one builder. From a cold start, 24 nodes took a scan no faster than 8, and 64 machines took little over a million links a second.
+[The first comparison](retire-or-homes.md) named that as the reason to build homes.
+
+The rule was fixed beforehand. Homes replace the staged forest if a scan on 64 machines is at least three times as fast, and if on one machine
+no other workload, and no question on a quiet cluster, is over 15% slower.
+
+## The roofline
+
+A model that counts work gives these figures for one link of a scan on 64 nodes. They are counts, not measurements.
+
+| | Staged | Homes |
+|---|--:|--:|
+| Table operations on the busiest node | 2.4 | 0.22 |
+| Bytes through the busiest node | 93 | 6.5 |
+
+With no node much busier than the rest, the limit is the whole cluster's CPU. At 6.5 to 8.5 µs a link, 64 cores that are three quarters busy take 5.5 to 7.5 million links a second.
+Chains whose links arrive in random order are mostly joins of sets, so they still pass one builder.
+
+## Rounds instead of numbered windows
+
+The model numbered all windows, and had every home and stage take them in that order. Every window must then reach every home, even with nothing to claim:
+one link costs a message to each node, and a trickle on all shards costs the square of the nodes.
+
+Here the head feeds a *round* at a time, and starts the next only when every name of this one is bound. Within a round the first claim wins. The model had found
+that order of arrival gives wrong answers. Four rules remove the causes:
+
+| What went wrong | Rule |
+|---|---|
+| A later watermark's link wins a name that an earlier one needs | Rounds do not overlap, and a round never crosses the watermark that it aims at. |
+| Two windows each hang a name on one that the other won, and the parents form a cycle | A name hangs only on a name that is bound. Any other link is a join. |
+| A builder seals between a piece and a growth of that piece | Only the head seals, between rounds. A stage has room for one round beyond its capacity. |
+| A growth reaches the builder before anything that tells the set's size | A memtable keeps the piece's size with every name that has its label. |
+
+The second rule alone would turn each leaf of a new hub into a piece and a join, in every window but the one that won the hub. So a leaf waits for its hub's record.
+A claim says whether its name may wait, and a leaf waits only for a name that may not, so there is no deadlock. That replaces the model's *grafts*, and stages need no join without a link.
+
+## The other risks
+
+| Risk | What was built |
+|---|---|
+| Messages at rest | No window means no message. A home hears only of windows that have an uncached name of its own, and learns of an era's end from the metadata. |
+| Messages under load | The head spaces rounds by half a millisecond for each request that a node sent in the last one. That should keep messages near a tenth of a core at any size. |
+| More exchanges on ordinary traffic | A bind uses the label at hand, so it runs beside the lookups of sets. Sets are looked up only if a link changes them. A window of cached names sends nothing. |
+| A slower question | The name is looked up while the controller is read. Only a name that was not found, while a round was under way, is looked up again. It then rides in a message of its own. |
+| More reads of old names | Set records stay apart from names, and a base's names are never read a second time for their sets. |
+| A silent node stalls every round | Its homes move after 1.2 s, before the node counts as down. |
+| So does a node with little bandwidth | The head times how long each home answers after all others. One that is last by 0.4 s in successive rounds, and by 3 s in all, loses its homes for a minute, and then for four times as long. |
+| A cached name from an era that was fed again | A new ring epoch keeps only the names of eras that this node saw retired in the old one. `WindowFeederTest` has the node that missed an epoch. |
+
+## What was reused
+
+An era is one stage, so the head, the stage's runner, the exports and the directory's copying are those of the staged forest. A generation's kind is one flag of its directory.
+To delete the staged kind, remove `ShardFetcher`, `RingFeedService`, `BundleLabelResolver`, `LabelCache`, `JournalFollower`, `StageRecovery` and the journal's part of `RingReconciler`.
+To delete homes, remove the package `home`, `RoundFetcher`, `EraReconciler` and `HomePlacer`.
+
+## Wrong guesses
+
+- **An era's links were first limited in proportion to memory.** With the simulation's tiny stages, an era then had 32 links, though nearly all were redundant, and 3 seeds of 80 ran out of time.
+  Links now bound the replay, and names the memory.
+- **A new controller placed homes by the reports that it had,** which could be none (seed 3000019). It now falls back on the last epoch's hosts.
+
+## Not built, and next
+
+- **Overlapping rounds.** A round takes three or four exchanges, each as slow as the slowest node, and the nodes' other work must fill the gaps. If a profile shows idle cores,
+  let the next round read and claim as soon as this one's claims are in. Only claims need the order.
+- **A record sent with the claim,** when the parent is cached. It is safe, and saves the bind. But a large window nearly always has some other name to bind at each home.
+- **Moving a home without a replay.** Every move is a new ring epoch, also the one that evens out the load 20 s after a node has returned. Open cursors expire with it.
+- **A share of memory for memtables.** They use the room for stages, which most nodes leave empty. On one or two nodes, four full stages and four full memtables could exceed it.
