@@ -20,12 +20,21 @@ record RejoinDriver(
   private static final long RETRY_MILLIS = 100;
   private static final long CALL_MILLIS = 2_000;
 
+  /** After a power cut no group has a leader, and such calls would slow every node's start. */
+  private static final int TRIES_PER_SEARCH = 5;
+
   void proceed() {
+    proceed(0);
+  }
+
+  /** {@code tries} counts those since the newest term has been known. */
+  private void proceed(int tries) {
     if (guard.isOver() || !log.isAlive()) {
       return;
     }
     var asked = new ArrayList<CompletableFuture<?>>();
-    if (!guard.knowsTerm()) {
+    boolean knowsTerm = guard.knowsTerm();
+    if (!knowsTerm) {
       for (int member : guard.toAsk(log.standing())) {
         asked.add(
             endpoint
@@ -36,12 +45,15 @@ record RejoinDriver(
       // A leader that believes this member to be up to date sends nothing new, so this member may
       // not know the leader.
       int leader = log.leader();
-      for (int member : leader == RpcException.NOBODY ? hint : List.of(leader)) {
+      List<Integer> searched = tries % TRIES_PER_SEARCH == 0 ? hint : List.of();
+      for (int member : leader == RpcException.NOBODY ? searched : List.of(leader)) {
         asked.add(endpoint.call(member, new AppendNonce(group, guard.nonce()), CALL_MILLIS));
       }
     }
     CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new))
-        .whenComplete((_, _) -> endpoint.loop().after(RETRY_MILLIS, this::proceed));
+        .whenComplete(
+            (_, _) ->
+                endpoint.loop().after(RETRY_MILLIS, () -> proceed(knowsTerm ? tries + 1 : 0)));
   }
 
   private void heard(int member, Welcome welcome) {
