@@ -1,6 +1,8 @@
 package io.ringstream.controller.reconcile;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.DiskRoom;
 import io.ringstream.controller.state.NextControllerState;
@@ -239,7 +241,7 @@ public final class DirectoryReconciler {
         metadata.workers().stream()
             .filter(node -> liveness.isUp(node) && !target.contains(node))
             .filter(node -> room.get().fitsPartition(node, generation, partition))
-            .min(Comparator.comparingLong(node -> load(generation, node)))
+            .min(Comparator.comparingInt(loads(generation.directory())::count))
             .orElse(null);
     if (joiner == null) {
       return replicas;
@@ -254,10 +256,11 @@ public final class DirectoryReconciler {
   private DirectoryAssignment balanced(
       ClusterMetadata metadata, ForestGeneration generation, Supplier<DiskRoom> room) {
     DirectoryAssignment directory = generation.directory();
-    Comparator<Integer> byLoad = Comparator.comparingLong(node -> load(generation, node));
+    Multiset<Integer> loads = loads(directory);
+    Comparator<Integer> byLoad = Comparator.comparingInt(loads::count);
     int fullest = Collections.max(metadata.workers(), byLoad);
     int emptiest = Collections.min(metadata.workers(), byLoad);
-    if (load(generation, fullest) - load(generation, emptiest) < 2) {
+    if (loads.count(fullest) - loads.count(emptiest) < 2) {
       return directory;
     }
     // The first replica gets the lookups, so the emptiest node takes its share of first places.
@@ -292,11 +295,13 @@ public final class DirectoryReconciler {
         .toList();
   }
 
-  private static long load(ForestGeneration generation, int node) {
-    DirectoryAssignment directory = generation.directory();
-    return IntStream.range(0, directory.partitions().size())
-        .filter(partition -> directory.target(partition).contains(node))
-        .count();
+  /** Each node once for every partition that it is to hold. */
+  private static Multiset<Integer> loads(DirectoryAssignment directory) {
+    Multiset<Integer> loads = HashMultiset.create();
+    for (int partition = 0; partition < directory.partitions().size(); partition++) {
+      loads.addAll(directory.target(partition));
+    }
+    return loads;
   }
 
   private static long firstPlaces(DirectoryAssignment directory, int node) {
