@@ -7,6 +7,7 @@ import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.MissingLinksException;
 import io.ringstream.shard.store.PositionRange;
+import io.ringstream.shard.store.SegmentInfo;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -184,7 +185,8 @@ public final class Indexer {
   /** While there is a backlog, runs are merged as widely as possible, which is less work in all. */
   private boolean merge(boolean justBuilt) throws IOException {
     if (merge == null) {
-      List<IndexRun> inputs = MergePolicy.next(current(index.runs()), store.closedEnd());
+      long links = store.segments().stream().mapToLong(SegmentInfo::links).sum();
+      List<IndexRun> inputs = MergePolicy.next(current(index.runs()), store.closedEnd(), links);
       if (inputs.isEmpty() || (justBuilt && inputs.size() < MergePolicy.MAX_INPUTS)) {
         return false;
       }

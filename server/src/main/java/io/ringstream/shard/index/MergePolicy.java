@@ -19,6 +19,12 @@ final class MergePolicy {
    */
   private static final long MAX_UNSYNCED_POSITIONS = 1L << 21;
 
+  /**
+   * A cut by time rewrites the run in which its limit lies. So a run of over this many positions
+   * may cover only a third of the replica's links.
+   */
+  private static final long SOON_FILTERED_POSITIONS = 1L << 26;
+
   private MergePolicy() {}
 
   /**
@@ -27,7 +33,8 @@ final class MergePolicy {
    * @param runs in the order of their first positions
    * @param closedEnd where the replica's closed segments end
    */
-  static List<IndexRun> next(List<IndexRun> runs, long closedEnd) {
+  static List<IndexRun> next(List<IndexRun> runs, long closedEnd, long storedLinks) {
+    long maxPositions = Math.max(SOON_FILTERED_POSITIONS, storedLinks / 3);
     for (int first = 0; first < runs.size(); first++) {
       int best = first;
       long from = runs.get(first).span().from();
@@ -36,6 +43,7 @@ final class MergePolicy {
       for (int last = first; last < Math.min(runs.size(), first + MAX_INPUTS); last++) {
         IndexRun run = runs.get(last);
         if (run.span().from() != to
+            || run.span().to() - from > maxPositions
             || !mayKeep(new PositionRange(from, run.span().to()), closedEnd)) {
           break;
         }
