@@ -31,6 +31,8 @@ class CheckIT {
 
   private static final String RUN = "\\d+-\\d+\\.run";
   private static final String RETIRED_STAGE = "\\d+-\\d+\\.stage";
+  private static final String BASE_NAMES = "0-1\\.names";
+  private static final String BASE_TREE = "0-1\\.tree";
   private static final List<String> KINDS =
       List.of(
           "identity",
@@ -41,7 +43,9 @@ class CheckIT {
           ".*\\.segment",
           ".*\\.journal",
           RUN,
-          RETIRED_STAGE);
+          RETIRED_STAGE,
+          BASE_NAMES,
+          BASE_TREE);
 
   private static LocalCluster cluster;
   private static Answer.Summary summary;
@@ -54,13 +58,13 @@ class CheckIT {
     for (int batch = 0; batch < 30; batch++) {
       client.save(Handmade.lines(1_000, i -> Handmade.line("a" + i, "b" + i)));
     }
-    client.save(Handmade.lines(Ring.TINY_STAGE + 5_000, i -> Handmade.line("hub", "c" + i)));
     client.jobCut("one", "src == 'a1'");
     client.awaitCut("one", Job::purged);
+    client.save(Handmade.lines(Ring.TINY_STAGE + 5_000, i -> Handmade.line("hub", "c" + i)));
     Await.until(
-        "one retired stage, and only the builder in memory",
+        "a base, one retired stage, and only the builder in memory",
         client::status,
-        status -> status.whole() && Ring.serving(status).stages().getFirst().index() == 1);
+        status -> status.whole() && Ring.serving(status).stages().getFirst().index() == 2);
     summary = client.summary();
     whileRunning = check();
     cluster.killAll();
@@ -97,7 +101,8 @@ class CheckIT {
             ".*\\.segment",
             ".*\\.journal",
             RUN,
-            RETIRED_STAGE)) {
+            RETIRED_STAGE,
+            BASE_TREE)) {
       Path file = largest(kind);
       assertDamage(
           checkWith(file, bytes -> Arrays.copyOf(bytes, bytes.length - 3)), file + " is damaged");
@@ -153,7 +158,8 @@ class CheckIT {
             data.resolve("plan"),
             largest(".*\\.journal"),
             largest(RUN),
-            largest(RETIRED_STAGE))) {
+            largest(RETIRED_STAGE),
+            largest(BASE_TREE))) {
       Files.move(lost, away);
       Command check = check();
       Files.move(away, lost);

@@ -3,9 +3,7 @@ package io.ringstream.harness.faults;
 import io.ringstream.api.Freshness;
 import io.ringstream.harness.Clusters;
 import io.ringstream.harness.cluster.ClusterSpec;
-import java.util.List;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -20,8 +18,9 @@ class DamageIT {
   @ParameterizedTest
   @EnumSource
   void aNodeThatStartsOnDamagedFilesMendsThem(Damage damage) {
-    try (var drill = Drill.underLoad(clusters, THREE_NODES.withSetting("scrub-every=2s"))) {
-      drill.closeSegments();
+    try (var drill =
+        Drill.underLoad(
+            clusters, THREE_NODES.withSetting("scrub-every=2s"), Drill::closeSegments)) {
       for (FileKind kind : FileKind.values()) {
         int victim = drill.find(kind == FileKind.JOURNAL ? Role.BUILDER : Role.SHARD_LEADER);
         drill.await(
@@ -35,18 +34,15 @@ class DamageIT {
     }
   }
 
-  @Test
-  void damageThatNoScrubHasFoundIsNeverUsed() {
-    try (var drill = Drill.underLoad(clusters, THREE_NODES)) {
-      for (Damage damage : Damage.values()) {
-        drill.closeSegments();
-        int builder = drill.find(Role.BUILDER);
-        for (FileKind kind :
-            List.of(FileKind.SEGMENT, FileKind.JOURNAL, FileKind.RUN, FileKind.RETIRED_STAGE)) {
-          damage.strike(drill, builder, kind);
-        }
-        drill.recorder.audit(Freshness.FRESH);
+  @ParameterizedTest
+  @EnumSource
+  void damageThatNoScrubHasFoundIsNeverUsed(Damage damage) {
+    try (var drill = Drill.underLoad(clusters, THREE_NODES, Drill::closeSegments)) {
+      int builder = drill.find(Role.BUILDER);
+      for (FileKind kind : FileKind.OF_LINKS_AND_FOREST) {
+        damage.strike(drill, builder, kind);
       }
+      drill.recorder.audit(Freshness.FRESH);
       drill.finish();
     }
   }

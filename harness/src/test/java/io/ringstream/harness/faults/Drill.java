@@ -30,6 +30,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -39,8 +40,8 @@ import java.util.function.Supplier;
  */
 final class Drill implements AutoCloseable {
   /**
-   * About nine stages have retired once it is under load, and every node is a member of the
-   * controller.
+   * It has a base and about six retired stages once it is under load, and every node is a member of
+   * the controller.
    */
   static final ClusterSpec FIVE_NODES = ClusterSpec.ofNodes(5).withForestMemory("8m");
 
@@ -85,15 +86,29 @@ final class Drill implements AutoCloseable {
 
   /** Returns with the opening of a {@link Grind} saved, a tagging and a mute done, and load on. */
   static Drill underLoad(Clusters clusters, ClusterSpec spec) {
+    return underLoad(clusters, spec, _ -> {});
+  }
+
+  /**
+   * The jobs, and {@code early} before them, come after a quarter of the opening. So the forest has
+   * both a base and retired stages.
+   */
+  static Drill underLoad(Clusters clusters, ClusterSpec spec, Consumer<Drill> early) {
     var grind = new Grind();
     var drill = new Drill(clusters, spec, grind);
     try {
       drill.recorder.hireAnalysts(ANALYSTS);
       drill.setWatches(grind);
-      drill.recorder.sendUpTo((double) Grind.OPENING_BATCHES / grind.batches(), OPENING);
+      double opening = (double) Grind.OPENING_BATCHES / grind.batches();
+      drill.recorder.sendUpTo(opening / 4, OPENING);
+      drill.recorder.awaitSent(opening / 4);
+      early.accept(drill);
+      drill.carryOut(drill.routine.next());
+      Instruction mute = drill.routine.next();
+      drill.recorder.job(mute);
+      drill.recorder.sendUpTo(opening, OPENING);
       drill.recorder.sendUpTo(1, STEADY);
-      drill.carryOut(drill.routine.next());
-      drill.carryOut(drill.routine.next());
+      drill.awaitDone(mute);
       drill.awaitHealthy();
       return drill;
     } catch (RuntimeException | AssertionError e) {

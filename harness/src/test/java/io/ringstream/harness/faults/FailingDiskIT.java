@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Status;
 import io.ringstream.harness.Clusters;
+import io.ringstream.harness.Ring;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.history.History;
 import io.ringstream.harness.history.Instruction;
 import io.ringstream.harness.recorder.Pace;
 import io.ringstream.harness.workload.Rule;
+import io.ringstream.harness.workload.Traffic;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
@@ -73,8 +75,8 @@ class FailingDiskIT {
               "/current/log_inprogress",
               "/control/log/",
               ".journal",
-              ".run",
-              ".stage",
+              ".names",
+              ".tree",
               "/data/plan",
               "/links/",
               "/snapshot")) {
@@ -82,13 +84,31 @@ class FailingDiskIT {
         drill.nodes.failNextSync(victim, file);
         // A cut changes the plan, and its purge closes segments and takes snapshots.
         Instruction cut = drill.cut();
-        drill.await("the sync of " + file + " to fail", () -> victim, drill.nodes::hasFailedSync);
-        drill.nodes.awaitStop(victim);
-        drill.nodes.loseUnsyncedWrites(victim);
-        drill.bringBack(victim);
+        awaitStopAndBringBack(drill, victim, file);
         drill.awaitPurged(cut);
       }
       drill.finish();
     }
+  }
+
+  @Test
+  void aFailedSyncOfARetiringStageStopsTheNode() {
+    try (var drill = new Drill(clusters, Ring.withTinyStages(3), Traffic.SCAN.of(74, 2_000_000))) {
+      drill.recorder.hireAnalysts(8);
+      drill.recorder.sendUpTo(1, Pace.of(8_000).withoutProbes());
+      for (String file : List.of(".run", ".stage")) {
+        int victim = drill.find(Role.SHARD_LEADER);
+        drill.nodes.failNextSync(victim, file);
+        awaitStopAndBringBack(drill, victim, file);
+      }
+      drill.finish();
+    }
+  }
+
+  private static void awaitStopAndBringBack(Drill drill, int victim, String file) {
+    drill.await("the sync of " + file + " to fail", () -> victim, drill.nodes::hasFailedSync);
+    drill.nodes.awaitStop(victim);
+    drill.nodes.loseUnsyncedWrites(victim);
+    drill.bringBack(victim);
   }
 }

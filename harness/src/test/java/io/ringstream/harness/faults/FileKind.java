@@ -11,11 +11,15 @@ enum FileKind {
   JOURNAL("stages/.*\\.journal"),
   RUN("forest/.*\\.run"),
   RETIRED_STAGE("forest/.*\\.stage"),
+  BASE("forest/.*/0-1\\.(names|tree|groups)"),
   SHARD_LOG("shard-\\d+/log/.*/log_.*"),
   CONTROL_LOG("control/log/.*/log_.*"),
   SNAPSHOT("[^/]+/log/.*/snapshot\\.\\d+_\\d+"),
   VOTE("[^/]+/log/.*/raft-meta"),
   PLAN("plan");
+
+  static final List<FileKind> OF_LINKS_AND_FOREST =
+      List.of(SEGMENT, JOURNAL, RUN, RETIRED_STAGE, BASE);
 
   /** A log that has just begun holds nothing but its header. */
   private static final int SMALLEST_BYTES = 16;

@@ -22,12 +22,13 @@ class ScrubIT {
   void theScrubFindsDamageBeforeItIsNeeded() {
     ClusterSpec spec = Ring.withTinyStages(3).withSetting("scrub-every=2s");
     try (var drill = new Drill(clusters, spec, Traffic.TANGLE.of(5, 140_000))) {
+      drill.recorder.sendUpTo(0.3, Pace.of(50_000));
+      drill.recorder.awaitSent(0.3);
+      drill.closeSegments();
       drill.recorder.sendUpTo(0.9, Pace.of(50_000));
       drill.recorder.awaitSent(0.9);
-      drill.closeSegments();
       for (Damage damage : Damage.values()) {
-        for (FileKind kind :
-            List.of(FileKind.SEGMENT, FileKind.JOURNAL, FileKind.RUN, FileKind.RETIRED_STAGE)) {
+        for (FileKind kind : FileKind.OF_LINKS_AND_FOREST) {
           for (Role role : List.of(Role.BUILDER, Role.KEEPER)) {
             int victim = drill.find(role);
             damage.strike(drill, victim, kind).awaitMended();
