@@ -75,7 +75,7 @@ record LocalNode(Path dir, int id) {
     if (firstCore != null) {
       command.addAll(List.of("taskset", "--cpu-list", Integer.toString(firstCore + id)));
     }
-    command.addAll(NodeJvm.command(configFile()));
+    command.addAll(NodeJvm.command(configFile(), firstCore != null));
     return new ProcessBuilder(command)
         .directory(folder().toFile())
         .redirectInput(new File("/dev/null"))

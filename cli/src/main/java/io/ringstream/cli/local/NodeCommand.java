@@ -24,7 +24,7 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    List<String> command = NodeJvm.command(config.toAbsolutePath());
+    List<String> command = NodeJvm.command(config.toAbsolutePath(), false);
     String words = System.getProperty("ringstream.exec");
     if (words == null) {
       throw new StartupException(

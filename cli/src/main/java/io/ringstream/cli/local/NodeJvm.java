@@ -1,6 +1,7 @@
 package io.ringstream.cli.local;
 
 import io.ringstream.platform.config.ConfigFile;
+import io.ringstream.platform.config.CoreBudget;
 import io.ringstream.platform.config.NodeConfig;
 import java.io.IOException;
 import java.net.URI;
@@ -14,23 +15,24 @@ final class NodeJvm {
 
   private NodeJvm() {}
 
-  static List<String> command(Path configFile) throws IOException {
+  /** A node that is {@code pinned} gets one core, however many this process has. */
+  static List<String> command(Path configFile, boolean pinned) throws IOException {
     var options = new ArrayList<>(AotCache.of(serverJar()).jvmOptions());
     String extra = System.getenv().getOrDefault("RINGSTREAM_JAVA_OPTS", "").strip();
     if (!extra.isEmpty()) {
       options.addAll(List.of(extra.split("\\s+")));
     }
-    return command(List.of(configFile), options);
+    return command(List.of(configFile), pinned, options);
   }
 
   /** {@code options} override those that follow from the first node's settings. */
-  static List<String> command(List<Path> configFiles, List<String> options) {
+  static List<String> command(List<Path> configFiles, boolean pinned, List<String> options) {
     // With an arena for each thread, the C library holds memory that the budget cannot count.
     var command = new ArrayList<>(List.of("env", "MALLOC_ARENA_MAX=2"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     NodeConfig config = ConfigFile.read(configFiles.getFirst());
     command.addAll(config.budget().jvmOptions());
-    command.addAll(config.cores().jvmOptions());
+    command.addAll((pinned ? new CoreBudget(1) : config.cores()).jvmOptions());
     if (System.getProperty("os.name").equals("Linux")) {
       command.add("-XX:+UseTransparentHugePages"); // No other system's JVM knows the option.
     }

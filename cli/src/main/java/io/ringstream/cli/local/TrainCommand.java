@@ -65,6 +65,7 @@ public final class TrainCommand implements Callable<Integer> {
         new ProcessBuilder(
                 NodeJvm.command(
                     configure(dir, members, token),
+                    false,
                     List.of(
                         "-Xmx1g", "-XX:MaxDirectMemorySize=192m", "-XX:AOTCacheOutput=" + cache)))
             .redirectErrorStream(true)

@@ -23,7 +23,8 @@ public final class ThreadEventLoop implements EventLoop {
   /**
    * Creates a node's loops. Those that read history have a lower priority, so that live work comes
    * first. Those that carry links through the ring and into the directory have a higher one,
-   * because the whole cluster waits for them.
+   * because the whole cluster waits for them. The workers do not, since many of them could then
+   * keep the gateway from replying.
    */
   public static EventLoops forNode(int cores) {
     return EventLoops.named(
@@ -32,11 +33,7 @@ public final class ThreadEventLoop implements EventLoop {
               case EventLoops.SCAN, EventLoops.QUERY, EventLoops.COMPILER, EventLoops.BUILD ->
                   deferring(name);
               case EventLoops.INDEX -> new BackgroundEventLoop(deferring(name));
-              case EventLoops.RING,
-                  EventLoops.FEED,
-                  EventLoops.DIRECTORY,
-                  EventLoops.HOME,
-                  EventLoops.WORKER ->
+              case EventLoops.RING, EventLoops.FEED, EventLoops.DIRECTORY, EventLoops.HOME ->
                   preferred(name);
               default -> new ThreadEventLoop(name);
             },
