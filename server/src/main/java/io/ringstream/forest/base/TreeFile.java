@@ -45,7 +45,7 @@ public final class TreeFile {
             file, hooksOffset(packing, file.field(2)), file.field(3), hookColumns(packing));
   }
 
-  /** Fingerprints are uniform, so interpolation finds one among millions in about four reads. */
+  /** Fingerprints are uniform, so interpolation finds one among millions in a few reads. */
   public Optional<Hook> hookOf(Label vertex) {
     double key = (double) (vertex.low() >>> 1);
     double fromKey = 0;
