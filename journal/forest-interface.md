@@ -20,7 +20,7 @@ One rule made the two designs fit: **a group of the base is the same thing as a 
 fingerprint as their label. So a name's record carries that label and size, and the set needs no record until it changes. A lookup reads the name's record, and then follows newer set records, if any.
 It never asks who wrote the file, and an unchanged group of the base costs one read.
 
-The base is era 0. Its depths must stay within 31 like any others, so the bulk build must make a name at depth 32 a root, and its first link a bridge.
+The base is era 0. Its depths are 0 or 1, and its paths have [files of their own](bulk-build.md#the-bases-files).
 
 | The partition of 200,000 names has | Bytes a name, with the filter |
 |---|--:|
