@@ -256,8 +256,19 @@ class OracleTest {
   void catchesATaggingThatSavesALinkFromAnEarlierCut() {
     Instruction tagging = Instruction.tagging("keep", Tag.INCIDENT, ALL);
     Function<Integer, Story> story =
-        dropped -> saved().queued(CUT, 3).done(tagging, 4, 4, 1).done(CUT, 3, 5, dropped);
+        dropped -> saved().queued(CUT, 3).done(tagging, 4, 4, 4).done(CUT, 3, 5, dropped);
     assertCaught(DROPPED_IS_EXACT, story, 3, 0);
+  }
+
+  @Test
+  void catchesATaggingThatCountsOtherLinksThanWereStoredAtItsWatermark() {
+    Instruction tagging = Instruction.tagging("keep", Tag.INCIDENT, ALL);
+    Function<Integer, Story> passing =
+        matched -> saved().queued(CUT, 3).done(tagging, 4, 4, matched).done(CUT, 3, 5, 3);
+    Function<Integer, Story> waiting =
+        matched -> saved().done(CUT, 3, 5, 3).done(tagging, 6, 7, matched);
+    assertCaught(Promise.COUNTS_ARE_EXACT, passing, 4, 1);
+    assertCaught(Promise.COUNTS_ARE_EXACT, waiting, 1, 4);
   }
 
   @Test
