@@ -78,6 +78,9 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | Decision | Stands | Evidence |
 |---|---|---|
 | [A batch has one deadline and one queue](overload.md) | Yes | Rivals |
+| [The longest waiter goes first](longest-waiter.md) | Yes | Before and after |
+| [A node spreads stateless work over its cores](larger-nodes.md) | Yes | Before and after |
+| [A restart is bound by CPU, so it does less](power-cut.md) | Yes | Before and after |
 | [Senders share the gateway's memory](admission.md) | In part | Rivals |
 | [Refusals are delayed](refusals.md) | Yes | Rivals |
 | [Log entries are few and large](cost-of-a-link.md) | Yes | Before and after |

@@ -1,7 +1,7 @@
 # Overload: one deadline, one queue, and refusals that come late
 
 - **Decision:** a batch has one deadline, waits in one fair queue at the gateway and for credit at its shard, and gets 429 no sooner than 1.5 s after it began.
-- **Stands:** yes.
+- **Stands:** yes. Since then, [the longest waiter goes first](longest-waiter.md).
 - **Evidence:** rivals measured, and before and after, on three pinned nodes.
 - **Repeat it:** `bin/bench --nodes 3 --pin 0 --insist --workload office --rate 2800k --warm-up 40 --duration 25`. Add `--connections 450` for the best rate. For tiny batches use `--workload swarm --rate 700k`, and `--connections 3000`.
 
