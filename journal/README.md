@@ -84,6 +84,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [Senders share the gateway's memory](admission.md) | In part | Rivals |
 | [Refusals are delayed](refusals.md) | Yes | Rivals |
 | [Log entries are few and large](cost-of-a-link.md) | Yes | Before and after |
+| [All gateways release small batches together](fixed-costs.md) | Yes | Before and after |
 | [Small batches share a message and a chunk](swarm.md) | Yes | Rivals |
 
 ## Sensors, analysts and operators
