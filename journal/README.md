@@ -44,7 +44,10 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 |---|---|---|
 | [Apache Ratis replicates the logs](engine.md) | Yes | Rivals |
 | [Only small chunks are packed again](segments.md) | Yes | Rivals |
-| [Each replica indexes its own links](index.md) | Yes | Rivals |
+| [Each replica has an index of its own links](index.md) | Yes | Rivals |
+| [Late links are in a side file](late-links.md) | Yes | Before and after |
+| [A purge filters the index](index-purge.md) | Yes | Before and after |
+| [One replica indexes, and the others copy](index-once.md) | Yes | Before and after |
 | [Stored names are pinned, and unknown ones are refused](stored-names.md) | Yes | Reasoned |
 | [New formats wait for a feature level](feature-levels.md) | Yes | Tests |
 | [The controller logs changes, not its whole metadata](metadata-changes.md) | Yes | Before and after |

@@ -1,7 +1,7 @@
 # An index of the stored links
 
 - **Decision:** every shard replica keeps its own sorted runs of `name → positions`, as a hint that is checked against the stored links.
-- **Stands:** yes.
+- **Stands:** yes, but a purge now [filters the runs](index-purge.md), and [only one replica builds them](index-once.md).
 - **Evidence:** the rivals were measured as prototypes, in another form than was built; the result was measured with and without the index.
 - **Repeat it:** `bin/bench index --nodes 8 --pin 0 --links 300M`. The figures below came from other generators, through `--stdin`.
 
