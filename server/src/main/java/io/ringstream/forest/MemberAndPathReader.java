@@ -9,6 +9,7 @@ import io.ringstream.model.Label;
 import io.ringstream.model.LinkAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -59,13 +60,8 @@ public final class MemberAndPathReader {
         long size = -journalIndex.origin(block);
         int end = (int) Math.min(size, skipped + limit - members);
         JournalFrame.Join join = journalIndex.join(blocks.joinNumber(block));
-        long[] addresses =
-            addressLists.growth(
-                journalIndex.firstAddress(block, join.address()),
-                journalIndex.listOffset(block),
-                end);
-        for (int name = skipped; name < end; name++) {
-          addName(addresses[name], withTreeLinks, listedMembers);
+        for (long address : namesOfGrowth(block, join, skipped, end)) {
+          addName(address, withTreeLinks, listedMembers);
         }
         members += end - skipped;
         if (end < size) {
@@ -169,6 +165,12 @@ public final class MemberAndPathReader {
       hops[up + i] = crossing(blocks.neighbour(at), at).hop();
     }
     return List.of(hops);
+  }
+
+  private long[] namesOfGrowth(int block, JournalFrame.Join join, int from, int to) {
+    long first = journalIndex.firstAddress(block, join.address());
+    return Arrays.copyOfRange(
+        addressLists.growth(first, journalIndex.listOffset(block), to), from, to);
   }
 
   private static void addName(long address, boolean withLinkToParent, List<GroupMemberRange> into) {

@@ -7,31 +7,18 @@ import com.google.common.jimfs.Jimfs;
 import io.ringstream.api.Link;
 import io.ringstream.directory.DirectoryMessages.LookUp;
 import io.ringstream.directory.DirectoryMessages.LookedUp;
-import io.ringstream.forest.BloomFilterCache;
 import io.ringstream.forest.Bundle;
 import io.ringstream.forest.BundleBuilder;
-import io.ringstream.forest.BundleLabelResolver;
 import io.ringstream.forest.DirectoryPartitioner;
-import io.ringstream.forest.DirectoryRun;
 import io.ringstream.forest.EntityLookup;
 import io.ringstream.forest.ForestTotals;
 import io.ringstream.forest.GroupSizeHistogram;
-import io.ringstream.forest.LabelCache;
-import io.ringstream.forest.LabelLookupResults;
 import io.ringstream.forest.MemberAndPathReader;
 import io.ringstream.forest.NameLookupResults;
 import io.ringstream.forest.NameRecord;
-import io.ringstream.forest.NameRun;
-import io.ringstream.forest.RetiredStageFile;
-import io.ringstream.forest.SealedStageWriter;
 import io.ringstream.forest.Stage;
-import io.ringstream.forest.StageLookupRange;
 import io.ringstream.forest.StageSetScanner;
 import io.ringstream.forest.StageStats;
-import io.ringstream.forest.bulk.BuildSpec;
-import io.ringstream.forest.bulk.HashedChunk;
-import io.ringstream.forest.bulk.LocalBuild;
-import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.forest.file.PagedFile;
 import io.ringstream.forest.journal.StageJournal;
 import io.ringstream.home.HomeMessages.LookUpAtHome;
@@ -85,9 +72,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
  * Real stages of a few blocks each, in one thread. One more link is built in before every visit to
@@ -100,16 +84,16 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
   static final long WATERMARK = 7;
 
   static final Label KEY = new Label(1, 2);
-  private static final DirectoryPartitioner PARTITIONING = new DirectoryPartitioner(2);
+  static final DirectoryPartitioner PARTITIONING = new DirectoryPartitioner(2);
   private static final int MAX_STAGES = 2_500;
 
   private final FileSystem disk = Jimfs.newFileSystem();
+  private final TinyDirectory files = new TinyDirectory(disk);
   private final int capacity;
   private final Iterator<Link> later;
   private final Kind kind;
-  private final TinyHomes homes = new TinyHomes(new NameHasher(KEY), this::throughRetired);
+  private final TinyHomes homes = new TinyHomes(new NameHasher(KEY), files::throughRetired);
   private final StagePartReader parts = new StagePartReader(this::withReader);
-  private final List<NameRun> baseNames = new ArrayList<>();
   private ForestTotals baseTotals = ForestTotals.EMPTY;
 
   /** With a base, the first stays empty. */
@@ -117,8 +101,6 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
 
   private final List<Link> stored = new ArrayList<>();
   private final Deque<Runnable> tasks = new ArrayDeque<>();
-  private final List<List<DirectoryRun>> runsByStage = new ArrayList<>();
-  private final BloomFilterCache filters = new BloomFilterCache(0);
   private final MetadataCache metadataCache = new MetadataCache(disk.getPath("plan"));
   private final int sealedAtStart;
   private int hopsWalked;
@@ -196,24 +178,14 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
   EntityLookup sight(String entity) {
     Label name = new NameHasher(KEY).of(entity);
     EntityLookup seen =
-        throughRetired(
+        files.throughRetired(
             kind.hasEras()
                 ? EntityLookup.ofFirstSet(homes.names.get(name).set())
                 : EntityLookup.of(name));
-    for (Stage stage : stages.subList(runsByStage.size(), stages.size())) {
+    for (Stage stage : stages.subList(files.retired(), stages.size())) {
       seen = stage.pass(seen);
     }
     return seen;
-  }
-
-  private EntityLookup throughRetired(EntityLookup seen) {
-    LabelLookupResults found = lookUp(Label.flatten(List.of(seen.label())), retiredStages());
-    if (!found.isFound(0)) {
-      return seen;
-    }
-    return found.isRoot(0)
-        ? EntityLookup.ofRoot(seen.label(), found, 0)
-        : throughRetired(EntityLookup.of(found.parent(0)));
   }
 
   <T> T await(CompletableFuture<T> answer) {
@@ -230,8 +202,8 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
       build(List.of(later.next()));
     }
     visits++;
-    if (runsByStage.size() < Math.min(sealedAtStart + 1, stages.size() - 1)) {
-      retireUpTo(runsByStage.size() + 1);
+    if (files.retired() < Math.min(sealedAtStart + 1, stages.size() - 1)) {
+      retireUpTo(files.retired() + 1);
     }
     return completedFuture((R) reply(request));
   }
@@ -248,7 +220,7 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
         }
       }
       case FindSets ask when ask.stage().retired() ->
-          onDisk(ask.stage(), file -> new FoundSets(file.find(ask.search(), ask.moment())));
+          files.onDisk(ask.stage(), file -> new FoundSets(file.find(ask.search(), ask.moment())));
       case FindSets ask -> {
         Stage stage = stages.get(ask.stage().index());
         StageSetScanner sets = stage.setsAt(ask.moment() == null ? stage.mark() : ask.moment());
@@ -259,7 +231,7 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
         long[] labels = new long[ask.labels().length / Long.BYTES];
         ByteBuffer.wrap(ask.labels()).asLongBuffer().get(labels);
         yield new LookedUp(
-            ask.names() ? findNames(labels).encode() : lookUp(labels, ask.range()).encode());
+            ask.names() ? findNames(labels).encode() : files.lookUp(labels, ask.range()).encode());
       }
       case Fetch ask -> fetch(ask);
       default -> throw new AssertionError(request);
@@ -295,55 +267,19 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
 
   private <T> T withReader(StageRef stage, Function<MemberAndPathReader, T> read) {
     return stage.retired()
-        ? onDisk(stage, file -> read.apply(file.reader()))
+        ? files.onDisk(stage, file -> read.apply(file.reader()))
         : read.apply(stages.get(stage.index()).reader());
   }
 
-  private <T> T onDisk(StageRef stage, Function<RetiredStageFile, T> read) {
-    int index = stage.index();
-    var id = ForestFileId.ofStage(1, PARTITIONING.ofStage(index), ForestFileId.Kind.STAGE, index);
-    try (var file = new RetiredStageFile(disk.getPath(id.exportName()), id)) {
-      return read.apply(file);
-    }
-  }
-
-  private StageLookupRange retiredStages() {
-    return StageLookupRange.newestBefore(runsByStage.size());
-  }
-
-  private LabelLookupResults lookUp(long[] labels, StageLookupRange range) {
-    var found = new LabelLookupResults(labels.length / 2);
-    int[][] places = PARTITIONING.sortedPlaces(labels);
-    List<Integer> numbers = IntStream.range(range.from(), range.to()).boxed().toList();
-    for (int stage : range.oldest() ? numbers : numbers.reversed()) {
-      for (int partition = 0; partition < places.length; partition++) {
-        if (stage == 0 && kind.hasBase()) {
-          baseNames.get(partition).lookUpAsStage(labels, places[partition], found);
-        } else {
-          runsByStage.get(stage).get(partition).lookUp(labels, places[partition], range, found);
-        }
-      }
-    }
-    return found;
-  }
-
   private void export(int end) {
-    for (int stage = runsByStage.size(); stage < end; stage++) {
-      try (SealedStageWriter export = stages.get(stage).export(1, PARTITIONING, disk.getPath(""))) {
-        while (!export.step()) {}
-      }
-      var runs = new ArrayList<DirectoryRun>();
-      for (int partition = 0; partition < PARTITIONING.partitions(); partition++) {
-        var id = ForestFileId.ofStage(1, partition, ForestFileId.Kind.RUN, stage);
-        runs.add(new DirectoryRun(disk.getPath(id.exportName()), id, filters));
-      }
-      runsByStage.add(runs);
+    for (int stage = files.retired(); stage < end; stage++) {
+      files.retire(stages.get(stage));
     }
   }
 
   void retireUpTo(int atLeast) {
     export(atLeast);
-    int end = runsByStage.size();
+    int end = files.retired();
     var directory = new DirectoryAssignment(List.of(List.of(0), List.of(0)), 0, 0);
     directory = kind.hasBase() ? directory.withBase(ForestBase.unbuilt(new long[1])) : directory;
     directory = kind.hasEras() ? directory.withEras() : directory;
@@ -370,39 +306,7 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
 
   private void buildBase(List<Link> links) {
     stored.addAll(links);
-    var rows = new BitSet();
-    rows.set(0, links.size());
-    var hasher = new NameHasher(KEY);
-    var spec = new BuildSpec(List.of((long) links.size()), PARTITIONING.partitions(), 4_096);
-    baseTotals =
-        new LocalBuild(
-                spec,
-                disk.getPath(""),
-                (task, _) -> {
-                  if (!links.isEmpty()) {
-                    task.add(
-                        new HashedChunk(
-                            Chunks.of(links), LongStream.range(0, links.size()).toArray(), hasher),
-                        rows);
-                  }
-                })
-            .run();
-    List<Label> names =
-        links.stream()
-            .flatMap(link -> Stream.of(link.src(), link.dst()))
-            .distinct()
-            .map(hasher::of)
-            .toList();
-    var found = new NameLookupResults(names.size());
-    for (int[] places : PARTITIONING.sortedPlaces(Label.flatten(names))) {
-      var id = ForestFileId.ofStage(1, baseNames.size(), ForestFileId.Kind.NAMES, 0);
-      baseNames.add(new NameRun(disk.getPath(id.exportName()), id, filters));
-      baseNames.getLast().lookUp(Label.flatten(names), places, 1, found);
-    }
-    for (int i = 0; i < names.size(); i++) {
-      homes.names.put(names.get(i), found.record(i, names.get(i)));
-    }
-    runsByStage.add(List.of());
+    baseTotals = files.buildBase(links, homes.names);
     open();
   }
 
@@ -415,7 +319,7 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
     stored.addAll(links);
     // The newest retired stage is still in the ring.
     stages.stream()
-        .skip(Math.max(baseTotals.stages(), runsByStage.size() - 1))
+        .skip(Math.max(baseTotals.stages(), files.retired() - 1))
         .forEach(stage -> stage.passWindow(window));
     if (stages.getLast().stats().blocks() >= capacity) {
       stages.getLast().seal();
@@ -431,23 +335,13 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
     stored.add(link);
     Bundle bundle = bundler.bundle();
     if (kind.hasBase()) {
-      resolveThroughBase(bundle);
+      files.resolveThroughBase(bundle);
     }
     for (int stage = baseTotals.stages(); bundle.links() > 0; stage++) {
       if (stage == stages.size()) {
         open();
       }
       stages.get(stage).pass(bundle);
-    }
-  }
-
-  private void resolveThroughBase(Bundle bundle) {
-    try (var cache = new LabelCache(1)) {
-      var resolver = new BundleLabelResolver(List.of(bundle), cache, 1);
-      for (long[] labels; (labels = resolver.nextLookup()).length > 0; ) {
-        resolver.accept(lookUp(labels, StageLookupRange.newestBefore(1)));
-      }
-      resolver.finish();
     }
   }
 
