@@ -32,6 +32,8 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [An entity is a keyed hash of its name](names.md) | Yes | Reasoned |
 | [The whole ring returns to one checkpoint](ring-repair.md) | In part | Reasoned |
 | [A stage has an ordered index and short journal records](scans.md) | Yes | Before and after |
+| [Stages keep the addresses of new names](growths-and-pieces.md) | Yes | Measured |
+| [Members and paths read many stages at once](many-stages.md) | Yes | Before and after |
 | [Listings of groups read the builder as it was](shape.md) | Yes | Measured |
 | [Each shard cached the entities that it had joined](sieve.md) | No | Before and after |
 | [Shards shared a cache of joined entities](atlas.md) | No | Before and after |
