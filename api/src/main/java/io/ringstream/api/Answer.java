@@ -146,18 +146,44 @@ public sealed interface Answer {
       List<String> unknown)
       implements Answer {}
 
-  /** One page of an entity's neighbours, in the order of their names. It may be short or empty. */
+  /**
+   * One page of an entity's neighbours, in the order of their names. It may be short or empty.
+   *
+   * @param approximate only some links were counted, so counts may be low and neighbours missing.
+   *     It is true only if the question allowed that.
+   */
   record Neighbors(
       long watermark,
       boolean stale,
       List<String> mutes,
       List<Neighbor> neighbors,
       @Nullable String next,
-      List<String> unknown)
-      implements Answer {}
+      List<String> unknown,
+      boolean approximate)
+      implements Answer {
+    /** An exact page. */
+    public Neighbors(
+        long watermark,
+        boolean stale,
+        List<String> mutes,
+        List<Neighbor> neighbors,
+        @Nullable String next,
+        List<String> unknown) {
+      this(watermark, stale, mutes, neighbors, next, unknown, false);
+    }
+  }
 
   /** A neighbour, the number of links with it in both directions, and the range of their times. */
-  record Neighbor(String entity, long links, Instant first, Instant last) {}
+  record Neighbor(String entity, long links, Instant first, Instant last) {
+    /** Adds other links with the same neighbour. */
+    public Neighbor plus(Neighbor other) {
+      return new Neighbor(
+          entity,
+          links + other.links,
+          first.isBefore(other.first) ? first : other.first,
+          last.isAfter(other.last) ? last : other.last);
+    }
+  }
 
   /** One page of stored links. It may be short or empty. */
   record Links(

@@ -2,6 +2,7 @@ package io.ringstream.client;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.LinkFilter;
+import io.ringstream.api.LinkOrder;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -24,17 +25,34 @@ public final class LinkQueries {
 
   /** Each neighbour once, in the order of their names. */
   public Stream<Answer.Neighbors> neighbors(String entity, int pageSize) {
+    return neighbors(entity, false, pageSize);
+  }
+
+  /** With {@code approximate}, a page that would take long counts only some links, and says so. */
+  public Stream<Answer.Neighbors> neighbors(String entity, boolean approximate, int pageSize) {
     return pages(
-        () -> request("neighbors", pageSize).query("entity", entity),
+        () ->
+            request("neighbors", pageSize)
+                .query("entity", entity)
+                .queryIfGiven("approximate", approximate ? "true" : null),
         Answer.Neighbors.class,
         Answer.Neighbors::next);
   }
 
   /** The links of an entity, of a pair, or, with neither, all that pass the filter. */
   public Stream<Answer.Links> links(@Nullable String entity, @Nullable String other, int pageSize) {
+    return links(entity, other, LinkOrder.ARRIVAL, pageSize);
+  }
+
+  /** The same, in that order. */
+  public Stream<Answer.Links> links(
+      @Nullable String entity, @Nullable String other, LinkOrder order, int pageSize) {
     return pages(
         () ->
-            request("links", pageSize).queryIfGiven("entity", entity).queryIfGiven("other", other),
+            request("links", pageSize)
+                .queryIfGiven("entity", entity)
+                .queryIfGiven("other", other)
+                .queryIfGiven("order", order == LinkOrder.ARRIVAL ? null : order),
         Answer.Links.class,
         Answer.Links::next);
   }

@@ -70,8 +70,22 @@ public final class Routes {
     add(GET, "/v1/histogram", ASK, 200, LIGHT, asking(), ask::histogram);
 
     LinkQueryEndpoints read = new LinkQueryEndpoints(cluster);
-    add(GET, "/v1/neighbors", ASK, 200, COSTLY, filtering("entity", "cursor"), read::neighbors);
-    add(GET, "/v1/links", ASK, 200, COSTLY, filtering("entity", "other", "cursor"), read::links);
+    add(
+        GET,
+        "/v1/neighbors",
+        ASK,
+        200,
+        COSTLY,
+        filtering("entity", "approximate", "cursor"),
+        read::neighbors);
+    add(
+        GET,
+        "/v1/links",
+        ASK,
+        200,
+        COSTLY,
+        filtering("entity", "other", "order", "cursor"),
+        read::links);
     add(GET, "/v1/reach", ASK, 200, COSTLY, filtering("entity", "hops", "max_degree"), read::reach);
     add(GET, "/v1/search", ASK, 200, COSTLY, filtering("q"), read::search);
     add(GET, "/v1/path", ASK, 200, PLAIN_PATH, filtering("a", "b"), read::path);

@@ -10,6 +10,7 @@ import io.ringstream.api.Freshness;
 import io.ringstream.api.Holds;
 import io.ringstream.api.Job;
 import io.ringstream.api.LinkFilter;
+import io.ringstream.api.LinkOrder;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Realm;
 import io.ringstream.api.Receipt;
@@ -159,12 +160,17 @@ public interface ClusterApi {
       }
     }
 
+    /** With {@code approximate}, a page that would take long counts only some of the links. */
     CompletableFuture<Answer.Neighbors> neighbors(
-        String entity, @Nullable String cursor, Options options);
+        String entity, boolean approximate, @Nullable String cursor, Options options);
 
     /** {@code other} may be given only with {@code entity}. */
     CompletableFuture<Answer.Links> links(
-        @Nullable String entity, @Nullable String other, @Nullable String cursor, Options options);
+        @Nullable String entity,
+        @Nullable String other,
+        LinkOrder order,
+        @Nullable String cursor,
+        Options options);
 
     CompletableFuture<Answer.Reach> reach(String entity, int hops, int maxDegree, Options options);
 

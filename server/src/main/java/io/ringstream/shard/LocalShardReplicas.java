@@ -23,6 +23,7 @@ import io.ringstream.shard.dedup.ProducerMaintenance;
 import io.ringstream.shard.index.IndexCopier;
 import io.ringstream.shard.index.IndexService;
 import io.ringstream.shard.index.Indexer;
+import io.ringstream.shard.index.PairCounter;
 import io.ringstream.shard.protocol.BatchCoalescer;
 import io.ringstream.shard.protocol.ShardMessages.Save;
 import io.ringstream.shard.protocol.ShardMessages.SaveAll;
@@ -47,6 +48,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -365,6 +367,15 @@ public final class LocalShardReplicas {
             shard, taken.machine().store(), taken.machine().index(), taken.log()::isReadableIn);
     var copier = new IndexCopier(replica, maintenance, metadataCache, indexSettings(), ledger);
     new Indexer(indexLoop, replica.store(), replica.index(), indexSettings(), ledger, copier);
+    BooleanSupplier isIndexCurrent =
+        () -> replica.index().unindexed(replica.store().end()) <= ScanService.FAR_BEHIND_LINKS;
+    new PairCounter(
+        indexLoop,
+        replica.store(),
+        taken.machine().pairCounts(),
+        indexSettings(),
+        ledger,
+        isIndexCurrent);
   }
 
   /** A sole member elects itself, so it must be sure that its group has not grown since. */

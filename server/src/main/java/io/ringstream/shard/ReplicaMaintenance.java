@@ -303,7 +303,10 @@ final class ReplicaMaintenance {
       isLogErasedForPurge = false;
       purge =
           ReadFilter.toPurge(metadata, metadataCache.archive(), shard, machine.purgedThrough())
-              .map(rules -> new ReplicaPurge(shard, rules, purgeContext, maintenance.loop()))
+              .map(
+                  rules ->
+                      new ReplicaPurge(
+                          shard, rules, purgeContext, machine.pairCounts(), maintenance.loop()))
               .orElse(null);
     }
     if (purge == null) {

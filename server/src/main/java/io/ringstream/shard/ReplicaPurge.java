@@ -2,6 +2,8 @@ package io.ringstream.shard;
 
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.shard.index.IndexPurge;
+import io.ringstream.shard.index.IndexRun;
+import io.ringstream.shard.index.PairCounts;
 import io.ringstream.shard.read.ChunkPurge;
 import io.ringstream.shard.read.ReadFilter;
 import io.ringstream.shard.store.LinkStore;
@@ -11,6 +13,7 @@ import io.ringstream.shard.store.SegmentInfo;
 import io.ringstream.shard.store.SegmentPurge;
 import io.ringstream.shard.store.StoredChunk;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +31,7 @@ final class ReplicaPurge implements AutoCloseable {
   private final ReadFilter rules;
   private final IndexPurge.Context context;
   private final LinkStore store;
+  private final PairCounts pairCounts;
   private final EventLoop clock;
   private final StepReservation room;
   private final long startMillis;
@@ -48,10 +52,16 @@ final class ReplicaPurge implements AutoCloseable {
 
   private record Segment(PositionRange span, SegmentPurge purge) {}
 
-  ReplicaPurge(int shard, ReadFilter rules, IndexPurge.Context context, EventLoop clock) {
+  ReplicaPurge(
+      int shard,
+      ReadFilter rules,
+      IndexPurge.Context context,
+      PairCounts pairCounts,
+      EventLoop clock) {
     this.shard = shard;
     this.rules = rules;
     this.context = context;
+    this.pairCounts = pairCounts;
     this.store = context.store();
     this.clock = clock;
     room = new StepReservation(context.ledger());
@@ -147,13 +157,11 @@ final class ReplicaPurge implements AutoCloseable {
 
   private Outcome startRun() {
     purgedTo = Long.MAX_VALUE;
-    long obsolete =
-        context
-            .index()
-            .purge(
-                rules.jobsThrough(),
-                it -> rules.mayDrop(it.span().from(), it.earliestMillis(), it.latestMillis()));
-    if (obsolete == 0) {
+    Predicate<IndexRun> mayHoldDropped =
+        it -> rules.mayDrop(it.span().from(), it.earliestMillis(), it.latestMillis());
+    boolean arePairsPurged = pairCounts.purge(rules.jobsThrough(), mayHoldDropped);
+    long obsolete = context.index().purge(rules.jobsThrough(), mayHoldDropped);
+    if (obsolete == 0 && arePairsPurged) {
       return Outcome.DONE;
     }
     run = IndexPurge.next(context).orElse(null);

@@ -11,6 +11,7 @@ import io.ringstream.api.Freshness;
 import io.ringstream.api.Holds;
 import io.ringstream.api.Job;
 import io.ringstream.api.Link;
+import io.ringstream.api.LinkOrder;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
@@ -293,7 +294,7 @@ public final class FakeCluster
 
   @Override
   public CompletableFuture<Answer.Neighbors> neighbors(
-      String entity, String cursor, Options options) {
+      String entity, boolean approximate, String cursor, Options options) {
     var rows = List.of(new Answer.Neighbor("b", 2, TIME, TIME));
     return answer(
         new Answer.Neighbors(WATERMARK, false, MUTES, rows, cursor, List.of()),
@@ -306,7 +307,7 @@ public final class FakeCluster
 
   @Override
   public CompletableFuture<Answer.Links> links(
-      String entity, String other, String cursor, Options options) {
+      String entity, String other, LinkOrder order, String cursor, Options options) {
     var rows = List.of(new Link("a", "b", TIME, "s-1", List.of(), "dns", "sensors", TIME));
     return answer(
         new Answer.Links(WATERMARK, false, MUTES, rows, cursor),

@@ -11,6 +11,7 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Link;
 import io.ringstream.api.LinkFilter;
+import io.ringstream.api.LinkOrder;
 import io.ringstream.api.Refusal;
 import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.service.ClusterApi.LinkQueries;
@@ -20,6 +21,7 @@ import io.ringstream.simulation.Analysts.Question;
 import io.ringstream.simulation.EventCounts.Event;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -114,18 +116,27 @@ final class Investigators {
     String entity = entity();
     Filter filter = filter();
     int limit = world.oneOf(List.of(2, 10, 1_000));
+    boolean approximate = world.chance(0.2);
     return this.<Answer.Neighbors>listing(
         "neighbors " + entity + filter,
         (node, cursor, freshness) ->
-            node.neighbors(entity, cursor, filter.options(limit, freshness)),
+            node.neighbors(entity, approximate, cursor, filter.options(limit, freshness)),
         Answer.Neighbors::next,
         calm,
         (pages, graph) -> {
           Answer.Neighbors last = pages.getLast();
           List<Answer.Neighbor> all = List.copyOf(filter.of(graph).neighborsOf(entity).values());
           var listed = pages.stream().flatMap(page -> page.neighbors().stream()).toList();
-          assertThat(listed)
-              .isEqualTo(last.next() == null ? all : all.stream().limit(listed.size()).toList());
+          if (approximate && pages.stream().anyMatch(Answer.Neighbors::approximate)) {
+            assertThat(listed.stream().map(Answer.Neighbor::entity))
+                .isSorted()
+                .doesNotHaveDuplicates();
+            assertThat(listed)
+                .allMatch(row -> all.stream().anyMatch(whole -> isPartOf(row, whole)));
+          } else {
+            assertThat(listed)
+                .isEqualTo(last.next() == null ? all : all.stream().limit(listed.size()).toList());
+          }
           assertThat(last.neighbors()).hasSizeLessThanOrEqualTo(limit);
           assertThat(last.unknown()).isEqualTo(filter.unknown(graph, entity));
         });
@@ -136,10 +147,11 @@ final class Investigators {
     String other = entity != null && world.chance(0.4) ? entity() : null;
     Filter filter = filter();
     int limit = world.oneOf(entity == null ? List.of(200, 10_000) : List.of(3, 20, 1_000));
+    LinkOrder order = world.oneOf(List.of(LinkOrder.values()));
     return this.<Answer.Links>listing(
-        "links " + entity + " " + other + filter,
+        "links " + entity + " " + other + " by " + order + filter,
         (node, cursor, freshness) ->
-            node.links(entity, other, cursor, filter.options(limit, freshness)),
+            node.links(entity, other, order, cursor, filter.options(limit, freshness)),
         Answer.Links::next,
         calm,
         (pages, graph) -> {
@@ -151,6 +163,11 @@ final class Investigators {
           var listed = HashMultiset.<Link>create();
           pages.forEach(page -> listed.addAll(page.links()));
           listed.removeIf(Sensors::isAnonymous);
+          if (order != LinkOrder.ARRIVAL) {
+            Comparator<Link> byTime = Comparator.comparing(Link::time);
+            assertThat(pages.stream().flatMap(page -> page.links().stream()))
+                .isSortedAccordingTo(order == LinkOrder.OLDEST ? byTime : byTime.reversed());
+          }
           assertThat(Multisets.difference(listed, all)).as("links too many").isEmpty();
           assertThat(pages.getLast().links()).hasSizeLessThanOrEqualTo(limit);
           if (pages.getLast().next() == null) {
@@ -352,6 +369,13 @@ final class Investigators {
 
   private String entity() {
     return Sensors.entity(world.between(0, fleet.shape().entities()));
+  }
+
+  private static boolean isPartOf(Answer.Neighbor part, Answer.Neighbor whole) {
+    return part.entity().equals(whole.entity())
+        && part.links() <= whole.links()
+        && !part.first().isBefore(whole.first())
+        && !part.last().isAfter(whole.last());
   }
 
   private static boolean names(Link link, String entity) {

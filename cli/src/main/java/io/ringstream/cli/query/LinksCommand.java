@@ -2,6 +2,7 @@ package io.ringstream.cli.query;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Link;
+import io.ringstream.api.LinkOrder;
 import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.client.ExportFormat;
 import io.ringstream.client.Ringstream;
@@ -10,6 +11,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code ringstream links}. */
@@ -17,7 +19,7 @@ import picocli.CommandLine.Parameters;
     name = "links",
     description = {
       "List the stored links of an entity, of a pair, or of a predicate.",
-      "They come roughly in the order of their arrival. With --json, one object a line."
+      "With --json, one object a line."
     })
 public final class LinksCommand extends ListingQuestion<Answer.Links, Link> {
   @Parameters(index = "0", arity = "0..1", paramLabel = "ENTITY", description = "At one end.")
@@ -26,6 +28,13 @@ public final class LinksCommand extends ListingQuestion<Answer.Links, Link> {
   @Parameters(index = "1", arity = "0..1", paramLabel = "OTHER", description = "At the other.")
   private @Nullable String other;
 
+  @Option(
+      names = "--order",
+      paramLabel = "ORDER",
+      description =
+          "oldest or newest first, by their times. Default: arrival, which is rough but quickest.")
+  private LinkOrder order = LinkOrder.ARRIVAL;
+
   @Override
   String noun() {
     return "link";
@@ -33,7 +42,7 @@ public final class LinksCommand extends ListingQuestion<Answer.Links, Link> {
 
   @Override
   Stream<Answer.Links> pages(Ringstream cluster, int pageSize) {
-    return queries(cluster).links(entity, other, pageSize);
+    return queries(cluster).links(entity, other, order, pageSize);
   }
 
   @Override

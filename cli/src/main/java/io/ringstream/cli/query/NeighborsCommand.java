@@ -8,6 +8,7 @@ import io.ringstream.client.Ringstream;
 import java.util.List;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code ringstream neighbors}. */
@@ -22,6 +23,13 @@ public final class NeighborsCommand extends ListingQuestion<Answer.Neighbors, An
   @Parameters(paramLabel = "ENTITY", description = "Whose neighbours to list.")
   private String entity;
 
+  @Option(
+      names = "--approximate",
+      description = "Answer quickly, even if only some of a busy entity's links can be counted.")
+  private boolean approximate;
+
+  private boolean hasWarned;
+
   @Override
   String noun() {
     return "neighbour";
@@ -29,11 +37,17 @@ public final class NeighborsCommand extends ListingQuestion<Answer.Neighbors, An
 
   @Override
   Stream<Answer.Neighbors> pages(Ringstream cluster, int pageSize) {
-    return queries(cluster).neighbors(entity, pageSize);
+    return queries(cluster).neighbors(entity, approximate, pageSize);
   }
 
   @Override
   List<Answer.Neighbor> rows(Answer.Neighbors page) {
+    if (page.approximate() && !hasWarned) {
+      hasWarned = true;
+      remote
+          .terminal()
+          .note("Only some links were counted, so counts may be low and neighbours missing.");
+    }
     return page.neighbors();
   }
 

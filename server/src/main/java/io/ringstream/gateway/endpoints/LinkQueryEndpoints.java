@@ -7,6 +7,7 @@ import static io.ringstream.service.ClusterApi.Questions.MAX_CHAIN;
 import static io.ringstream.service.ClusterApi.Questions.MAX_HUBS;
 
 import io.ringstream.api.Answer;
+import io.ringstream.api.LinkOrder;
 import io.ringstream.gateway.request.AdmittedRequest;
 import io.ringstream.gateway.request.QueryParameters;
 import io.ringstream.gateway.request.StrictDecoding;
@@ -14,6 +15,7 @@ import io.ringstream.model.search.NamePattern;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ClusterApi.LinkQueries.Options;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the HTTP endpoints for questions about the stored links. */
@@ -28,7 +30,11 @@ public record LinkQueryEndpoints(ClusterApi cluster) {
     QueryParameters query = call.query();
     return cluster
         .linkQueries()
-        .neighbors(query.entity("entity"), query.cursor(), options(call, DEFAULT_ROWS, MAX_ROWS));
+        .neighbors(
+            query.entity("entity"),
+            query.isOn("approximate", "true", "false"),
+            query.cursor(),
+            options(call, DEFAULT_ROWS, MAX_ROWS));
   }
 
   public CompletableFuture<Answer.Links> links(AdmittedRequest call) {
@@ -40,7 +46,7 @@ public record LinkQueryEndpoints(ClusterApi cluster) {
     }
     return cluster
         .linkQueries()
-        .links(entity, other, query.cursor(), options(call, DEFAULT_ROWS, MAX_ROWS));
+        .links(entity, other, order(query), query.cursor(), options(call, DEFAULT_ROWS, MAX_ROWS));
   }
 
   public CompletableFuture<Answer.Reach> reach(AdmittedRequest call) {
@@ -94,6 +100,17 @@ public record LinkQueryEndpoints(ClusterApi cluster) {
         query.freshness(),
         call.sender(),
         call.replyMemory());
+  }
+
+  private static LinkOrder order(QueryParameters query) {
+    String given = query.optional("order");
+    return given == null
+        ? LinkOrder.ARRIVAL
+        : Stream.of(LinkOrder.values())
+            .filter(order -> order.toString().equals(given))
+            .findAny()
+            .orElseThrow(
+                () -> StrictDecoding.invalid("order", "must be arrival, oldest or newest"));
   }
 
   private static @Nullable String optionalEntity(QueryParameters query, String name) {

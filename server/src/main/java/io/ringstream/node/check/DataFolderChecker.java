@@ -25,6 +25,7 @@ import io.ringstream.shard.dedup.ProducerArchive;
 import io.ringstream.shard.dedup.ProducerCalendar;
 import io.ringstream.shard.dedup.SpillRange;
 import io.ringstream.shard.index.IndexRunFile;
+import io.ringstream.shard.index.PairCounts;
 import io.ringstream.shard.state.ShardStateMachine;
 import io.ringstream.shard.store.PositionRange;
 import io.ringstream.shard.store.SegmentFile;
@@ -253,7 +254,11 @@ public final class DataFolderChecker {
         folder.resolve("links").resolve(TermHistory.FILE),
         TermHistory::read,
         "Start the node: it repairs that.");
-    for (Path file : list(folder.resolve("index"))) {
+    var indexFiles = new ArrayList<>(list(folder.resolve("index")));
+    for (String name : PairCounts.FOLDERS) {
+      indexFiles.addAll(list(folder.resolve(name)));
+    }
+    for (Path file : indexFiles) {
       if (IndexRunFile.isRun(file)) {
         check(
             file,

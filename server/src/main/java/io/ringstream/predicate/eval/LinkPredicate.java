@@ -11,6 +11,7 @@ import io.ringstream.predicate.StringExpr;
 import io.ringstream.predicate.compile.CompileBudget;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -47,6 +48,11 @@ public final class LinkPredicate {
     return steps.get() * Math.max(1, Math.ceilDiv(tags, Link.MAX_TAGS));
   }
 
+  /** What it costs for one link with the longest names. */
+  public long steps() {
+    return steps.get();
+  }
+
   /** The rows of which the predicate is true, in a set that is the caller's to change. */
   public BitSet matches(Chunk chunk) {
     var rows = new BitSet(chunk.size());
@@ -62,6 +68,11 @@ public final class LinkPredicate {
   /** What is sure of any links whose times lie in this range, both ends included. */
   public RangeMatch over(long earliestMillis, long latestMillis) {
     return new TimeRange(earliestMillis, latestMillis).judge(formula);
+  }
+
+  /** True only if all links with the same source and destination in this range match alike. */
+  public boolean dependsOnlyOnNames(long earliestMillis, long latestMillis) {
+    return new TimeRange(earliestMillis, latestMillis).dependsOnlyOnNames(formula);
   }
 
   /** Returns whether the predicate reads tags. If not, no tagging can change which links match. */
@@ -106,6 +117,17 @@ public final class LinkPredicate {
             judge(choice.condition()).choose(judge(choice.then()), judge(choice.otherwise()));
         default -> RangeMatch.SOME;
       };
+    }
+
+    boolean dependsOnlyOnNames(Formula formula) {
+      return judge(formula) != RangeMatch.SOME
+          || switch (formula) {
+            case Formula.Not not -> dependsOnlyOnNames(not.operand());
+            case Formula.And and -> and.operands().stream().allMatch(this::dependsOnlyOnNames);
+            case Formula.Or or -> or.operands().stream().allMatch(this::dependsOnlyOnNames);
+            default ->
+                Set.of(LinkColumn.SRC, LinkColumn.DST).containsAll(LinkColumn.readBy(formula));
+          };
     }
 
     private RangeMatch before(long millis) {

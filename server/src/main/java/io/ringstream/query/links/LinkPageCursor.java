@@ -15,11 +15,11 @@ import java.nio.ByteBuffer;
  * </pre>
  *
  * @param nowMillis the value of {@code now} in the predicate, on every page
- * @param waitingSinceMillis for neighbours: when the listing began, or last had rows
+ * @param waitingSinceMillis for a sorted listing: when it began, or last had rows
  * @param unknown no link names the entity that was asked about
  * @param ends where each shard's links end at the watermark
- * @param positions for links: where each shard's next page starts
- * @param after for neighbours: the last name so far, or ""
+ * @param positions for links in order of arrival: where each shard's next page starts
+ * @param after for a sorted listing: the last key so far, or ""
  */
 record LinkPageCursor(
     long watermark,
@@ -62,7 +62,7 @@ record LinkPageCursor(
         after);
   }
 
-  LinkPageCursor afterNeighbor(String lastName, long servedMillis) {
+  LinkPageCursor afterKey(String lastKey, long servedMillis) {
     return new LinkPageCursor(
         watermark,
         metadataVersion,
@@ -72,7 +72,7 @@ record LinkPageCursor(
         unknown,
         ends,
         positions,
-        lastName);
+        lastKey);
   }
 
   byte[] encode() {

@@ -5,7 +5,9 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Code;
+import io.ringstream.api.Link;
 import io.ringstream.api.LinkFilter;
+import io.ringstream.api.LinkOrder;
 import io.ringstream.api.Refusal;
 import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.platform.fair.FairSemaphore;
@@ -15,6 +17,8 @@ import io.ringstream.query.groups.ForestReader.TreePath;
 import io.ringstream.query.groups.QuerySnapshot;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ClusterApi.LinkQueries.Options;
+import io.ringstream.shard.scan.ScanMessages.SortLinks;
+import io.ringstream.shard.scan.ScanMessages.SortedLinks;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -35,6 +39,9 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
 
   /** A page of links that is not full by then is returned short. */
   private static final long PAGE_MILLIS = 1_200;
+
+  /** A client that accepts approximate counts gets those of the links read by then. */
+  private static final long APPROXIMATE_MILLIS = 600;
 
   private static final long SEARCH_MILLIS = 3_000;
 
@@ -59,8 +66,10 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
 
   @Override
   public CompletableFuture<Answer.Neighbors> neighbors(
-      String entity, @Nullable String cursor, Options options) {
-    var listing = new LinkQueryStarter.Listing("neighbors", List.of(entity), true);
+      String entity, boolean approximate, @Nullable String cursor, Options options) {
+    var listing =
+        new LinkQueryStarter.Listing(
+            approximate ? "some neighbors" : "neighbors", List.of(entity), true);
     return admit(
         options,
         () ->
@@ -68,24 +77,34 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
                 listing,
                 cursor,
                 options,
-                SEARCH_MILLIS,
+                approximate ? APPROXIMATE_MILLIS : SEARCH_MILLIS,
                 (context, at) ->
                     new NeighborPageBuilder(
                             context, entity, options.limit(), at, contexts.nowMillis())
-                        .fill(),
+                        .fill(approximate),
                 (at, page, next, unknown) ->
                     new Answer.Neighbors(
-                        at.watermark(), at.stale(), at.mutes(), page, next, unknown)));
+                        at.watermark(),
+                        at.stale(),
+                        at.mutes(),
+                        page.rows(),
+                        next,
+                        unknown,
+                        page.approximate())));
   }
 
   @Override
   public CompletableFuture<Answer.Links> links(
-      @Nullable String entity, @Nullable String other, @Nullable String cursor, Options options) {
+      @Nullable String entity,
+      @Nullable String other,
+      LinkOrder order,
+      @Nullable String cursor,
+      Options options) {
     List<String> names = Stream.ofNullable(entity).toList();
     List<String> others = Stream.ofNullable(other).toList();
     var listing =
         new LinkQueryStarter.Listing(
-            "links", Stream.concat(names.stream(), others.stream()).toList(), false);
+            "links by " + order, Stream.concat(names.stream(), others.stream()).toList(), false);
     return admit(
         options,
         () ->
@@ -93,11 +112,34 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
                 listing,
                 cursor,
                 options,
-                PAGE_MILLIS,
+                order == LinkOrder.ARRIVAL ? PAGE_MILLIS : SEARCH_MILLIS,
                 (context, at) ->
-                    new LinkPageBuilder(context, names, others, options.limit(), at).fill(),
+                    order == LinkOrder.ARRIVAL
+                        ? new LinkPageBuilder(context, names, others, options.limit(), at).fill()
+                        : linksByTime(context, names, others, order, options.limit(), at),
                 (at, page, next, _) ->
-                    new Answer.Links(at.watermark(), at.stale(), at.mutes(), page, next)));
+                    new Answer.Links(at.watermark(), at.stale(), at.mutes(), page.rows(), next)));
+  }
+
+  private CompletableFuture<ResultPage<Link>> linksByTime(
+      LinkQueryContext context,
+      List<String> names,
+      List<String> others,
+      LinkOrder order,
+      int limit,
+      LinkPageCursor at) {
+    boolean newest = order == LinkOrder.NEWEST;
+    long sinceMillis = at.waitingSinceMillis();
+    return new SortedPageBuilder<Link, SortedLinks>(
+            context,
+            (scope, budget) ->
+                new SortLinks(scope, budget, names, others, newest, at.after(), limit, sinceMillis),
+            (same, _) -> same,
+            limit,
+            false,
+            at,
+            contexts.nowMillis())
+        .fill();
   }
 
   @Override

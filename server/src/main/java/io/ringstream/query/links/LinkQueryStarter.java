@@ -57,7 +57,7 @@ public final class LinkQueryStarter {
 
   /** Makes the answer from a page's rows. */
   interface PageAnswer<T, A> {
-    A of(QuerySnapshot at, List<T> rows, @Nullable String next, List<String> unknown);
+    A of(QuerySnapshot at, ResultPage<T> page, @Nullable String next, List<String> unknown);
   }
 
   /** {@code bytes} is for all the questions that this node coordinates. */
@@ -126,7 +126,7 @@ public final class LinkQueryStarter {
                     page ->
                         answer.of(
                             context.snapshot(),
-                            page.rows(),
+                            page,
                             page.next() == null
                                 ? null
                                 : seal(listing, options).close(page.next().encode()),

@@ -45,7 +45,7 @@ final class IndexRunBuilder {
   /** Adds the chunks from the run's next position on, up to {@code end} or until it is full. */
   void add(List<StoredChunk> chunks, long end, long heapBytes) {
     if (run.earliestMillis() > run.latestMillis()) {
-      chooseWhatIsLate(chunks);
+      lateBeforeMillis = lateBeforeMillis(chunks);
     }
     for (StoredChunk chunk : chunks) {
       if (!isFull(heapBytes)) {
@@ -71,17 +71,18 @@ final class IndexRunBuilder {
   }
 
   /** Whole hours let the stretches of many runs be stored as one, once those are merged. */
-  private void chooseWhatIsLate(List<StoredChunk> first) {
+  static long lateBeforeMillis(List<StoredChunk> first) {
     long[] times =
         first.stream()
             .filter(chunk -> chunk.links() > 0)
             .mapToLong(chunk -> chunk.parts().getFirst().chunk().earliestMillis())
             .sorted()
             .toArray();
-    if (times.length > 0) {
-      long millis = times[times.length / 2] - SplitChunk.LATE_MILLIS;
-      lateBeforeMillis = millis - Math.floorMod(millis, HOUR_MILLIS);
+    if (times.length == 0) {
+      return Long.MIN_VALUE;
     }
+    long millis = times[times.length / 2] - SplitChunk.LATE_MILLIS;
+    return millis - Math.floorMod(millis, HOUR_MILLIS);
   }
 
   private void add(StoredChunk stored, PositionRange span) {

@@ -16,6 +16,7 @@ import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.predicate.ZonePinner;
 import io.ringstream.predicate.eval.LinkPredicate;
 import io.ringstream.predicate.eval.RangeMatch;
+import io.ringstream.shard.index.IndexRun;
 import io.ringstream.shard.store.PositionRange;
 import io.ringstream.shard.store.SegmentInfo;
 import io.ringstream.shard.store.StoredChunk;
@@ -358,6 +359,14 @@ public final class ReadFilter {
     var rows = (BitSet) filtered.rows().clone();
     mutes.forEach(mute -> rows.andNot(mute.matchesAmong(filtered.chunk(), rows)));
     return rows;
+  }
+
+  /** Empty if the links that a file has counted must be read to tell which of them pass. */
+  Optional<PairFilter> pairFilter(IndexRun file, boolean withMuted, List<LinkPredicate> required) {
+    long from = file.span().from();
+    return from < unreadableEnd || mayDrop(from, file.earliestMillis(), file.latestMillis())
+        ? Optional.empty()
+        : PairFilter.of(file, required, withMuted ? List.of() : mutes);
   }
 
   public boolean mayDrop(long from, long earliestMillis, long latestMillis) {

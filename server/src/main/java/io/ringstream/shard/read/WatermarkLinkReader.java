@@ -11,14 +11,18 @@ import io.ringstream.model.Chunk;
 import io.ringstream.model.NameHasher;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.predicate.eval.LinkPredicate;
+import io.ringstream.shard.index.IndexRun;
 import io.ringstream.shard.index.LinkIndex;
+import io.ringstream.shard.index.PairCounts;
 import io.ringstream.shard.state.ShardStateMachine;
 import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.MissingLinksException;
 import io.ringstream.shard.store.PositionRange;
+import io.ringstream.shard.store.SegmentInfo;
 import io.ringstream.shard.store.StoredChunk;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 
 /** One replica's links as they were at one watermark: with its cuts, tags and mutes applied. */
 public final class WatermarkLinkReader {
@@ -31,6 +35,7 @@ public final class WatermarkLinkReader {
   private final ReadFilter rules;
   private final LinkStore store;
   private final LinkIndex index;
+  private final PairCounts pairCounts;
 
   /** Opens readers of this node's replicas. */
   public interface Factory {
@@ -77,6 +82,7 @@ public final class WatermarkLinkReader {
             replica.purgedThrough());
     store = replica.store();
     index = replica.index();
+    pairCounts = replica.pairCounts();
   }
 
   /** The same links as they will be once that many jobs have taken effect. */
@@ -95,6 +101,21 @@ public final class WatermarkLinkReader {
 
   public LinkIndex index() {
     return index;
+  }
+
+  public PairCounts pairCounts() {
+    return pairCounts;
+  }
+
+  /** Selects the pairs of a file of {@link #pairCounts}. Empty if its counts may not hold here. */
+  public Optional<PairFilter> pairFilter(
+      IndexRun file, boolean withMuted, List<LinkPredicate> required) {
+    return rules.pairFilter(file, withMuted, required);
+  }
+
+  /** The closed segments, in order. */
+  public List<SegmentInfo> segments() {
+    return store.segments();
   }
 
   /** As {@link LinkStore#read}, but it throws {@link RpcException} for links that are missing. */

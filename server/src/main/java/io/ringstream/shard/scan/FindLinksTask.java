@@ -1,33 +1,26 @@
 package io.ringstream.shard.scan;
 
-import static io.ringstream.shard.index.NameHashSet.ABSENT;
-
 import io.ringstream.api.Link;
 import io.ringstream.model.Chunk;
-import io.ringstream.shard.index.NameHashSet;
 import io.ringstream.shard.read.WatermarkLinkReader.Rows;
 import io.ringstream.shard.scan.ScanMessages.FindLinks;
 import io.ringstream.shard.scan.ScanMessages.FoundLinks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 
 /** Serves {@link FindLinks}. */
 final class FindLinksTask implements ScanTask<FoundLinks> {
   private final FindLinks request;
-  private final NameHashSet names;
-  private final NameHashSet others;
+  private final LinkEnds ends;
   private final LinkScan scan;
   private final List<Link> links = new ArrayList<>();
   private long bytes;
 
   FindLinksTask(ScopedLinkSource source, FindLinks request) {
     this.request = request;
-    names = source.table(request.names());
-    others = source.table(request.others());
-    List<NameHashSet> sets = Stream.of(names, others).filter(set -> set.size() > 0).toList();
-    scan = new LinkScan(source, request.from(), request.scope().end(), sets);
+    ends = new LinkEnds(source.table(request.names()), source.table(request.others()));
+    scan = new LinkScan(source, request.from(), request.scope().end(), ends.sets());
   }
 
   @Override
@@ -47,12 +40,9 @@ final class FindLinksTask implements ScanTask<FoundLinks> {
 
   private int take(Rows rows) {
     Chunk chunk = rows.chunk();
-    IntPredicate isName = membership(names, chunk);
-    IntPredicate isOther = membership(others, chunk);
+    IntPredicate hasEnds = ends.rowsOf(chunk);
     for (int row = rows.rows().nextSetBit(0); row >= 0; row = rows.rows().nextSetBit(row + 1)) {
-      int src = chunk.src()[row];
-      int dst = chunk.dst()[row];
-      if ((isName.test(src) && isOther.test(dst)) || (isName.test(dst) && isOther.test(src))) {
+      if (hasEnds.test(row)) {
         if (isFull()) {
           return row;
         }
@@ -65,14 +55,5 @@ final class FindLinksTask implements ScanTask<FoundLinks> {
 
   private boolean isFull() {
     return links.size() >= request.limit() || bytes >= request.budget().replyBytes();
-  }
-
-  /** An empty set stands for all names. */
-  private static IntPredicate membership(NameHashSet set, Chunk chunk) {
-    if (set.size() == 0) {
-      return _ -> true;
-    }
-    int[] numbers = set.find(chunk.names());
-    return word -> numbers[word] != ABSENT;
   }
 }

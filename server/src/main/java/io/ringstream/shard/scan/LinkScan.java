@@ -18,7 +18,8 @@ final class LinkScan {
 
   private final ScopedLinkSource source;
   private final CandidatePositionSpans candidates;
-  private final long end;
+  private TimeFilter times = TimeFilter.ANY_TIME;
+  private long end;
   private long position;
 
   /** Takes links, a chunk at a time. */
@@ -69,6 +70,13 @@ final class LinkScan {
     }
   }
 
+  /** Goes on with another span, in any direction. What it has read of the index is kept. */
+  void moveTo(PositionRange span, TimeFilter wanted) {
+    position = span.from();
+    end = span.to();
+    times = wanted;
+  }
+
   /** Returns the position before which the scan has visited or ruled out every link. */
   long position() {
     return position;
@@ -90,9 +98,11 @@ final class LinkScan {
       }
       for (StoredChunk stored : source.reader().read(span, STEP_LINKS - work)) {
         // The rest of the chunk is taken too, so that no later span unpacks it again.
-        ScopedLinkSource.Slice slice = source.slice(stored, new PositionRange(position, end));
+        ScopedLinkSource.Slice slice =
+            source.slice(stored, new PositionRange(position, end), times);
         Rows rows = slice.rows();
-        if (rows != null) {
+        // A slice of only the late links, or only the others, lacks some of the names.
+        if (rows != null && rows.chunk().size() == stored.links()) {
           candidates.noteRead(stored.span(), rows.chunk().names());
         }
         int left = rows == null ? Visitor.ALL_ROWS : visitor.visit(rows);

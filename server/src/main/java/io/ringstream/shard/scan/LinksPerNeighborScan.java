@@ -1,130 +1,142 @@
 package io.ringstream.shard.scan;
 
-import io.ringstream.api.Answer;
-import io.ringstream.model.search.NameOrder;
+import io.ringstream.api.Answer.Neighbor;
+import io.ringstream.shard.index.IndexRun;
 import io.ringstream.shard.index.NameHashSet;
+import io.ringstream.shard.index.PairCounts;
+import io.ringstream.shard.read.PairFilter;
 import io.ringstream.shard.read.WatermarkLinkReader.Rows;
 import io.ringstream.shard.scan.ScanMessages.CountNeighbors;
-import io.ringstream.shard.scan.ScanMessages.CountedNeighbors;
+import io.ringstream.shard.store.PositionRange;
 import java.time.Instant;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One pass over an entity's links, which counts the links of its first neighbours after some name:
- * as many of them as fit in memory. A count is exact only when the pass has ended.
+ * Counts the links of an entity's first neighbours after some name. It first adds up the stored
+ * {@link PairCounts} that hold in its scope, and then reads the links that those did not cover.
  */
-final class LinksPerNeighborScan {
+final class LinksPerNeighborScan extends SortedScan<Neighbor> {
+  private final ScopedLinkSource source;
+  private final PairCounts pairs;
+  private final String name;
   private final NameHashSet entity;
-  private final LinkScan scan;
-  private final String after;
   private final long maxBytes;
-  private final NavigableMap<String, Count> counts = new TreeMap<>(NameOrder::compare);
-  private long bytes;
-  private int steps;
-  private boolean interrupted;
+  private final Deque<PairCounts.Window> windows = new ArrayDeque<>();
+  private final Deque<Uncounted> uncounted = new ArrayDeque<>();
+  private final LinkScan scan;
 
-  /** Neighbours from this name on did not fit. */
-  private @Nullable String ceiling;
+  /** In the span that is being scanned, only links before this time are still to be counted. */
+  private long beforeMillis;
 
-  private static final class Count {
-    long links;
-    long firstMillis = Long.MAX_VALUE;
-    long lastMillis = Long.MIN_VALUE;
-  }
+  private record Uncounted(PositionRange span, long beforeMillis) {}
 
   LinksPerNeighborScan(ScopedLinkSource source, CountNeighbors request, long maxBytes) {
-    this.after = request.after();
+    super(request.after(), maxBytes, Integer.MAX_VALUE);
+    this.source = source;
     this.maxBytes = maxBytes;
-    entity = source.table(List.of(request.entity()));
-    scan = new LinkScan(source, 0, request.scope().end(), List.of(entity));
+    pairs = source.reader().pairCounts();
+    name = request.entity();
+    entity = source.table(List.of(name));
+    scan = new LinkScan(source, 0, 0, List.of(entity));
+    long end = request.scope().end();
+    long covered = 0;
+    for (PairCounts.Window window : pairs.windows()) {
+      PositionRange span = window.main().span();
+      if (span.to() <= end) {
+        scanLater(new PositionRange(covered, span.from()), Long.MAX_VALUE);
+        windows.add(window);
+        covered = span.to();
+      }
+    }
+    scanLater(new PositionRange(covered, end), Long.MAX_VALUE);
   }
 
+  @Override
   boolean isDone() {
-    return scan.isDone();
+    return windows.isEmpty() && uncounted.isEmpty() && scan.isDone();
   }
 
-  void step() {
-    steps++;
+  @Override
+  void readSome() {
+    if (!windows.isEmpty()) {
+      addWindow(windows.remove());
+      return;
+    }
+    if (scan.isDone()) {
+      Uncounted next = uncounted.remove();
+      beforeMillis = next.beforeMillis();
+      scan.moveTo(next.span(), (earliestMillis, _) -> earliestMillis < beforeMillis);
+    }
     scan.step(this::take);
   }
 
-  int steps() {
-    return steps;
+  @Override
+  int bytesOf(Neighbor row) {
+    return ScanMessages.bytesOf(row.entity());
   }
 
-  /** Notes that a request ran out of time before the pass had ended. */
-  void markInterrupted() {
-    interrupted = true;
-  }
-
-  boolean wasInterrupted() {
-    return interrupted;
-  }
-
-  long bytes() {
-    return bytes;
-  }
-
-  boolean beginsAfter(String name) {
-    return name.equals(after);
-  }
-
-  /** Whether it has, or is on its way to, the neighbours that come right after that name. */
-  boolean serves(String name) {
-    return name.equals(after)
-        || (NameOrder.compare(name, after) > 0
-            && isDone()
-            && (ceiling == null || counts.higherKey(name) != null));
-  }
-
-  CountedNeighbors page(CountNeighbors request) {
-    var page = new ArrayList<Answer.Neighbor>();
-    if (!isDone()) {
-      return new CountedNeighbors(false, page, true);
+  private void addWindow(PairCounts.Window window) {
+    if (!tryAddFile(window.main(), pairs::readMain)) {
+      scanLater(window.main().span(), Long.MAX_VALUE);
+    } else if (!tryAddFile(window.late(), pairs::readLate)) {
+      scanLater(window.main().span(), window.main().earliestMillis());
     }
-    long pageBytes = 0;
-    for (Map.Entry<String, Count> entry : counts.tailMap(request.after(), false).entrySet()) {
-      if (page.size() == request.limit() || pageBytes >= request.budget().replyBytes()) {
-        return new CountedNeighbors(true, page, true);
-      }
-      Count count = entry.getValue();
-      page.add(
-          new Answer.Neighbor(
-              entry.getKey(),
-              count.links,
-              Instant.ofEpochMilli(count.firstMillis),
-              Instant.ofEpochMilli(count.lastMillis)));
-      pageBytes += ScanMessages.bytesOf(entry.getKey());
+  }
+
+  private boolean tryAddFile(
+      @Nullable IndexRun file,
+      BiFunction<IndexRun, PairCounts.Query, Optional<PairCounts.Page>> read) {
+    PairFilter filter = file == null ? null : source.pairFilter(file).orElse(null);
+    if (file == null || filter == null) {
+      return false;
     }
-    return new CountedNeighbors(true, page, ceiling != null);
+    var query = new PairCounts.Query(name, after(), through(), maxBytes);
+    PairCounts.Page page = read.apply(file, query).orElse(null);
+    if (page == null) {
+      return false;
+    }
+    if (page.isTruncated()) {
+      endAt(page.pairs().getLast().neighbor());
+    }
+    filter
+        .select(name, page.pairs())
+        .forEach(it -> count(it.neighbor(), it.links(), it.firstMillis(), it.lastMillis()));
+    return true;
+  }
+
+  private void scanLater(PositionRange span, long millis) {
+    Uncounted last = uncounted.peekLast();
+    boolean continues =
+        last != null && last.span().to() == span.from() && last.beforeMillis() == millis;
+    long from = continues ? uncounted.removeLast().span().from() : span.from();
+    if (from < span.to()) {
+      uncounted.add(new Uncounted(new PositionRange(from, span.to()), millis));
+    }
   }
 
   private int take(Rows rows) {
     LinkScan.forEachEnd(
         rows,
         entity,
-        (row, _, other) -> add(rows.chunk().names().text(other), rows.chunk().timeMillis()[row]));
+        (row, _, other) -> {
+          long millis = rows.chunk().timeMillis()[row];
+          if (millis < beforeMillis) {
+            count(rows.chunk().names().text(other), 1, millis, millis);
+          }
+        });
     return LinkScan.Visitor.ALL_ROWS;
   }
 
-  private void add(String neighbor, long timeMillis) {
-    if (NameOrder.compare(neighbor, after) <= 0
-        || (ceiling != null && NameOrder.compare(neighbor, ceiling) >= 0)) {
-      return;
-    }
-    Count count = counts.computeIfAbsent(neighbor, _ -> new Count());
-    bytes += count.links == 0 ? ScanMessages.bytesOf(neighbor) : 0;
-    count.links++;
-    count.firstMillis = Math.min(count.firstMillis, timeMillis);
-    count.lastMillis = Math.max(count.lastMillis, timeMillis);
-    while (bytes > maxBytes && counts.size() > 1) {
-      ceiling = counts.pollLastEntry().getKey();
-      bytes -= ScanMessages.bytesOf(ceiling);
+  private void count(String neighbor, int links, long firstMillis, long lastMillis) {
+    if (wants(neighbor)) {
+      Instant first = Instant.ofEpochMilli(firstMillis);
+      Instant last = Instant.ofEpochMilli(lastMillis);
+      add(neighbor, new Neighbor(neighbor, links, first, last), Neighbor::plus);
     }
   }
 }

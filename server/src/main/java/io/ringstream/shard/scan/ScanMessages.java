@@ -1,5 +1,6 @@
 package io.ringstream.shard.scan;
 
+import com.google.common.collect.Streams;
 import io.ringstream.api.Answer;
 import io.ringstream.api.Link;
 import io.ringstream.model.HeapSize;
@@ -8,6 +9,7 @@ import io.ringstream.predicate.Formula;
 import io.ringstream.watch.IdentifiedNames;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The requests that questions about the stored links send to any replica of a shard. */
@@ -102,28 +104,88 @@ public final class ScanMessages {
   /** The link at {@code position} joins a neighbour to the request's name number {@code name}. */
   public record Edge(int name, String neighbor, long position) {}
 
+  /** Asks for the first rows of a sorted listing whose keys come after {@link #after}. */
+  public interface SortedRequest<R> extends Scan<R> {
+    /** Tells apart the listings of one scope. */
+    String subject();
+
+    String after();
+
+    int limit();
+
+    /** When the listing began, or last had rows. */
+    long waitingSinceMillis();
+
+    /** Whether rows are wanted even before all links have been read. */
+    default boolean approximate() {
+      return false;
+    }
+  }
+
+  /** The reply to a {@link SortedRequest}. */
+  public interface SortedReply<T> {
+    Progress progress();
+
+    /** Visits each row with its key. */
+    void forEachRow(BiConsumer<String, T> visitor);
+  }
+
   /**
-   * Asks for the first neighbours of an entity whose names come after {@code after}.
+   * How far a sorted reply goes.
    *
-   * @param waitingSinceMillis when the listing began, or last had rows
+   * @param finished otherwise links are still unread, and the same request again goes on with them
+   * @param through the last key that the rows cover, or null if they cover all
+   * @param mustWait the work could not be kept, so asking again at once would only waste more
    */
+  public record Progress(boolean finished, @Nullable String through, boolean mustWait) {}
+
+  /** Asks for an entity's neighbours. Their keys are their names. */
   public record CountNeighbors(
-      Scope scope, Budget budget, String entity, String after, int limit, long waitingSinceMillis)
-      implements Scan<CountedNeighbors> {}
+      Scope scope,
+      Budget budget,
+      String entity,
+      String after,
+      int limit,
+      long waitingSinceMillis,
+      boolean approximate)
+      implements SortedRequest<CountedNeighbors> {
+    @Override
+    public String subject() {
+      return entity;
+    }
+  }
 
-  /**
-   * Neighbours in the order of their names.
-   *
-   * @param finished otherwise there are none yet, and the same request again continues the count
-   * @param more there may be further ones after these
-   * @param mustWait the count could not be kept, so asking again at once would only waste work
-   */
-  public record CountedNeighbors(
-      boolean finished, List<Answer.Neighbor> neighbors, boolean more, boolean mustWait) {
-    static final CountedNeighbors NO_ROOM = new CountedNeighbors(false, List.of(), true, true);
+  public record CountedNeighbors(List<Answer.Neighbor> neighbors, Progress progress)
+      implements SortedReply<Answer.Neighbor> {
+    @Override
+    public void forEachRow(BiConsumer<String, Answer.Neighbor> visitor) {
+      neighbors.forEach(neighbor -> visitor.accept(neighbor.entity(), neighbor));
+    }
+  }
 
-    CountedNeighbors(boolean finished, List<Answer.Neighbor> neighbors, boolean more) {
-      this(finished, neighbors, more, false);
+  /** Asks for the links that {@link FindLinks} would find, in the order of their times. */
+  public record SortLinks(
+      Scope scope,
+      Budget budget,
+      List<String> names,
+      List<String> others,
+      boolean newestFirst,
+      String after,
+      int limit,
+      long waitingSinceMillis)
+      implements SortedRequest<SortedLinks> {
+    /** No name has a line break. */
+    @Override
+    public String subject() {
+      return newestFirst + "\n" + names + "\n" + others;
+    }
+  }
+
+  public record SortedLinks(List<String> keys, List<Link> links, Progress progress)
+      implements SortedReply<Link> {
+    @Override
+    public void forEachRow(BiConsumer<String, Link> visitor) {
+      Streams.forEachPair(keys.stream(), links.stream(), visitor);
     }
   }
 

@@ -1,6 +1,8 @@
 package io.ringstream.shard.scan;
 
+import io.ringstream.api.Answer;
 import io.ringstream.api.Code;
+import io.ringstream.api.Link;
 import io.ringstream.api.Refusal;
 import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.platform.fair.FairShareLimiter;
@@ -9,6 +11,7 @@ import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.shard.read.WatermarkLinkReader;
 import io.ringstream.shard.scan.ScanMessages.CountNeighbors;
+import io.ringstream.shard.scan.ScanMessages.CountedNeighbors;
 import io.ringstream.shard.scan.ScanMessages.Expand;
 import io.ringstream.shard.scan.ScanMessages.FindHubs;
 import io.ringstream.shard.scan.ScanMessages.FindLinks;
@@ -16,7 +19,10 @@ import io.ringstream.shard.scan.ScanMessages.FindNames;
 import io.ringstream.shard.scan.ScanMessages.FindWatchedNames;
 import io.ringstream.shard.scan.ScanMessages.MeasureHubs;
 import io.ringstream.shard.scan.ScanMessages.Scan;
+import io.ringstream.shard.scan.ScanMessages.SortLinks;
+import io.ringstream.shard.scan.ScanMessages.SortedLinks;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
@@ -38,7 +44,10 @@ public final class ScanService {
    */
   private final FairShareLimiter memory;
 
-  /** The service uses a quarter of {@code bytes} to cache the neighbour counts of busy entities. */
+  /**
+   * Requests share three quarters of {@code bytes}. The caches of neighbours and of sorted links
+   * may take a quarter each, since all three are seldom full at once.
+   */
   public ScanService(LoopRpc endpoint, WatermarkLinkReader.Factory readers, long bytes) {
     memory = new FairShareLimiter(bytes - bytes / 4);
     this.endpoint = endpoint;
@@ -46,7 +55,26 @@ public final class ScanService {
     this.readers = readers;
     serve(FindLinks.class, FindLinksTask::new);
     serve(Expand.class, ExpandFrontierTask::new);
-    serve(CountNeighbors.class, new LinksPerNeighborService(loop, bytes / 4)::task);
+    var neighbors = new SortedScanCache<Answer.Neighbor>(loop, bytes / 4);
+    serve(
+        CountNeighbors.class,
+        (source, request) ->
+            neighbors.task(
+                request,
+                maxBytes -> new LinksPerNeighborScan(source, request, maxBytes),
+                page -> new CountedNeighbors(List.copyOf(page.rows().values()), page.progress())));
+    var links = new SortedScanCache<Link>(loop, bytes / 4);
+    serve(
+        SortLinks.class,
+        (source, request) ->
+            links.task(
+                request,
+                maxBytes -> new LinksByTimeScan(source, request, maxBytes),
+                page ->
+                    new SortedLinks(
+                        List.copyOf(page.rows().keySet()),
+                        List.copyOf(page.rows().values()),
+                        page.progress())));
     serve(FindNames.class, FindNamesTask::new);
     serve(FindHubs.class, FindHubsTask::new);
     serve(MeasureHubs.class, MeasureHubsTask::new);

@@ -4,12 +4,14 @@ import io.ringstream.predicate.eval.LinkPredicate;
 import io.ringstream.predicate.eval.RangeMatch;
 import io.ringstream.shard.index.IndexRun;
 import io.ringstream.shard.index.NameHashSet;
+import io.ringstream.shard.read.PairFilter;
 import io.ringstream.shard.read.WatermarkLinkReader;
 import io.ringstream.shard.read.WatermarkLinkReader.Rows;
 import io.ringstream.shard.scan.ScanMessages.Scope;
 import io.ringstream.shard.store.PositionRange;
 import io.ringstream.shard.store.StoredChunk;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,10 +52,30 @@ record ScopedLinkSource(
     return Math.toIntExact(Math.max(1, STEPS_PER_TURN / stepsPerLink));
   }
 
+  /** Empty if the counts in that file may not hold in the scope. */
+  Optional<PairFilter> pairFilter(IndexRun file) {
+    return reader.pairFilter(file, scope.muted(), Stream.ofNullable(where).toList());
+  }
+
+  /**
+   * The links of a chunk that are in the span and the scope, as far as one turn gets. Those that
+   * {@code times} rules out may be left out.
+   */
+  Slice slice(StoredChunk stored, PositionRange span, TimeFilter times) {
+    if (stored.links() == 0 || !mayWant(stored, times)) {
+      return new Slice(null, stored.to());
+    }
+    // One late link widens a chunk's times by days, and can be unpacked without the others.
+    List<StoredChunk> parts = stored.parts().stream().filter(part -> mayWant(part, times)).toList();
+    if (parts.isEmpty()) {
+      return new Slice(null, stored.to());
+    }
+    return slice(parts.size() == 1 ? parts.getFirst() : stored, span);
+  }
+
   /** The links of a chunk that are in the span and the scope, as far as one turn gets. */
   Slice slice(StoredChunk stored, PositionRange span) {
-    if (stored.links() == 0
-        || !mayMatch(stored.chunk().earliestMillis(), stored.chunk().latestMillis())) {
+    if (stored.links() == 0 || !mayWant(stored, TimeFilter.ANY_TIME)) {
       return new Slice(null, stored.to());
     }
     Rows rows = reader.rows(stored, span, scope.muted(), Stream.ofNullable(where).toList());
@@ -61,5 +83,11 @@ record ScopedLinkSource(
       rows.rows().and(where.matchesAmong(rows.chunk(), rows.rows()));
     }
     return new Slice(rows, rows.end());
+  }
+
+  private boolean mayWant(StoredChunk stored, TimeFilter times) {
+    long earliestMillis = stored.chunk().earliestMillis();
+    long latestMillis = stored.chunk().latestMillis();
+    return mayMatch(earliestMillis, latestMillis) && times.mayWant(earliestMillis, latestMillis);
   }
 }

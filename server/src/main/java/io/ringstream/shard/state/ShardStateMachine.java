@@ -17,6 +17,7 @@ import io.ringstream.platform.raft.ReplicatedStateMachine;
 import io.ringstream.shard.dedup.ProducerArchive;
 import io.ringstream.shard.dedup.ProducerCalendar;
 import io.ringstream.shard.index.LinkIndex;
+import io.ringstream.shard.index.PairCounts;
 import io.ringstream.shard.protocol.BatchFragment;
 import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.TermHistory;
@@ -62,6 +63,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
   private final EmptyBatchPositions emptyBatches = new EmptyBatchPositions();
   private @Nullable LinkStore store;
   private @Nullable LinkIndex index;
+  private @Nullable PairCounts pairCounts;
   private @Nullable ProducerArchive archive;
   private @Nullable BatchFragment partial;
   private boolean partialHasLinks;
@@ -114,6 +116,10 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
 
   public LinkIndex index() {
     return requireNonNull(index);
+  }
+
+  public PairCounts pairCounts() {
+    return requireNonNull(pairCounts);
   }
 
   /** Covers every gap that the store had before this call. */
@@ -239,6 +245,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     store = LinkStore.open(links, end);
     saveHistory();
     index = new LinkIndex(folder.resolve("index"), end, purgedThrough);
+    pairCounts = new PairCounts(folder, end, purgedThrough);
     snapshotSpills = producers.spillCount();
     archive = new ProducerArchive(folder.resolve(ProducerArchive.FOLDER), producers.spills());
   }
@@ -291,6 +298,9 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
 
   @Override
   public synchronized void close() {
+    if (pairCounts != null) {
+      pairCounts.close();
+    }
     if (index != null) {
       index.close();
     }

@@ -153,7 +153,7 @@ class TightBudgetTest {
   void twoListingsOfOneHubAtOneWatermarkBothGetRows() {
     stepMillis = 200;
     LinkPageCursor first = LinkPageCursor.first(context(0, 0).snapshot(), 0, false);
-    var waiting = new ArrayList<>(List.of(first, first.afterNeighbor("host:10.0.5", 0)));
+    var waiting = new ArrayList<>(List.of(first, first.afterKey("host:10.0.5", 0)));
     for (int round = 0; round < 300 && !waiting.isEmpty(); round++) {
       waiting.removeIf(at -> !await(neighborsOfHub(context(0, 20_000), 1, at)).rows().isEmpty());
     }

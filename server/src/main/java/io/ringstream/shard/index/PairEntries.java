@@ -1,0 +1,109 @@
+package io.ringstream.shard.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ringstream.shard.index.PairCounts.Page;
+import io.ringstream.shard.index.PairCounts.Pair;
+import io.ringstream.shard.index.PairCounts.Query;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Optional;
+
+/**
+ * The entries in a file of {@link PairCounts}.
+ *
+ * <pre>
+ * name = 1 | a busy name                       its only bucket is the name's number
+ * pair = 2 | number i32 | neighbour | 0 | is outgoing u8 | links i32
+ *        | first time, after the file's earliest i64 | last time, after the first i64
+ * </pre>
+ *
+ * No name has a control character, so a name's pairs are sorted by neighbour.
+ */
+final class PairEntries {
+  private static final byte NAME = 1;
+  private static final byte PAIR = 2;
+  private static final int PREFIX_BYTES = 5;
+  private static final int SUFFIX_BYTES = 22;
+  private static final int HEAP_BYTES_PER_PAIR = 64;
+
+  private final IndexRunWriter writer;
+  private final NameHashSet names;
+  private final ByteBuffer key = ByteBuffer.allocate(IndexRunFile.MAX_KEY_BYTES);
+
+  /** Writes entries, which must come in order, about the members of {@code names}. */
+  PairEntries(IndexRunWriter writer, NameHashSet names) {
+    this.writer = writer;
+    this.names = names;
+  }
+
+  void addName(int name, int number) throws IOException {
+    key.clear().put(NAME);
+    putText(name);
+    writer.addKey(key.array(), 0, key.position());
+    writer.addBuckets(new int[] {number}, 0, 1);
+  }
+
+  void addPair(int number, int neighbor, boolean isOutgoing, int links, long first, long duration)
+      throws IOException {
+    key.clear().put(PAIR).putInt(number);
+    putText(neighbor);
+    key.put((byte) 0).put((byte) (isOutgoing ? 1 : 0));
+    key.putInt(links).putLong(first).putLong(duration);
+    writer.addKey(key.array(), 0, key.position());
+  }
+
+  static void readNames(IndexRunCursor cursor, NameHashSet into) throws IOException {
+    boolean more = cursor.seek(new byte[] {NAME});
+    for (; more && cursor.key()[0] == NAME; more = cursor.next()) {
+      byte[] found = cursor.key();
+      into.add(found, 1, found.length);
+    }
+  }
+
+  /** Empty if the file lacks the name. */
+  static Optional<Page> read(IndexRunCursor cursor, IndexRun file, Query query) throws IOException {
+    byte[] text = query.name().getBytes(UTF_8);
+    byte[] name = ByteBuffer.allocate(1 + text.length).put(NAME).put(text).array();
+    if (!cursor.seek(name) || cursor.compareKeyTo(name, 0, name.length) != 0) {
+      return Optional.empty();
+    }
+    int number = cursor.nextBucket();
+    byte[] end =
+        query.through() == null ? keyAfter(number + 1, "") : keyAfter(number, query.through());
+    var pairs = new ArrayList<Pair>();
+    long bytes = 0;
+    boolean more = cursor.seek(keyAfter(number, query.after()));
+    for (; more && cursor.compareKeyTo(end, 0, end.length) < 0; more = cursor.next()) {
+      Pair pair = parse(cursor.key(), file);
+      if (bytes > query.maxBytes() && !pair.neighbor().equals(pairs.getLast().neighbor())) {
+        return Optional.of(new Page(pairs, true));
+      }
+      pairs.add(pair);
+      bytes += HEAP_BYTES_PER_PAIR + pair.neighbor().length();
+    }
+    return Optional.of(new Page(pairs, false));
+  }
+
+  private void putText(int name) {
+    key.put(names.bytes(), names.start(name), names.end(name) - names.start(name));
+  }
+
+  /** A key between the pairs of that neighbour and those of the next. */
+  private static byte[] keyAfter(int number, String neighbor) {
+    byte[] text = neighbor.getBytes(UTF_8);
+    ByteBuffer out = ByteBuffer.allocate(PREFIX_BYTES + text.length + 1);
+    return out.put(PAIR).putInt(number).put(text).put((byte) 1).array();
+  }
+
+  private static Pair parse(byte[] entry, IndexRun file) {
+    int textEnd = entry.length - SUFFIX_BYTES;
+    String neighbor = new String(entry, PREFIX_BYTES, textEnd - PREFIX_BYTES, UTF_8);
+    ByteBuffer in = ByteBuffer.wrap(entry).position(textEnd + 1);
+    boolean isOutgoing = in.get() != 0;
+    int links = in.getInt();
+    long firstMillis = file.earliestMillis() + in.getLong();
+    return new Pair(neighbor, isOutgoing, links, firstMillis, firstMillis + in.getLong());
+  }
+}
