@@ -58,8 +58,7 @@ paths:
       summary: One page of the stored links of an entity, of a pair, or of a predicate
       description: |
         Repeats are included. All pages are of one watermark. A page may be short or empty, and only
-        a null `next` ends the listing. Each page is sorted by time, but the pages follow the order of
-        arrival, and only roughly. Without `entity`, every stored link is read.
+        a null `next` ends the listing. Without `entity`, every stored link is read.
       parameters:
         - name: entity
           in: query
@@ -69,6 +68,12 @@ paths:
           in: query
           description: With `entity`, a link must have this at the other end.
           schema: {$ref: "#/components/schemas/Name"}
+        - name: order
+          in: query
+          description: |
+            `oldest` and `newest` sort the whole listing by the links' times. With `arrival`, which is the
+            quickest way to read them all, each page is sorted by time, but the pages roughly follow the order of arrival.
+          schema: {type: string, enum: [arrival, oldest, newest], default: arrival}
         - name: limit
           in: query
           schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}
@@ -277,6 +282,11 @@ paths:
         entity's links are counted, and only a null `next` ends the listing.
       parameters:
         - $ref: "#/components/parameters/Entity"
+        - name: approximate
+          in: query
+          description: |
+            If counting takes over 0.6 s, answer from the links read so far. Such a page has `approximate: true`.
+          schema: {type: boolean, default: false}
         - name: limit
           in: query
           schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}
@@ -2305,8 +2315,13 @@ components:
         truncated: {type: boolean, description: "Only the first `limit` links are given."}
     Neighbors:
       allOf: [{$ref: "#/components/schemas/Answer"}]
-      required: [neighbors, next, unknown]
+      required: [neighbors, next, unknown, approximate]
       properties:
+        approximate:
+          type: boolean
+          description: |
+            Only some links were counted, so counts may be low, time ranges narrow, and neighbours missing.
+            Every row is a true neighbour. It is false unless the question had `approximate=true`.
         neighbors: {type: array, items: {$ref: "#/components/schemas/Neighbor"}}
         next: {type: [string, "null"], description: "The cursor of the next page, if there is one."}
         unknown: {$ref: "#/components/schemas/Unknown"}

@@ -249,12 +249,16 @@ class Client:
         """Yields each neighbour once, with its number of links and their first and last time.
 
         Like all questions about links, it takes `where`, a CEL predicate, and `muted=True`.
+        With `approximate=True`, a busy entity's counts may be low, and neighbours may be missing.
         """
         rows = self._listing("neighbors", "neighbors", entity=entity, limit=page_size, **options)
         return rows._as_frame(("entity", "links", "first", "last")) if frame else rows
 
     def links(self, entity=None, other=None, *, page_size=1000, frame=False, **options):
-        """Yields the stored links of an entity, of a pair, or, with only `where`, all that match."""
+        """Yields the stored links of an entity, of a pair, or, with only `where`, all that match.
+
+        `order="oldest"` or `order="newest"` lists them by their times.
+        """
         query = {"entity": entity, "other": other, "limit": page_size, **options}
         links = self._listing("links", "links", **query)
         return links._as_frame(_LINK) if frame else links

@@ -131,6 +131,8 @@ class ClientTest(unittest.TestCase):
         links = self.client.links(b, frame=True)
         self.assertEqual((list(links["time"]), list(links["tags"])), (times, [["x"], []]))
         self.assertEqual(list(self.client.neighbors(b, frame=True)["first"]), times)
+        self.assertEqual(list(self.client.links(b, order="newest", frame=True)["time"]), times[::-1])
+        self.assertEqual([row["entity"] for row in self.client.neighbors(b, approximate=True)], [a, c])
         self.assertEqual(len(self.client.links(a, c, frame=True)), 0)
         self.assertEqual(self.client.send(links), 2)
         reach = self.client.reach(a, frame=True)

@@ -75,10 +75,18 @@ export class Investigation {
     this.change({ ...parts, pick }, pick);
   }
 
-  neighbours(entity) {
-    return this.listing("neighbors", { entity, ...where(this.state.filter) }).atLeast(
-      FIRST_NEIGHBOURS,
-    );
+  /**
+   * If the exact counts outlast one request, approximate ones will do.
+   * @param {string} entity
+   * @returns {Promise<Listing>}
+   */
+  async neighbours(entity) {
+    const terms = { entity, ...where(this.state.filter) };
+    const exact = this.listing("neighbors", terms);
+    if (!exact.answer) await exact.atLeast(FIRST_NEIGHBOURS, 1);
+    const isSlow = exact.rows.length === 0 && !exact.isComplete;
+    const listing = isSlow ? this.listing("neighbors", { ...terms, approximate: true }) : exact;
+    return listing.atLeast(FIRST_NEIGHBOURS);
   }
 
   /** A question is asked once, so that an undo needs no answer, and the drawing keeps still. */

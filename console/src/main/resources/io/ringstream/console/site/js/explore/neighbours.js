@@ -68,13 +68,15 @@ export function neighboursTable(work, list) {
       body,
       !list.isComplete &&
         note(`This sorts and filters only a sample of ${count(list.rows.length, "neighbour")}.`),
+      list.isApproximate &&
+        note("Only some links were counted, so the counts may be low. The CSV file is exact."),
       rows.length > 0 ? table(columns, rows.slice(0, most)) : note("None."),
       el(
         "div.actions",
         {},
         rows.length > most &&
           button(`Show more of ${number(rows.length)}`, showMore, { class: "quiet" }),
-        !list.isComplete && button("Fetch more neighbours", readOn, { class: "quiet" }),
+        list.next !== null && button("Fetch more neighbours", readOn, { class: "quiet" }),
       ),
     );
   };

@@ -29,6 +29,7 @@ export async function investigate(question, terms, signal) {
 export class Listing {
   rows = [];
   hasExpired = false;
+  isApproximate = false;
   #reading = Promise.resolve();
 
   /** The rows of each page are in the field that is named like the question. */
@@ -37,13 +38,13 @@ export class Listing {
   }
 
   get isComplete() {
-    return this.next === null;
+    return this.next === null && !this.isApproximate;
   }
 
   /** Reads on until it has that many rows, or has read for a while. */
   atLeast(wanted, mostPages = MOST_PAGES_AT_A_TIME) {
     const read = async () => {
-      for (let n = 0; n < mostPages && !this.isComplete && this.rows.length < wanted; n++) {
+      for (let n = 0; n < mostPages && this.next !== null && this.rows.length < wanted; n++) {
         await this.#page(Math.min(LARGEST_PAGE, wanted - this.rows.length));
       }
       return this;
@@ -51,9 +52,15 @@ export class Listing {
     return (this.#reading = this.#reading.then(read, read));
   }
 
-  /** The same question, asked again. A file must not be made from rows that a cut has dropped. */
-  anew() {
-    return new Listing(this.question, this.terms, this.signal);
+  /**
+   * The same question, asked again and exactly. A file must not be made from rows that a cut has dropped.
+   * @param {Record<string, string | boolean>} changes other terms
+   * @returns {Listing}
+   */
+  anew(changes = {}) {
+    const terms = { ...this.terms };
+    delete terms.approximate;
+    return new Listing(this.question, { ...terms, ...changes }, this.signal);
   }
 
   /** Every row, or a refusal that names the `command` which could give them. */
@@ -71,6 +78,7 @@ export class Listing {
       throw refusal;
     });
     this.answer ??= page;
+    this.isApproximate ||= page.approximate === true;
     this.rows = this.rows.concat(page[this.question]);
     this.next = page.next;
   }

@@ -5,12 +5,14 @@ import { count, number } from "../text.js";
 import { answered } from "./answered.js";
 import { linksPanel } from "./links.js";
 
-/** Pages come in no order of time, so this many links are read before any is called the earliest. */
+/** This many links are read in order of arrival, and then sorted. The chart uses the same ones. */
 export const LINKS_READ = 10_000;
 const FIRST_ROWS = 200;
 const MORE_ROWS = 1000;
+const END_OF_ORDER = { oldest: "earliest", newest: "latest" };
 
 /** @typedef {import("./listing.js").Listing} Listing */
+/** @typedef {"oldest" | "newest"} Order */
 
 /**
  * @param {() => Listing} listing
@@ -38,8 +40,34 @@ export function storedLinks(listing, about, onRead = () => {}) {
       footer: [
         el("span", {}, `${extent} of `, about, caveat),
         !isAll && button("More", () => show(produce(wanted + MORE_ROWS)), { id: "more-links" }),
+        !isAll && orderButtons(show),
       ],
     });
+  };
+  /** @type {(order: Order, wanted: number) => (show: Function) => Promise<Element>} */
+  const produceInOrder = (order, wanted) => async (show) => {
+    const links = await listing().anew({ order }).atLeast(wanted, Infinity);
+    const extent = `The ${END_OF_ORDER[order]} ${count(links.rows.length, "stored link")} of `;
+    const more = () => show(produceInOrder(order, wanted + MORE_ROWS));
+    return linksPanel(links.rows, {
+      everyLink: () => links.anew().all("links"),
+      actions: null,
+      footer: [
+        el("span", {}, extent, about),
+        !links.isComplete && button("More", more, { id: "more-links" }),
+        orderButtons(show),
+      ],
+    });
+  };
+  /** @type {(show: Function) => Element} */
+  const orderButtons = (show) => {
+    /** @type {(order: Order) => Element} */
+    const choice = (order) =>
+      button(`Show the ${END_OF_ORDER[order]}`, () => show(produceInOrder(order, FIRST_ROWS)), {
+        id: `${order}-links`,
+        class: "quiet",
+      });
+    return el("span.actions", {}, choice("oldest"), choice("newest"));
   };
   return answered("Links", produce(FIRST_ROWS));
 }
