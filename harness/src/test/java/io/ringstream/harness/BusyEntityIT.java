@@ -26,7 +26,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** A hub has a tenth of 37 days of links, enough for two windows of stored counts. Some are late. */
+/**
+ * A hub has a tenth of 37 days of links, enough for two windows of stored counts. Some are late.
+ */
 class BusyEntityIT extends ConsoleFixture {
   private static final int BATCH = 4_000;
   private static final int LINKS = 280 * BATCH;
@@ -48,7 +50,8 @@ class BusyEntityIT extends ConsoleFixture {
   @BeforeAll
   void fill() {
     for (int first = 0; first < LINKS; first += BATCH) {
-      List<Link> batch = IntStream.range(first, first + BATCH).mapToObj(BusyEntityIT::link).toList();
+      List<Link> batch =
+          IntStream.range(first, first + BATCH).mapToObj(BusyEntityIT::link).toList();
       client.save(lines(BATCH, i -> lineOf(batch.get(i))));
       batch.stream().filter(it -> it.src().equals(HUB) || it.dst().equals(HUB)).forEach(ofHub::add);
     }
@@ -90,13 +93,26 @@ class BusyEntityIT extends ConsoleFixture {
   @Test
   void anApproximatePageSaysSoAndHasOnlyTrueNeighbours() {
     String slow = where("!" + SLOW + " || sensor == ''");
-    var whole = expected(_ -> true).stream().collect(Collectors.toMap(Answer.Neighbor::entity, Answer.Neighbor::links));
+    var whole =
+        expected(_ -> true).stream()
+            .collect(Collectors.toMap(Answer.Neighbor::entity, Answer.Neighbor::links));
 
     Answer.Neighbors page = page("&approximate=true" + slow);
 
     assertThat(page.approximate()).isTrue();
-    assertThat(page.neighbors()).isNotEmpty().allMatch(row -> row.links() <= whole.getOrDefault(row.entity(), 0L));
-    assertThat(Script.run("neighbors", HUB, "--approximate", "--where", "!" + SLOW + " || sensor == ''", "--dir", cluster.dir()).output())
+    assertThat(page.neighbors())
+        .isNotEmpty()
+        .allMatch(row -> row.links() <= whole.getOrDefault(row.entity(), 0L));
+    assertThat(
+            Script.run(
+                    "neighbors",
+                    HUB,
+                    "--approximate",
+                    "--where",
+                    "!" + SLOW + " || sensor == ''",
+                    "--dir",
+                    cluster.dir())
+                .output())
         .contains("counts may be low");
   }
 
@@ -106,7 +122,8 @@ class BusyEntityIT extends ConsoleFixture {
 
     assertListed("oldest", oldestFirst);
     assertListed("newest", oldestFirst.reversed());
-    assertThat(client.send(Request.get("/v1/links?order=time")).body()).contains("oldest or newest");
+    assertThat(client.send(Request.get("/v1/links?order=time")).body())
+        .contains("oldest or newest");
 
     lookAt(HUB);
     browser.await("#newest-links", "latest");
@@ -117,9 +134,18 @@ class BusyEntityIT extends ConsoleFixture {
 
   private void assertListed(String order, List<Link> links) {
     int rows = 25_000;
-    String output = Script.run("links", HUB, "--muted", "--order", order, "--limit", rows, "--dir", cluster.dir()).output();
-    assertThat(output.lines().filter(row -> row.contains(" -> ")).map(row -> row.substring(0, row.indexOf("  "))).toList())
-        .isEqualTo(links.stream().limit(rows).map(link -> link.src() + " -> " + link.dst()).toList());
+    String output =
+        Script.run(
+                "links", HUB, "--muted", "--order", order, "--limit", rows, "--dir", cluster.dir())
+            .output();
+    assertThat(
+            output
+                .lines()
+                .filter(row -> row.contains(" -> "))
+                .map(row -> row.substring(0, row.indexOf("  ")))
+                .toList())
+        .isEqualTo(
+            links.stream().limit(rows).map(link -> link.src() + " -> " + link.dst()).toList());
   }
 
   private void assertNeighbors(String terms, Predicate<Link> passes) {
@@ -138,21 +164,31 @@ class BusyEntityIT extends ConsoleFixture {
   }
 
   private Answer.Neighbors page(String terms) {
-    return client.send(Request.get("/v1/neighbors?limit=10000&entity=hub" + terms)).as(Answer.Neighbors.class);
+    return client
+        .send(Request.get("/v1/neighbors?limit=10000&entity=hub" + terms))
+        .as(Answer.Neighbors.class);
   }
 
   private List<Answer.Neighbor> expected(Predicate<Link> passes) {
     var times = new TreeMap<String, List<Instant>>();
-    ofHub.stream().filter(passes).sorted(Comparator.comparing(Link::time))
-        .forEach(link -> times.computeIfAbsent(otherEnd(link), _ -> new ArrayList<>()).add(link.time()));
+    ofHub.stream()
+        .filter(passes)
+        .sorted(Comparator.comparing(Link::time))
+        .forEach(
+            link -> times.computeIfAbsent(otherEnd(link), _ -> new ArrayList<>()).add(link.time()));
     var rows = new ArrayList<Answer.Neighbor>();
-    times.forEach((name, its) -> rows.add(new Answer.Neighbor(name, its.size(), its.getFirst(), its.getLast())));
+    times.forEach(
+        (name, its) ->
+            rows.add(new Answer.Neighbor(name, its.size(), its.getFirst(), its.getLast())));
     return rows;
   }
 
   private void order(String target, Map<String, String> body) {
     client.send(Request.put(target, body));
-    Await.until(target, () -> client.send(Request.get(target)).as(Job.class), job -> job.state() == Job.State.DONE);
+    Await.until(
+        target,
+        () -> client.send(Request.get(target)).as(Job.class),
+        job -> job.state() == Job.State.DONE);
   }
 
   private void awaitCounts() {
@@ -160,7 +196,9 @@ class BusyEntityIT extends ConsoleFixture {
   }
 
   private List<Path> countFiles(String folder) {
-    return cluster.files(".index").stream().filter(file -> file.getParent().endsWith(folder)).toList();
+    return cluster.files(".index").stream()
+        .filter(file -> file.getParent().endsWith(folder))
+        .toList();
   }
 
   private static String where(String predicate) {
@@ -179,8 +217,12 @@ class BusyEntityIT extends ConsoleFixture {
   private static Link link(int i) {
     Instant sent = START.plusMillis(Duration.ofDays(37).toMillis() / LINKS * i);
     Instant time = sent.minus(Duration.ofDays(i % 1_000 == 500 ? i / 1_000 % 31 : 0));
-    String other = i % 3 == 0 ? "usual:" + i % 101 : (time.isBefore(CUT) ? "doomed-name-" : "rare:") + i / 10;
-    List<String> ends = i % 10 != 0 ? List.of("host:" + "0".repeat(60) + i % 211, "server") : List.of(HUB, i % 1_010 == 0 ? HUB : other);
+    String other =
+        i % 3 == 0 ? "usual:" + i % 101 : (time.isBefore(CUT) ? "doomed-name-" : "rare:") + i / 10;
+    List<String> ends =
+        i % 10 != 0
+            ? List.of("host:" + "0".repeat(60) + i % 211, "server")
+            : List.of(HUB, i % 1_010 == 0 ? HUB : other);
     ends = i % 70 == 0 ? ends.reversed() : ends;
     return new Link(ends.getFirst(), ends.getLast(), time, "tap-" + i % 11, List.of());
   }

@@ -367,15 +367,18 @@ public final class LocalShardReplicas {
             shard, taken.machine().store(), taken.machine().index(), taken.log()::isReadableIn);
     var copier = new IndexCopier(replica, maintenance, metadataCache, indexSettings(), ledger);
     new Indexer(indexLoop, replica.store(), replica.index(), indexSettings(), ledger, copier);
-    BooleanSupplier isIndexCurrent =
-        () -> replica.index().unindexed(replica.store().end()) <= ScanService.FAR_BEHIND_LINKS;
+    // Questions go first to the replica that indexes, so the others are spared the counting.
+    BooleanSupplier mayCount =
+        () ->
+            !copier.suffice()
+                && replica.index().unindexed(replica.store().end()) <= ScanService.FAR_BEHIND_LINKS;
     new PairCounter(
         indexLoop,
         replica.store(),
         taken.machine().pairCounts(),
         indexSettings(),
         ledger,
-        isIndexCurrent);
+        mayCount);
   }
 
   /** A sole member elects itself, so it must be sure that its group has not grown since. */

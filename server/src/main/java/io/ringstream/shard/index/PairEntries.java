@@ -86,6 +86,13 @@ final class PairEntries {
     return Optional.of(new Page(pairs, false));
   }
 
+  /** The busy name or the neighbour that an entry spells out. */
+  static String nameIn(byte[] entry) {
+    return entry[0] == NAME
+        ? new String(entry, 1, entry.length - 1, UTF_8)
+        : new String(entry, PREFIX_BYTES, entry.length - PREFIX_BYTES - SUFFIX_BYTES, UTF_8);
+  }
+
   private void putText(int name) {
     key.put(names.bytes(), names.start(name), names.end(name) - names.start(name));
   }
@@ -98,12 +105,10 @@ final class PairEntries {
   }
 
   private static Pair parse(byte[] entry, IndexRun file) {
-    int textEnd = entry.length - SUFFIX_BYTES;
-    String neighbor = new String(entry, PREFIX_BYTES, textEnd - PREFIX_BYTES, UTF_8);
-    ByteBuffer in = ByteBuffer.wrap(entry).position(textEnd + 1);
+    ByteBuffer in = ByteBuffer.wrap(entry).position(entry.length - SUFFIX_BYTES + 1);
     boolean isOutgoing = in.get() != 0;
     int links = in.getInt();
     long firstMillis = file.earliestMillis() + in.getLong();
-    return new Pair(neighbor, isOutgoing, links, firstMillis, firstMillis + in.getLong());
+    return new Pair(nameIn(entry), isOutgoing, links, firstMillis, firstMillis + in.getLong());
   }
 }

@@ -3,7 +3,6 @@ package io.ringstream.shard.store;
 import io.ringstream.model.Varints;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.BitSet;
 
 /**
@@ -37,7 +36,9 @@ final class SurvivingPositions {
     long[] positions = new long[links];
     ByteBuffer in = ByteBuffer.wrap(survivors);
     if (!in.hasRemaining()) {
-      Arrays.setAll(positions, row -> from + row);
+      for (int row = 0; row < links; row++) {
+        positions[row] = from + row;
+      }
     } else if (in.get() == RUNS) {
       readRuns(in, from, positions);
     } else {

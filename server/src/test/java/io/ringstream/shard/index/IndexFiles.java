@@ -25,10 +25,14 @@ public final class IndexFiles {
     var names = new TreeSet<String>();
     try (Stream<Path> files = Files.walk(folder)) {
       for (Path path : files.filter(IndexRunFile::isRun).toList()) {
+        boolean hasPairs = PairCounts.FOLDERS.stream().anyMatch(path.getParent()::endsWith);
         try (IndexRunFile file = IndexRunFile.open(path)) {
           var cursor = new IndexRunCursor(List.of(file));
           for (boolean more = cursor.seek(new byte[0]); more; more = cursor.next()) {
-            names.add(new String(SearchKeys.nameOf(cursor.key()), UTF_8));
+            names.add(
+                hasPairs
+                    ? PairEntries.nameIn(cursor.key())
+                    : new String(SearchKeys.nameOf(cursor.key()), UTF_8));
           }
         } catch (CorruptFileException _) {
           continue;
