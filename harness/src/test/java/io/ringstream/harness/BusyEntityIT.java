@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
  */
 class BusyEntityIT extends ConsoleFixture {
   private static final int BATCH = 4_000;
-  private static final int LINKS = 280 * BATCH;
+  private static final int SAVED = 280 * BATCH;
   private static final Instant START = Instant.parse("2026-01-01T00:00:00Z");
   private static final Instant CUT = START.plus(Duration.ofDays(7));
   private static final String HUB = "hub";
@@ -49,7 +49,7 @@ class BusyEntityIT extends ConsoleFixture {
 
   @BeforeAll
   void fill() {
-    for (int first = 0; first < LINKS; first += BATCH) {
+    for (int first = 0; first < SAVED; first += BATCH) {
       List<Link> batch =
           IntStream.range(first, first + BATCH).mapToObj(BusyEntityIT::link).toList();
       client.save(lines(BATCH, i -> lineOf(batch.get(i))));
@@ -196,7 +196,7 @@ class BusyEntityIT extends ConsoleFixture {
   }
 
   private List<Path> countFiles(String folder) {
-    return cluster.files(".index").stream()
+    return cluster.files(".index").keySet().stream()
         .filter(file -> file.getParent().endsWith(folder))
         .toList();
   }
@@ -215,7 +215,7 @@ class BusyEntityIT extends ConsoleFixture {
 
   /** The hub has more neighbours in a window than one pass keeps in memory. */
   private static Link link(int i) {
-    Instant sent = START.plusMillis(Duration.ofDays(37).toMillis() / LINKS * i);
+    Instant sent = START.plusMillis(Duration.ofDays(37).toMillis() / SAVED * i);
     Instant time = sent.minus(Duration.ofDays(i % 1_000 == 500 ? i / 1_000 % 31 : 0));
     String other =
         i % 3 == 0 ? "usual:" + i % 101 : (time.isBefore(CUT) ? "doomed-name-" : "rare:") + i / 10;
