@@ -2,7 +2,7 @@
 
 - **Decision:** Build a second kind of forest, in which each name has a home on some node and the builder sees only what happens to sets. Claims win in the order of their arrival, within rounds.
 - **Stands:** open. Homes are off by default until both kinds have been compared on 64 machines. The loser will be deleted.
-- **Evidence:** Tests, and CPU times from a machine that other work overloaded four times. No rate or recovery time here is fit to quote.
+- **Evidence:** Tests, and a few cold runs, most on an overloaded machine. Recovery times and quiet questions have not been timed.
 - **Repeat it:** Set `RINGSTREAM_HOMES=true` for `bin/bench` or for any test on real processes. `bin/simulate 3000001 3000300` and `HomesIT` need no switch.
 
 ## The problem
@@ -62,6 +62,28 @@ An era is one stage, so the head, the stage's runner, the exports and the direct
 To delete the staged kind, remove `ShardFetcher`, `RingFeedService`, `BundleLabelResolver`, `LabelCache`, `JournalFollower`, `StageRecovery` and the journal's part of `RingReconciler`.
 To delete homes, remove the package `home`, `RoundFetcher`, `EraReconciler` and `HomePlacer`.
 
+## What was measured
+
+Each row is one run from a cold start, with every answer checked and none wrong. Other work overloaded the machine, and the compiler took a third of the CPU.
+Figures are µs of CPU a link, over all nodes. *Forest* is the ring, feed, directory and network threads.
+
+| Workload | Kind | All | Ring thread | Forest, busiest node | Forest, idlest node |
+|---|---|--:|--:|--:|--:|
+| A scan at 100,000/s, 4 nodes | Staged | 33.7 | 2.4 | 3.2 | 2.2 |
+| | Homes | 34.1 | 1.3 | 4.5 | 2.6 |
+| Desk traffic at 80,000/s, 4 nodes | Homes | 40.3 | 1.8 | 4.5 | 2.7 |
+| Shuffled chains and a cut, 4 nodes | Homes | 57.4 | 4.1 | 8.2 | 6.0 |
+| A flood of new pairs and a cut, 3 nodes | Staged | 56.4 | 3.9 | 5.5 | 4.4 |
+| | Homes | 71.0 | under 2.4 | 5.9 | 5.6 |
+
+So on four nodes homes do not yet relieve the busiest node. After the scan, all files took 176 bytes a link with homes, and 275 without.
+
+On a quiet machine with eight cold nodes, a scan of 16 million links ran at 390,000 to 460,000 a second with homes, and at 300,000 to 340,000 without.
+The feed thread took 3 µs a link there. On desk traffic it took 2 µs, against 0.9 without homes, so profile that first.
+
+One result is unexplained. Three floods on cores that two other clusters shared went 43 to 98 s without a fresh answer, and over 30 s without an acknowledgement.
+One staged run under similar load had a gap of 6 s. Without those other clusters, the same flood of pairs was saved in 19 s, and the ring kept up.
+
 ## Wrong guesses
 
 - **An era's links were first limited in proportion to memory.** With the simulation's tiny stages, an era then had 32 links, though nearly all were redundant, and 3 seeds of 80 ran out of time.
@@ -74,4 +96,6 @@ To delete homes, remove the package `home`, `RoundFetcher`, `EraReconciler` and 
   let the next round read and claim as soon as this one's claims are in. Only claims need the order.
 - **A record sent with the claim,** when the parent is cached. It is safe, and saves the bind. But a large window nearly always has some other name to bind at each home.
 - **Moving a home without a replay.** Every move is a new ring epoch, also the one that evens out the load 20 s after a node has returned. Open cursors expire with it.
+  The directory moves one replica at a time, so a node that joins causes an epoch for each home that it takes.
+- **A test of a narrow link on real processes.** Only unit tests cover the detection of a slow home.
 - **A share of memory for memtables.** They use the room for stages, which most nodes leave empty. On one or two nodes, four full stages and four full memtables could exceed it.
