@@ -76,13 +76,15 @@ Figures are µs of CPU a link, over all nodes. *Forest* is the ring, feed, direc
 | A flood of new pairs and a cut, 3 nodes | Staged | 56.4 | 3.9 | 5.5 | 4.4 |
 | | Homes | 71.0 | under 2.4 | 5.9 | 5.6 |
 
-So on four nodes homes do not yet relieve the busiest node. After the scan, all files took 176 bytes a link with homes, and 275 without.
+The nodes that took the pairs had several cores, so their homes and reads ran on other threads, which the last two columns leave out.
+
+On four nodes homes do not yet relieve the busiest node. After the scan, all files took 176 bytes a link with homes, and 275 without.
 
 On a quiet machine with eight cold nodes, a scan of 16 million links ran at 390,000 to 460,000 a second with homes, and at 300,000 to 340,000 without.
 The feed thread took 3 µs a link there. On desk traffic it took 2 µs, against 0.9 without homes, so profile that first.
 
 One result is unexplained. Three floods on cores that two other clusters shared went 43 to 98 s without a fresh answer, and over 30 s without an acknowledgement.
-One staged run under similar load had a gap of 6 s. Without those other clusters, the same flood of pairs was saved in 19 s, and the ring kept up.
+One staged run under similar load had a gap of 6 s. Without those other clusters, the same flood of pairs was saved in 19 s, with a longest gap of 3 s and 40 µs a link.
 
 ## Wrong guesses
 
