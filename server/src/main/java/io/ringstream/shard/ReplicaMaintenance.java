@@ -333,7 +333,7 @@ final class ReplicaMaintenance {
         maintenance.loop().execute(this::step);
       }
       case LACKS_ROOM -> maintenance.loop().after(NO_ROOM_MILLIS, this::step);
-      case AWAITS_INDEXER -> rest();
+      case WAITS -> rest();
       case DONE -> finishPurge(now, metadata);
     }
   }

@@ -1,5 +1,6 @@
 package io.ringstream.shard;
 
+import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.shard.index.IndexPurge;
 import io.ringstream.shard.index.IndexRun;
@@ -13,6 +14,7 @@ import io.ringstream.shard.store.SegmentInfo;
 import io.ringstream.shard.store.SegmentPurge;
 import io.ringstream.shard.store.StoredChunk;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +28,7 @@ final class ReplicaPurge implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaPurge.class);
   private static final long STEP_MILLIS = 20;
   private static final int STEP_TURNS = 64;
+  private static final long MAX_OWED_REST_MILLIS = 300;
 
   private final int shard;
   private final ReadFilter rules;
@@ -35,6 +38,7 @@ final class ReplicaPurge implements AutoCloseable {
   private final EventLoop clock;
   private final StepReservation room;
   private final long startMillis;
+  private long restUntilMillis;
   private long purgedTo;
   private @Nullable Segment segment;
   private @Nullable ChunkPurge chunk;
@@ -45,8 +49,8 @@ final class ReplicaPurge implements AutoCloseable {
   enum Outcome {
     WORKED,
     LACKS_ROOM,
-    /** The indexer has yet to delete an unfinished run that may hold dropped names. */
-    AWAITS_INDEXER,
+    /** The core is busy, or the indexer has yet to delete an unfinished run with dropped names. */
+    WAITS,
     DONE
   }
 
@@ -66,6 +70,7 @@ final class ReplicaPurge implements AutoCloseable {
     this.clock = clock;
     room = new StepReservation(context.ledger());
     startMillis = clock.nowMillis();
+    restUntilMillis = startMillis;
   }
 
   ReadFilter rules() {
@@ -74,6 +79,23 @@ final class ReplicaPurge implements AutoCloseable {
 
   /** The log must have been erased, and the segments closed, up to the end of the rules. */
   Outcome step() {
+    if (clock.nowMillis() < restUntilMillis - MAX_OWED_REST_MILLIS && !isShortOfRoom()) {
+      return Outcome.WAITS;
+    }
+    long beganMillis = clock.nowMillis();
+    LongSupplier restMillis = clock.startBackgroundStep();
+    Outcome outcome = work();
+    restUntilMillis =
+        clock.nowMillis() + Math.max(0, restUntilMillis - beganMillis) + restMillis.getAsLong();
+    return outcome;
+  }
+
+  /** A purge gives way to ingest, unless ingest will soon need the room that it frees. */
+  private boolean isShortOfRoom() {
+    return context.ledger().availableBytes(DiskLedger.Priority.BACKGROUND) < store.bytes() / 2;
+  }
+
+  private Outcome work() {
     if (run != null) {
       purgeRun(run);
       return Outcome.WORKED;
@@ -165,7 +187,7 @@ final class ReplicaPurge implements AutoCloseable {
       return Outcome.DONE;
     }
     run = IndexPurge.next(context).orElse(null);
-    return run == null ? Outcome.AWAITS_INDEXER : Outcome.WORKED;
+    return run == null ? Outcome.WAITS : Outcome.WORKED;
   }
 
   private void purgeRun(IndexPurge now) {

@@ -22,6 +22,6 @@ record Meter(
         usage.peakResidentBytes(),
         Kernel.loopbackBytes(),
         cluster.diskBytes(""),
-        cluster.diskBytes(".segment"));
+        cluster.diskBytes(".segment") + cluster.diskBytes(".side"));
   }
 }

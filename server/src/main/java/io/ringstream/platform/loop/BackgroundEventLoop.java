@@ -3,6 +3,7 @@ package io.ringstream.platform.loop;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 
 /**
  * A loop that uses an idle core freely, and a busy one hardly at all. After each task it sleeps in
@@ -30,6 +31,14 @@ final class BackgroundEventLoop implements EventLoop {
     this.thread = thread;
   }
 
+  /** Starts to time a task on this thread. The result says how long to sleep after it. */
+  static LongSupplier startTask() {
+    long startNanos = System.nanoTime();
+    long workedNanos = THREADS.getCurrentThreadCpuTime();
+    return () ->
+        sleepNanos(THREADS.getCurrentThreadCpuTime() - workedNanos, System.nanoTime() - startNanos);
+  }
+
   static long sleepNanos(long workNanos, long elapsedNanos) {
     long excessNanos = elapsedNanos - workNanos - (long) (FREE_WAIT * workNanos);
     return Math.clamp(
@@ -51,11 +60,9 @@ final class BackgroundEventLoop implements EventLoop {
     thread.after(
         millis,
         () -> {
-          long startNanos = System.nanoTime();
-          long workedNanos = THREADS.getCurrentThreadCpuTime();
+          LongSupplier sleepNanos = startTask();
           task.run();
-          long workNanos = THREADS.getCurrentThreadCpuTime() - workedNanos;
-          LockSupport.parkNanos(sleepNanos(workNanos, System.nanoTime() - startNanos));
+          LockSupport.parkNanos(sleepNanos.getAsLong());
         });
   }
 }

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -24,6 +25,15 @@ public interface EventLoop extends Executor {
    */
   default Runnable goFirst() {
     return () -> {};
+  }
+
+  /**
+   * For background work on a loop that must not sleep. Call it on the loop before a step, and ask
+   * the result afterwards for how many milliseconds that work should rest: none if the core is
+   * idle.
+   */
+  default LongSupplier startBackgroundStep() {
+    return () -> 0;
   }
 
   void after(long millis, Runnable task);

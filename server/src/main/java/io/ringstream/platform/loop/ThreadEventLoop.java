@@ -5,6 +5,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** A loop on a real thread. */
 public final class ThreadEventLoop implements EventLoop {
@@ -56,6 +57,12 @@ public final class ThreadEventLoop implements EventLoop {
   @Override
   public Runnable goFirst() {
     return ThreadPriorities.goFirst();
+  }
+
+  @Override
+  public LongSupplier startBackgroundStep() {
+    LongSupplier sleepNanos = BackgroundEventLoop.startTask();
+    return () -> TimeUnit.NANOSECONDS.toMillis(sleepNanos.getAsLong());
   }
 
   @Override
