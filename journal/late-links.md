@@ -30,7 +30,7 @@ The least that a purge must do is to unpack the chunks that it drops, since any 
 - The two files are one unit. Damage to either makes the whole segment a gap, and the main file is never read alone.
 - Segments of earlier releases are converted once, newest first, in a tenth of each replica's time. A purge that comes sooner converts those that it rewrites.
 - A purge works in steps of about 20 ms, and a costly predicate gives way within a chunk. Compaction and the scrub go on between the steps.
-  On a busy core it rests as the indexer does, unless the disk is short of room.
+  On a busy core it rests as the indexer does, unless the disk is short of room. That was added after the measurements below, and its effect has not been measured.
 
 ## Results
 
