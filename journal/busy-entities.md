@@ -65,3 +65,4 @@ its successor has counted, which projects to seven minutes.
 - Nothing was measured on a full shard, or from a cold disk.
 - A predicate or mute that reads `kind`, `sensor` or tags still scans. Adding the kind to a pair would serve the console's filter.
 - A cut that is not about time deletes all the counts, even if it drops one link.
+- A name with more neighbours in one window than fit in memory, about 180,000, drives the threshold past itself, so nobody is counted in that window. The first data of `BusyEntityIT` did that. Several passes would mend it too.

@@ -218,7 +218,7 @@ class BusyEntityIT extends ConsoleFixture {
     Instant sent = START.plusMillis(Duration.ofDays(37).toMillis() / SAVED * i);
     Instant time = sent.minus(Duration.ofDays(i % 1_000 == 500 ? i / 1_000 % 31 : 0));
     String other =
-        i % 3 == 0 ? "usual:" + i % 101 : (time.isBefore(CUT) ? "doomed-name-" : "rare:") + i / 10;
+        i % 3 != 0 ? "usual:" + i % 101 : (time.isBefore(CUT) ? "doomed-name-" : "rare:") + i / 10;
     List<String> ends =
         i % 10 != 0
             ? List.of("host:" + "0".repeat(60) + i % 211, "server")
