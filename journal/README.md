@@ -47,6 +47,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [Apache Ratis replicates the logs](engine.md) | Yes | Rivals |
 | [Only small chunks are packed again](segments.md) | Yes | Rivals |
 | [Each replica has an index of its own links](index.md) | Yes | Rivals |
+| [Busy entities' links are counted ahead of the question](busy-entities.md) | Yes | Before and after |
 | [Late links are in a side file](late-links.md) | Yes | Before and after |
 | [A purge filters the index](index-purge.md) | Yes | Before and after |
 | [One replica indexes, and the others copy](index-once.md) | Yes | Before and after |
