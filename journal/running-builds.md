@@ -58,6 +58,7 @@ A shuffled byte is written once, read once and sent once. It is checksummed four
 
 - A replica that had yet to purge old jobs declined while it filtered, and not while it read. That stopped the node, in two of the first 60 seeds.
 - A ring with no checkpoint of its own made its base count as not retired, in almost every seed.
+- Five classes of fault tests expected journals and retired stages just after a cut or mute, which now leaves only a base. They order that job earlier.
 
 ## Wrong guesses
 

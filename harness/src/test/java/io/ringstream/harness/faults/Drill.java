@@ -90,7 +90,7 @@ final class Drill implements AutoCloseable {
   }
 
   /**
-   * The jobs, and {@code early} before them, come after a quarter of the opening. So the forest has
+   * The jobs, and {@code early} before them, come after an eighth of the opening. So the forest has
    * both a base and retired stages.
    */
   static Drill underLoad(Clusters clusters, ClusterSpec spec, Consumer<Drill> early) {
@@ -100,8 +100,8 @@ final class Drill implements AutoCloseable {
       drill.recorder.hireAnalysts(ANALYSTS);
       drill.setWatches(grind);
       double opening = (double) Grind.OPENING_BATCHES / grind.batches();
-      drill.recorder.sendUpTo(opening / 4, OPENING);
-      drill.recorder.awaitSent(opening / 4);
+      drill.recorder.sendUpTo(opening / 8, OPENING);
+      drill.recorder.awaitSent(opening / 8);
       early.accept(drill);
       drill.carryOut(drill.routine.next());
       Instruction mute = drill.routine.next();
