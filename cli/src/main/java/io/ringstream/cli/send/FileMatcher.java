@@ -192,12 +192,13 @@ final class FileMatcher {
       matchCompressedCopies(anchor, found.orElse(listing.all().getLast()));
     }
     List<Listed> missed;
-    if (found.isPresent()) {
-      missed = missedAfter(found.get(), last.place());
+    Optional<Listed> known = found.or(() -> rotationHeldAfter(anchor, held));
+    if (known.isPresent()) {
+      missed = missedAfter(known.get(), last.place());
     } else {
       missed = unmatchedSince(sinceMillis);
-      // With no known file after it, the anchor may be among these, as someone has edited it.
-      if (anchor != null && !missed.isEmpty() && held.indexOf(anchor) == held.size() - 2) {
+      // The anchor or an older file may be among these, as someone has edited it.
+      if (anchor != null && !missed.isEmpty()) {
         throw LostPlace.noFile();
       }
     }
@@ -209,6 +210,17 @@ final class FileMatcher {
       keepStart(held.getFirst().place());
     }
     markIfCopies(missed, last.place());
+  }
+
+  /** Where the anchor is gone, such a file shows which rotations are older. */
+  private Optional<Listed> rotationHeldAfter(@Nullable LogFile anchor, List<LogFile> held) {
+    if (anchor == null) {
+      return Optional.empty();
+    }
+    return held.subList(held.indexOf(anchor) + 1, held.size() - 1).reversed().stream()
+        .filter(matched::containsValue)
+        .map(this::nameOf)
+        .findFirst();
   }
 
   /** Until there is an anchor, only the first start's time tells old rotations from new ones. */

@@ -36,6 +36,32 @@ class MissedFilesTest extends FollowedLogFixture {
     assertThat(read()).containsExactly("e f");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void touchedRotationIsNotSentOnceTheLastSentFileIsGone(boolean isNextGoneToo) throws IOException {
+    append("log-20260101", "before start\n");
+    follow("log");
+    write("a b\n");
+    read();
+    Path lastSent = rename("log-20260102");
+    write("c d\n");
+    log.poll();
+    log.poll();
+    Path next = rename("log-20260103");
+    write("e f\n");
+    log.poll();
+    log.poll();
+    Files.delete(lastSent);
+    stamp(dir.resolve("log-20260101"));
+
+    if (isNextGoneToo) {
+      Files.delete(next);
+      assertThatThrownBy(this::read).hasMessageContaining("--resume-at");
+    } else {
+      assertThat(read()).containsExactly("c d", "e f");
+    }
+  }
+
   @Test
   void manyFilesThatAreNewerThanAnEmptyLogAreSentOnce() throws IOException {
     stateNumbering(Numbering.HIGHEST_IS_NEWEST);
