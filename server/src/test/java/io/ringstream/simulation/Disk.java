@@ -119,7 +119,7 @@ final class Disk {
   }
 
   static boolean isForestFile(Path file) {
-    return file.toString().matches(".*/(forest|stages)/.*\\.(run|stage)");
+    return file.toString().matches(".*/(forest|stages)/.*\\.(run|stage|names|tree|groups)");
   }
 
   /** The metadata that the node has stored, unless it is missing or damaged. */
