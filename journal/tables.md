@@ -42,7 +42,7 @@ The rules for loopback and unset clocks first held only for logs. Each test belo
 | Loopback and anonymous names in a table joined strangers. | The other name is linked to itself. | Skipping the row would end the alerts for a domain that is asked for through a local resolver. | `PlaceholdersTest.loopbackAndAnonymousNamesInATableJoinNobody` |
 | `links` took the time 0 in silence. | It is saved with a warning. | A refusal would break the promise that a time may be early. | `PlaceholdersTest.anEarlyTimeInTheLinksFormatGetsAWarning` |
 | A date in 1970 won over a right time beside it. | The next known title wins, and an unknown one has the row reported. | Taking any later time could take an expiry. | `PlaceholdersTest.anEarlyTimeYieldsToTheNextKnownTitle` |
-| A title above numbers or addresses became a link. | The batch is refused. | Skipping the line would be a guess. | `EdgeListFormatTest.theOnlyTwoPlainWordsAboveNumbersOrAddressesAreRefused` |
+| A title above numbers or addresses becomes a link. | It is a limit too. Without `--format edges`, `send` refuses such a file. | Refusing the batch (`c5315002`) was a guess. It refused `ann laptop` above `bob 10.0.0.1`, even in the middle of a file, and a shipper would drop that batch. | `EdgeListFormatTest.aBatchMayBeginWithItsOnlyLinkOfPlainNames` |
 | A title that has the form of the links below it becomes a link. | It is a limit, as the bytes are the same. | Requiring `columns=` would only have the sender state a second time that there is no header. | `EdgeListFormatTest.twoPlainWordsAboveOthersAreALink` |
 
 A node does not know whether a batch begins a file. So a small batch from a list that mixes plain names with addresses can be refused too, until its sender lists the columns.

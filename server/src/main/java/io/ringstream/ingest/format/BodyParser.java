@@ -109,7 +109,7 @@ public final class BodyParser {
         case OCSF -> json.readAll(asLog(new OcsfFormat(), rules));
         case ECS -> json.readAll(asLog(new EcsFormat(), rules));
         case CSV -> new CsvFormat(packer, reading).readAll(lines);
-        case EDGES -> new EdgeListFormat(packer, reading, window::line).readAll(lines);
+        case EDGES -> lines.readAll(new EdgeListFormat(packer, reading, window::line));
       }
     }
   }

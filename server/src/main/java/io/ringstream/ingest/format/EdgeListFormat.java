@@ -10,9 +10,7 @@ import io.ringstream.ingest.format.table.ColumnTitles;
 import io.ringstream.ingest.format.table.Columns;
 import io.ringstream.ingest.format.table.LayoutException;
 import io.ringstream.ingest.format.table.TableLayout;
-import java.io.IOException;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Optional;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +26,6 @@ final class EdgeListFormat implements LineSplitter.Reader {
   private static final String MIXED_WARNING =
       "Some lines have a time and others have none: the latter were saved with the time of their arrival.";
 
-  /** A single link below a line does not show what the list's names are like. */
-  private static final int MIN_LINKS_BELOW_TITLE = 2;
-
   private final ParsedBodyBuilder packer;
   private final RowToLink rows;
   private final Optional<TableLayout> listed;
@@ -43,12 +38,6 @@ final class EdgeListFormat implements LineSplitter.Reader {
   /** The first link that would turn out to be a title, if the table below it had another shape. */
   private @Nullable EdgeLine possibleTitle;
 
-  /** The first link, while it alone has two plain words and no other link has either of them. */
-  private @Nullable EdgeLine oddFirstLink;
-
-  private int lineOfFirstLink;
-  private int links;
-
   EdgeListFormat(ParsedBodyBuilder packer, ParseOptions reading, IntSupplier lineNumber) {
     Columns columns = reading.declared().columns();
     if (columns.impliesCsv()) {
@@ -60,19 +49,6 @@ final class EdgeListFormat implements LineSplitter.Reader {
     this.rows = new RowToLink(packer, reading.nowMillis());
     this.listed = columns.listed();
     this.lineNumber = lineNumber;
-  }
-
-  void readAll(LineSplitter lines) throws IOException {
-    lines.readAll(this);
-    if (oddFirstLink != null && links > MIN_LINKS_BELOW_TITLE) {
-      throw CsvFormat.refusal(
-          lineOfFirstLink,
-          new LayoutException(
-              "only %s has two plain words, so it may be a title. If it is, put # before it. Otherwise %s"
-                  .formatted(
-                      CellText.shown(String.join(" ", oddFirstLink.words())),
-                      Columns.advice("src,dst"))));
-    }
   }
 
   @Override
@@ -141,7 +117,6 @@ final class EdgeListFormat implements LineSplitter.Reader {
   }
 
   private void noteShape(EdgeLine line, boolean hasTime) {
-    noteNames(line, hasTime);
     sawTime |= hasTime;
     sawNoTime |= !hasTime;
     sawTabs |= line.hasTabs();
@@ -157,17 +132,6 @@ final class EdgeListFormat implements LineSplitter.Reader {
     }
     if (sawTime && sawNoTime) {
       packer.warn(MIXED_WARNING);
-    }
-  }
-
-  private void noteNames(EdgeLine line, boolean hasTime) {
-    if (links++ == 0) {
-      lineOfFirstLink = lineNumber.getAsInt();
-      oddFirstLink = !hasTime && line.hasOnlyPlainNames() ? line : null;
-    } else if (oddFirstLink != null
-        && (line.hasOnlyPlainNames()
-            || !Collections.disjoint(oddFirstLink.words(), line.words()))) {
-      oddFirstLink = null;
     }
   }
 

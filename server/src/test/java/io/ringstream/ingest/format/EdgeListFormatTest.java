@@ -102,15 +102,8 @@ class EdgeListFormatTest {
   }
 
   @Test
-  void theOnlyTwoPlainWordsAboveNumbersOrAddressesAreRefused() {
-    for (String rows : List.of("1 2\n2 3\n", "ann 10.0.0.1\nbob host:b\n")) {
-      String list = "Weekly logons\n" + rows;
-
-      assertThat(refusal(as(BodyFormat.EDGES), list))
-          .hasMessageContainingAll("Line 1", "'Weekly logons'", "may be a title", "src,dst");
-      assertThat(pairs(read(stating(BodyFormat.EDGES, "src,dst"), list))).hasSize(3);
-    }
-    assertThat(pairs(edges("ann laptop\nlaptop 10.0.0.1\nbob 10.0.0.2\n"))).hasSize(3);
+  void aBatchMayBeginWithItsOnlyLinkOfPlainNames() {
+    assertThat(pairs(edges("ann laptop\nbob 10.0.0.1\ncid 10.0.0.2\n"))).hasSize(3);
   }
 
   @Test
