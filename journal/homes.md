@@ -91,6 +91,8 @@ One staged run under similar load had a gap of 6 s. Without those other clusters
 - **An era's links were first limited in proportion to memory.** With the simulation's tiny stages, an era then had 32 links, though nearly all were redundant, and 3 seeds of 80 ran out of time.
   Links now bound the replay, and names the memory.
 - **A new controller placed homes by the reports that it had,** which could be none (seed 3000019). It now falls back on the last epoch's hosts.
+- **Evening out the homes seemed cheap at any time.** In seed 3000180 it struck two rings that had nearly caught up, and each lost over 20 s of replay.
+  The wait for that move now begins when the generation serves and has reached a watermark.
 
 ## Not built, and next
 

@@ -78,6 +78,11 @@ final class EraReconciler {
     if (slowHome != RpcException.NOBODY) {
       placer.heldUp(slowHome);
     }
+    // A move would discard a replay that questions or a job are waiting for.
+    if (generation.id() != metadata.serving().id()
+        || ringProgress.stoodAt(generation) == RingCheckpoint.BETWEEN_WATERMARKS) {
+      placer.postponeBalancing(generation);
+    }
     Optional<String> why = placer.whyMove(metadata, generation);
     if (why.isPresent()) {
       // The head and the stages then leave a silent node at the same time as the homes.

@@ -107,6 +107,11 @@ final class HomePlacer {
     }
   }
 
+  /** Begins the wait of {@link #SETTLE_MILLIS} again. Homes still leave an unfit node at once. */
+  void postponeBalancing(ForestGeneration generation) {
+    better.remove(generation.id());
+  }
+
   /** The reason for a new ring epoch, if one would give the generation better homes. */
   Optional<String> whyMove(ClusterMetadata metadata, ForestGeneration generation) {
     HomeAssignment homes = requireNonNull(generation.ring().homes());

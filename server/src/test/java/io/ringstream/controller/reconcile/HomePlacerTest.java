@@ -54,6 +54,22 @@ class HomePlacerTest {
   }
 
   @Test
+  void postponingDelaysOnlyAMoveThatEvensOutTheLoad() {
+    pass(HomePlacer.SILENT_MILLIS, 0, 2);
+    placer.postponeBalancing(generation);
+    assertThat(placer.whyMove(metadata, generation)).isPresent();
+    place();
+    pass(1_000, 0, 1, 2);
+    assertThat(placer.whyMove(metadata, generation)).isEmpty();
+
+    pass(HomePlacer.SETTLE_MILLIS, 0, 1, 2);
+    placer.postponeBalancing(generation);
+    assertThat(placer.whyMove(metadata, generation)).isEmpty();
+    pass(HomePlacer.SETTLE_MILLIS, 0, 1, 2);
+    assertThat(placer.whyMove(metadata, generation)).isPresent();
+  }
+
+  @Test
   void aBusyNodeThatAnswersProbesKeepsItsHome() {
     pass(HomePlacer.SILENT_MILLIS, 0, 2);
     liveness.answered(1, 1);
