@@ -58,6 +58,11 @@ A shuffled byte is written once, read once and sent once. It is checksummed four
 
 - A replica that had yet to purge old jobs declined while it filtered, and not while it read. That stopped the node, in two of the first 60 seeds.
 - A ring with no checkpoint of its own made its base count as not retired, in almost every seed.
+- Two seeds of 3,000 ran out of time with a long queue of jobs. They had a slow network and 9 KB for a task, so a build of under 900 entities took 35 steps, and 7 to 12 s.
+  Three changes, timed only together, made that 20 to 25 steps and 3 to 5 s. The seeds' faults and jobs changed with them, so the graphs are only alike.
+  - Rounds went on until the core had at most four records for each vertex of its capacity. But the core streams its edges, so only the limit of four million records remains.
+  - A task asked 8 senders at a time, so 128 senders cost 16 round trips however little they had. It now also asks the next 24 for one short reply.
+  - A reply had at most an eighth of the task's memory, though replies are on the heap. It may now have as much as that memory. Real nodes were at the limit of 1 MiB already.
 - Five classes of fault tests expected journals and retired stages just after a cut or mute, which now leaves only a base. They order that job earlier.
 
 ## Wrong guesses

@@ -16,7 +16,12 @@ import org.jspecify.annotations.Nullable;
  * controller finds or makes another copy.
  */
 final class BlockFetcher {
-  private static final int WINDOW_SOURCES = 8;
+  private static final int WINDOW_SOURCES = 32;
+
+  /** The others in the window get one short reply each, which in a small step is all they have. */
+  private static final int NEAR_SOURCES = 8;
+
+  private static final int SHORT_REPLIES_PER_REPLY = 8;
   private static final int MIN_REPLY_BYTES = 1024;
   private static final int MAX_REPLY_BYTES = 1 << 20;
   private static final long TIMEOUT_MILLIS = 10_000;
@@ -57,9 +62,8 @@ final class BlockFetcher {
     this.receiver = task.step().gathers() ? ReadBlocks.ALL : task.id().task();
     this.onArrival = onArrival;
     this.pulls = task.sources().stream().map(Pull::new).toList();
-    this.maxReplyBytes =
-        Math.clamp(task.spec().memoryBytes() / WINDOW_SOURCES, MIN_REPLY_BYTES, MAX_REPLY_BYTES);
-    this.replyBytes = Math.max(MIN_REPLY_BYTES, maxReplyBytes / WINDOW_SOURCES);
+    this.maxReplyBytes = Math.clamp(task.spec().memoryBytes(), MIN_REPLY_BYTES, MAX_REPLY_BYTES);
+    this.replyBytes = Math.max(MIN_REPLY_BYTES, maxReplyBytes / SHORT_REPLIES_PER_REPLY);
   }
 
   /** The same sources, some of which may have moved to other nodes. */
@@ -105,15 +109,19 @@ final class BlockFetcher {
   private void requestMore() {
     for (int i = first; !closed && i < Math.min(pulls.size(), first + WINDOW_SOURCES); i++) {
       Pull pull = pulls.get(i);
-      long wantedBytes = i == first ? 2L * replyBytes : replyBytes;
+      int bytes =
+          i < first + NEAR_SOURCES
+              ? replyBytes
+              : Math.max(MIN_REPLY_BYTES, replyBytes / SHORT_REPLIES_PER_REPLY);
+      long wantedBytes = i == first ? 2L * bytes : bytes;
       if (pull.hasMore && pull.inFlight == null && pull.bufferedBytes < wantedBytes) {
-        request(pull);
+        request(pull, bytes);
       }
     }
   }
 
-  private void request(Pull pull) {
-    var request = new ReadBlocks(pull.source, receiver, pull.received, replyBytes);
+  private void request(Pull pull, int bytes) {
+    var request = new ReadBlocks(pull.source, receiver, pull.received, bytes);
     EventLoop loop = endpoint.loop();
     long askedMillis = loop.nowMillis();
     pull.inFlight = request;

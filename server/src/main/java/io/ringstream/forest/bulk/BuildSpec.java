@@ -46,10 +46,9 @@ public record BuildSpec(List<Long> positions, int partitions, long memoryBytes) 
 
   /** Whether one task can finish what is left, and would do so sooner than another round. */
   boolean fitsOneTask(TaskSummary left) {
-    int capacity = verticesIn(6, CoreTask.BYTES_PER_VERTEX);
-    return left.vertices() <= capacity
+    return left.vertices() <= verticesIn(6, CoreTask.BYTES_PER_VERTEX)
         && (partitions < MIN_PARTITIONS_FOR_A_ROUND_TO_PAY
-            || left.edges() + left.weights() <= Math.min(MAX_RECORDS_OF_CORE, 4L * capacity));
+            || left.edges() + left.weights() <= MAX_RECORDS_OF_CORE);
   }
 
   private int verticesIn(int eighths, int bytesEach) {
