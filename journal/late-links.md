@@ -3,7 +3,7 @@
 - **Decision:** a chunk's late links are packed apart, and stored in a small side file of their segment. A purge rewrites only that file, unless the main file loses a link.
 - **Stands:** yes.
 - **Evidence:** before and after, in single runs on a busy machine with a warm page cache. The rivals were only reasoned about.
-- **Repeat it:** load `Desk`, cut its oldest week, and read the line "is purged through job" in a node's log. `SideFileTest` checks the behaviour.
+- **Repeat it:** start the nodes with `RINGSTREAM_JAVA_OPTS=-Dorg.slf4j.simpleLogger.log.io.ringstream.shard.ReplicaPurge=debug`, load `Desk`, cut its oldest week, and read the line "is purged through job" in a node's log. `SideFileTest` checks the behaviour.
 
 ## The problem
 

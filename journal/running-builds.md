@@ -3,7 +3,7 @@
 - **Decision:** each task keeps its output on its own disk, and later tasks pull from there. A task's id includes a digest of all earlier results, and the controller commits only a build's start and its result. After a loss, the missing tasks run again.
 - **Stands:** yes.
 - **Evidence:** reasoned, with fault tests. No rival was built. The times come from a machine with a load of about 120 on 32 cores, or from the simulation.
-- **Repeat it:** `BuildRecoveryTest`, `BuildStepsIT` and `bin/simulate 1 250`. The active controller logs each step with its time.
+- **Repeat it:** `BuildRecoveryTest`, `BuildStepsIT` and `bin/simulate 1 250`. With `RINGSTREAM_JAVA_OPTS=-Dorg.slf4j.simpleLogger.log.io.ringstream.controller.build=debug`, the active controller logs each step with its time.
 
 ## The problem
 

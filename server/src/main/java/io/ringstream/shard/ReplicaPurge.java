@@ -115,7 +115,7 @@ final class ReplicaPurge implements AutoCloseable {
 
   void logCost() {
     if (segmentBytes + indexBytes > 0) {
-      LOG.info(
+      LOG.debug(
           "Shard {} is purged through job {}, after {} ms. That wrote {} bytes of segments and {} of the index",
           shard,
           rules.jobsThrough(),

@@ -176,7 +176,7 @@ final class BuildCoordinator {
     due = next.map(BuildPlan.DueTasks::tasks).orElse(List.of());
     if (next.isPresent() && !next.get().step().equals(loggedStep)) {
       loggedStep = next.get().step();
-      LOG.info(
+      LOG.debug(
           "The build of generation {} runs {} tasks of step {} ({}), after {} ms",
           generation.id(),
           due.size(),
