@@ -100,3 +100,44 @@ Eight nodes of 0.2.1 and of the new code took the same load alternately, three t
 | Its CPU, in µs a link | 55.0, 55.3, 52.7 | 56.0, 53.7, 55.1 |
 
 The scan's differences are within its spread. The longest outage grew by about 0.7 s. The witnesses' round before an election is the likely cause, but that was not measured by itself.
+
+## The check of bulk cuts, purges and homes
+
+A second independent check covered the changes after `3a7bd2be`. It used the clients and the model of [the checker](../checker/README.md), with the additions below. Its scripts are not in the repository.
+
+| New code | Promise at risk | Addition |
+|---|---|---|
+| Bulk builds, homes | Answers and group ids are exact, cuts are final, and a fault fails no cut. | Faults that wait for a step of a build, long chains, self-links, pauses between pages, and cuts and mutes of everything |
+| Shared builds, passing taggings | Jobs keep their order, counts, holds and limits. No alert is lost or repeated. | Up to twelve jobs at once, with cancellations, new holds, and mutes that read tags |
+| Side files, the filtered and copied index | After `purged`, no disk has a dropped link. | Times that rise, with 3% late links. Some links have a unique name or tag. When a cut is purged, all nodes' data files are searched for those, also inside zstd frames and reversed. |
+| Counts for busy names | Neighbours and links are exact. | Three busy names, and listings in order of time |
+| Small batches saved together, overload, several threads | A batch counts once, with one watermark. A 429 saves nothing. | Thirty sensors on idle connections, with racing retries |
+| All of it | Backups and the folders of 0.2.1 keep everything. | A backup made under load is restored into three nodes and compared with the model. An upgrade happens under load. |
+
+The machine's load was about 200 on 32 cores. Each run's seed is its number. The faults were kills of one node or all, pauses, stutters, empty and older disks, and absences through a cut or beyond `replace-after`.
+
+| Run | Commit | Nodes and settings | Links, in millions | Jobs done | Faults | Disk searches | Result |
+|--:|---|---|--:|--:|--:|--:|---|
+| 1 | `4f773d76` | Four; restore | 1.0 | 22 | 4 | 7 | Held. The judge first stopped on a wrong file name, and then read the same record again. |
+| 2 | `4f773d76` | Three, forest of 8m; upgrade | 1.8 | 15 | 4 | 8 | Held. |
+| 3 | `4f773d76` | Four, 8m, homes | 1.7 | 10 | 6 | 4 | Held. |
+| 4 | `76f48415` | Three, `cores = 4`; restore | 0.3 | 62 | 6 | 13 | Held. |
+| 5 | `76f48415` | Three; mostly busy names | 31.4 | 28 | 10 | 6 | Held. |
+| 6 | `76f48415` | Five, 4m, `replace-after = 15s` | 0.7 | 71 | 5 | 10 | Held. |
+| 7 | `8cbc8841` | Four, 4m, homes; mostly busy names | 6.1 | 44 | 7 | 13 | Held. |
+| 8 | `8cbc8841` | Three; upgrade, restore | 7.6 | 30 | 1 | 10 | **Failed** by a mistake in the script: it sent the new parameter `order` to 0.2.1 twenty times, and got 422. All else held. |
+| 9 | `c4ca562f` | Five of 2g; restore | 4.3 | 58 | 10 | 11 | **Failed: an index file kept dropped names after `purged`.** All else held. |
+| 10 | `c4ca562f` | Four, 4m, homes; restore | 0.9 | 71 | 7 | 20 | Held. |
+| 11 | `1d611e12` | Four, 8m | 1.8 | 33 | 4 | 11 | Held. |
+| 12 | `1d611e12` | Three | 0.8 | 22 | 3 | 5 | Held. |
+
+**A kill during a purge left dropped names in a run's late file (run 9).** The purge replaced the run's main file first, and marked it as purged. After a restart, that mark counted for the late file too.
+No answer was wrong, because the index is only a hint. To repeat it on `1d611e12`, send one node 100,000 links of which 3% are late, and wait for the index. Cut some links of both kinds,
+and kill the node as soon as the main file is replaced. After the restart the cut was `purged`, and the late file still had at least 997 dropped names.
+
+In runs 3, 5 and 10, the indexer once warned of a missing late file and said that it would try again. No check failed with it. A race between a merge and a purge is suspected.
+
+The last search of each run found every unique name and tag that should survive. The judge also caught a search from before a cut, and a backup with a wrong watermark, when those were planted.
+
+These runs had no network faults, power loss, damaged files, full disks or TLS, and no build ran out of room. Few batches got 429, so overload was hardly tested.
+The search finds text, and not the fingerprints in the forest and its spill files. Only runs 5 and 7 are known to have had stored counts for busy names.
