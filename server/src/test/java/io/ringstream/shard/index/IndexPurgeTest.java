@@ -104,6 +104,24 @@ class IndexPurgeTest {
   }
 
   @Test
+  void aCrashAfterTheFirstOfARunsFilesLeavesNoDroppedNameInTheOther() {
+    cut(at -> at < 3_000 || isLate(at));
+    var context = new IndexPurge.Context(store, index, DiskLedger.unlimited(), 1, 50_000);
+    try (IndexPurge purge = IndexPurge.next(context).orElseThrow()) {
+      while (purge.writtenBytes() == 0) {
+        assertThat(purge.step()).isFalse();
+      }
+    }
+
+    index.close();
+    index = new LinkIndex(folder, store.end(), 0);
+    index.purge(cuts, _ -> true);
+    IndexFiles.filterObsoleteRuns(store, index, 50_000);
+
+    assertEqualsNewIndex();
+  }
+
+  @Test
   void theScrubFindsDamageInALateFile() throws IOException {
     IndexRun run = index.runs().getFirst();
     byte[] bytes = Files.readAllBytes(index.fileOf(run, IndexLayer.LATE));
