@@ -136,5 +136,6 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [Which known losses and wrong answers of 0.2.1 have ended](losses-and-wrong-answers.md) | Yes | Tests |
 | [An independent checker is kept, and checked version 0.2](checks-0.2.md) | Yes | Measured |
 | [The measurements of version 0.2](performance-0.2.md) | Yes | Before and after |
+| [The measurements of version 0.3](performance-0.3.md) | Yes | Before and after |
 | [The checks of version 0.1](checks-0.1.md) | History | Tests |
 | [The measurements of version 0.1](performance-0.1.md) | History | Before and after |

@@ -134,6 +134,7 @@ The machine's load was about 200 on 32 cores. Each run's seed is its number. The
 **A kill during a purge left dropped names in a run's late file (run 9).** The purge replaced the run's main file first, and marked it as purged. After a restart, that mark counted for the late file too.
 No answer was wrong, because the index is only a hint. To repeat it on `1d611e12`, send one node 100,000 links of which 3% are late, and wait for the index. Cut some links of both kinds,
 and kill the node as soon as the main file is replaced. After the restart the cut was `purged`, and the late file still had at least 997 dropped names.
+Since `fff2b9f6` the main file is filtered last. That trigger then left no name, and `IndexPurgeTest` has a case that failed before.
 
 In runs 3, 5 and 10, the indexer once warned of a missing late file and said that it would try again. No check failed with it. A race between a merge and a purge is suspected.
 

@@ -39,6 +39,20 @@ So the profiles save about 12% of a cold run's CPU, and huge pages 3 to 7%. Clas
 
 **The quick compiler alone** wins the first half minute, and then costs a quarter more for good. It was not kept.
 
+A third round, with the cache and huge pages, gave four nodes 22 million links at 400,000 a second. A bug had those pinned nodes start threads for several cores, so nothing was changed on its evidence.
+
+| | p99, s | Compilers, s | Other CPU near the end |
+|---|---|---|---|
+| As it is | 9.7, 5.6, 4.2 | 67, 64, 64 | |
+| Less inlining | 11.5, 6.5, 4.6 | 50, 48, 47 | About 8% more |
+| The optimising compiler at a low priority | 7.5, 4.7, 4.2 | 63, 65, 62 | About 5% more |
+| Both, with fewer loop passes | 4.2, 4.0, 3.5 | 45, 44, 43 | About 10% more |
+| Optimise only the packages that touch each link | 12.5, 4.5, 7.2 | 41, 39, 39 | About 15% more |
+| Never optimise Ratis, streams, futures or the controller | 6.2, 4.6, 5.6 | 64, 62, 62 | The same |
+| Compile untaken branches too (`PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0`) | 4.0, 4.2, 2.5 | 72, 70, 68 | The same |
+
+A node's optimising compiler made 2,550 compilations of 2,300 methods, so few are repeats. Their bytecode is spread thin: the forest has 15%, Netty 13%, Jackson 8%, and the JDK's making of method handles 7%.
+
 ## Where the cache is made
 
 - **At a node's first start** it would delay every upgrade, or use memory outside the node's budget. So the build makes it, in about 25 s, and the archive has it.
@@ -49,4 +63,6 @@ So the profiles save about 12% of a cold run's CPU, and huge pages 3 to 7%. Clas
 
 ## Next
 
-The optimising compiler needs about ten seconds of each node's core, whatever the load. Less code on the hot paths is the only way to less of that, until a JDK stores compiled code too.
+Repeat the last row on a sound commit: it had the best p99, at no cost later.
+
+The compilers take 12 s of each node's core in its first half minute, and 20 to 27 s in two minutes with a cut. Less code on the hot paths is the only way to less of that, until a JDK stores compiled code too.
