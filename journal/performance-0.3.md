@@ -41,3 +41,23 @@ These are seconds over all nodes in the quietest run of the cut beside load.
 | All | 849 | 780 |
 
 No step on a link's way has over a seventh, so no single fix reaches the targets. The compilers and the messages come first.
+
+## Homes against the staged forest, at `fff2b9f6`
+
+Both ran side by side at full speed, on eight nodes each. These are not fresh rates: the p99 was 5 to 13 s.
+
+| | Staged | Homes |
+|---|---|---|
+| A scan of 24 million links, 1,000 links/s | 414, 520, 512 | 480, 634, 583 |
+| Its CPU, µs a link | 17.7, 14.1, 14.2 | 17.8, 13.7, 14.7 |
+| Its disk at the end, links included, bytes a link | 315, 328, 321 | 200, 177, 181 |
+| Desk traffic, 48 million links, 1,000 links/s | 1,181, 1,124, 1,292 | 905, 914, 1,031 |
+| Its CPU, µs a link | 6.8, 6.9, 6.2 | 9.1, 8.9, 7.9 |
+
+Homes take a scan 14 to 22% faster, and desk traffic 19 to 23% slower. They may be at most 15% slower there to become the default.
+On desk traffic their feed takes 66 to 72 s against 30 to 34, their directory about 22 s against under 7, and their messages 11 to 17 s more. Those are the next things to profile.
+On the scan the nodes are evenly loaded, and the feed and the directory take 4.3 to 5.7 µs a link.
+
+The longest time without a fresh answer was 4.0 s with homes, and 2.4 s without. Gaps of 43 to 98 s, seen with homes on starved cores, did not recur and are unexplained.
+
+Not yet measured: 24 and 64 nodes, warm and fresh rates, recovery times, nodes of eight cores, and Neo4j.
