@@ -31,7 +31,7 @@ A state of 0.2.1 has only the two samples. They find each file once more, and th
 
 - **The size.** The aim was 700 lines in place of 2,323. The classes that identify files have about 1,530, with the conversion
   of old states and `--resume-at`. The hash settles only the file that was being read. Files from which nothing has been sent,
-  unfinished copies and late writers still need rules.
+  unfinished copies and late writers still need rules. The next step is to split `FileMatcher`, which has most of those rules.
 - **That times of modification could go.** They remain as a lower bound, for a log that has sent nothing and for names that are reused in a cycle.
 
 The model found five faults in the first version. The rarest showed in 2 of 10,000 runs.
