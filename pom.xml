@@ -21,6 +21,7 @@
     <module>api</module>
     <module>client</module>
     <module>console</module>
+    <module>formats</module>
     <module>server</module>
     <module>cli</module>
     <module>dist</module>
@@ -83,6 +84,11 @@
       <dependency>
         <groupId>io.ringstream</groupId>
         <artifactId>ringstream-console</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.ringstream</groupId>
+        <artifactId>ringstream-formats</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

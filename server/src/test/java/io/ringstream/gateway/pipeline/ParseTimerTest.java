@@ -1,4 +1,4 @@
-package io.ringstream.gateway.endpoints;
+package io.ringstream.gateway.pipeline;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,4 +1,4 @@
-package io.ringstream.gateway.endpoints;
+package io.ringstream.gateway.pipeline;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,4 +1,4 @@
-package io.ringstream.gateway.endpoints;
+package io.ringstream.gateway.pipeline;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;

@@ -1,0 +1,27 @@
+package io.ringstream.gateway.pipeline;
+
+import io.ringstream.gateway.admission.AdmissionControl;
+import io.ringstream.gateway.request.BatchAttempt;
+import io.ringstream.gateway.request.RawBody;
+import io.ringstream.gateway.request.RequestDeadline;
+import io.ringstream.ingest.format.ParseOptions;
+import io.ringstream.platform.fair.ClientKey;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A body with all that a parser's thread needs to know about it.
+ *
+ * @param sequence zero and unused without a producer
+ * @param deferrable whether it may wait a moment, to be saved together with others
+ */
+public record Submission(
+    RawBody raw,
+    @Nullable String encoding,
+    ParseOptions reading,
+    ClientKey sender,
+    @Nullable String producer,
+    long sequence,
+    RequestDeadline deadline,
+    BatchAttempt attempt,
+    boolean deferrable,
+    AdmissionControl.Claim claim) {}
