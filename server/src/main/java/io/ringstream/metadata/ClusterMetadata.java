@@ -44,6 +44,8 @@ import org.jspecify.annotations.Nullable;
  * @param holds by id
  * @param realms by whole realm; see {@link RealmTable}
  * @param slow members that lag behind their peers, from which work is kept away
+ * @param stopping members that have been told to stop, and have not started again since
+ * @param zones as the members last stated them
  * @param upgradedMillis when the cluster began to record the arrival of links, so older links count
  *     as received then; 0 until the controller has heard the members' clocks
  * @param failedTaggings the numbers of those that nobody has ordered again or dismissed yet
@@ -75,6 +77,8 @@ public record ClusterMetadata(
     Map<String, StoredRealm> realms,
     @JsonProperty("keyring") AccessTokens accessTokens,
     List<SlowNode> slow,
+    List<Integer> stopping,
+    Zones zones,
     long upgradedMillis,
     List<Integer> failedTaggings,
     List<JobRecord> retiredFailures,
@@ -98,16 +102,29 @@ public record ClusterMetadata(
   public ClusterMetadata {
     // Metadata versions saved by version 0.1 lack this field.
     slow = slow == null ? List.of() : slow;
+    zones = Objects.requireNonNullElse(zones, Zones.NONE);
     featureLevel = Math.max(featureLevel, FeatureLevels.FIRST);
     FeatureLevels.SUPPORTED.require(featureLevel);
     migration = Objects.requireNonNullElse(migration, Migration.NOT_BEGUN);
   }
 
-  /** A new cluster: one shard for each founder, led by it and replicated to the next two. */
+  /** A new cluster without zones. */
   public static ClusterMetadata founding(List<NodeAddress> founders, Label key) {
-    List<ReplicaPlacement> shards =
+    return founding(founders, Zones.NONE, key);
+  }
+
+  /**
+   * A new cluster: one shard for each founder, led by it and replicated to the next two, unless
+   * others spread it better.
+   */
+  public static ClusterMetadata founding(List<NodeAddress> founders, Zones zones, Label key) {
+    List<List<Integer>> neighbours =
         IntStream.range(0, founders.size())
-            .mapToObj(first -> foundingPlacement(founders, first))
+            .mapToObj(first -> foundingPlacement(founders, first).members())
+            .toList();
+    List<ReplicaPlacement> shards =
+        zones.spread(neighbours, founders.stream().map(NodeAddress::id).toList()).stream()
+            .map(ReplicaPlacement::at)
             .toList();
     return new ClusterMetadata(
         1,
@@ -127,6 +144,8 @@ public record ClusterMetadata(
         Map.of(),
         AccessTokens.EMPTY,
         List.of(),
+        List.of(),
+        zones,
         0,
         List.of(),
         List.of(),
@@ -185,13 +204,27 @@ public record ClusterMetadata(
     return memberIds().stream().filter(id -> !draining.contains(id)).toList();
   }
 
+  /** Whether work is kept away from that node, because it lags or is about to stop. */
   public boolean isSlow(int node) {
-    return slow.stream().anyMatch(lagging -> lagging.node() == node);
+    return stopping.contains(node) || slow.stream().anyMatch(lagging -> lagging.node() == node);
+  }
+
+  /**
+   * The nodes to which a replica of that group may move only to spread it. There are none while a
+   * worker lacks a zone, or replicas would move to and fro while an operator names the zones one by
+   * one.
+   */
+  public Stream<Integer> spreadingTargets(List<Integer> group) {
+    int most = zones.mostInOneZone(group);
+    return most > 1 && zones.lacking(workers()).isEmpty()
+        ? workers().stream()
+            .filter(node -> zones.neighbours(node, group) + 1 < most && !isSlow(node))
+        : Stream.empty();
   }
 
   /** The same nodes in the same order, except that the slow ones come last. */
   public List<Integer> slowLast(List<Integer> nodes) {
-    return slow.isEmpty()
+    return slow.isEmpty() && stopping.isEmpty()
         ? nodes
         : nodes.stream().sorted(Comparator.comparing(this::isSlow)).toList();
   }
@@ -205,11 +238,13 @@ public record ClusterMetadata(
 
   /**
    * The most stages that one generation may have in memory. Both generations fit even when a node
-   * is lost. A ring gets this long only while stages seal faster than they retire.
+   * or a zone is lost. A ring gets this long only while stages seal faster than they retire.
    */
   public int maxStages() {
     int each = MemoryBudget.STAGES_PER_NODE / 2;
-    return Math.clamp((long) each * (workers().size() - 1), each, MAX_STAGES_IN_MEMORY);
+    List<Integer> workers = workers();
+    int lost = zones.isSpread(workers) ? zones.mostInOneZone(workers) : 1;
+    return Math.clamp((long) each * (workers.size() - lost), each, MAX_STAGES_IN_MEMORY);
   }
 
   /** Whether that node is a member, at another address. */
@@ -544,6 +579,14 @@ public record ClusterMetadata(
 
   public ClusterMetadata withSlow(List<SlowNode> lagging) {
     return edit(copy -> copy.slow = List.copyOf(lagging));
+  }
+
+  public ClusterMetadata withStopping(List<Integer> nodes) {
+    return edit(copy -> copy.stopping = nodes);
+  }
+
+  public ClusterMetadata withZones(Zones stated) {
+    return edit(copy -> copy.zones = stated);
   }
 
   private ClusterMetadata edit(Consumer<MetadataBuilder> change) {

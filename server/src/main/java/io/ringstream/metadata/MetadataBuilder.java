@@ -27,6 +27,8 @@ final class MetadataBuilder {
   Map<String, StoredRealm> realms;
   AccessTokens accessTokens;
   List<SlowNode> slow;
+  List<Integer> stopping;
+  Zones zones;
   long upgradedMillis;
   List<Integer> failedTaggings;
   List<JobRecord> retiredFailures;
@@ -52,6 +54,8 @@ final class MetadataBuilder {
     realms = from.realms();
     accessTokens = from.accessTokens();
     slow = from.slow();
+    stopping = from.stopping();
+    zones = from.zones();
     upgradedMillis = from.upgradedMillis();
     failedTaggings = from.failedTaggings();
     retiredFailures = from.retiredFailures();
@@ -89,6 +93,8 @@ final class MetadataBuilder {
         realms,
         accessTokens,
         slow,
+        stopping,
+        zones,
         upgradedMillis,
         failedTaggings,
         retiredFailures,

@@ -18,6 +18,10 @@ public sealed interface MetadataChange {
 
   record SlowNodes(List<SlowNode> nodes) implements MetadataChange {}
 
+  record StoppingNodes(List<Integer> nodes) implements MetadataChange {}
+
+  record NodeZones(Zones zones) implements MetadataChange {}
+
   record Placement(int group, ReplicaPlacement placement) implements MetadataChange {}
 
   record ForestOfView(String view, @Nullable Forest forest) implements MetadataChange {}

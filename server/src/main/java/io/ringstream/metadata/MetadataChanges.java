@@ -61,6 +61,8 @@ public final class MetadataChanges {
         next.removed = it.removed();
       }
       case MetadataChange.SlowNodes it -> next.slow = it.nodes();
+      case MetadataChange.StoppingNodes it -> next.stopping = it.nodes();
+      case MetadataChange.NodeZones it -> next.zones = it.zones();
       case MetadataChange.Placement it -> next.place(it.group(), it.placement());
       case MetadataChange.ForestOfView it ->
           next.forests = with(next.forests, it.view(), it.forest());
@@ -94,6 +96,8 @@ public final class MetadataChanges {
     compareWhole(it -> new MetadataChange.FeatureLevel(it.featureLevel()));
     compareWhole(it -> new MetadataChange.Members(it.members(), it.draining(), it.removed()));
     compareWhole(it -> new MetadataChange.SlowNodes(it.slow()));
+    compareWhole(it -> new MetadataChange.StoppingNodes(it.stopping()));
+    compareWhole(it -> new MetadataChange.NodeZones(it.zones()));
     for (int group : after.groups()) {
       compareWhole(it -> new MetadataChange.Placement(group, it.placement(group)));
     }

@@ -11,8 +11,8 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.HomeAssignment;
+import io.ringstream.metadata.Zones;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -96,7 +96,7 @@ public final class DirectoryReconciler {
                 0, Math.max(MIN_PARTITIONS, PARTITIONS_PER_NODE * metadata.workers().size()))
             .mapToObj(partition -> initialReplicas(up, partition))
             .toList();
-    return new DirectoryAssignment(partitions, 0, 0);
+    return new DirectoryAssignment(metadata.zones().spread(partitions, up), 0, 0);
   }
 
   /** Retires the stages that are stored, and repairs or moves replicas. */
@@ -233,15 +233,20 @@ public final class DirectoryReconciler {
                         || liveness.isAwayFor(node, replaceAfterMillis))
             .findFirst();
     if (leaver.isEmpty() && target.size() == ClusterMetadata.REPLICAS) {
-      return target.stream().allMatch(node -> liveness.isCurrent(node, generation, partition))
-          ? target
-          : replicas;
+      if (!target.stream().allMatch(node -> liveness.isCurrent(node, generation, partition))) {
+        return replicas;
+      }
+      return replicas.equals(target) ? spread(metadata, generation, partition, room) : target;
     }
     Integer joiner =
-        metadata.workers().stream()
-            .filter(node -> liveness.isUp(node) && !target.contains(node))
-            .filter(node -> room.get().fitsPartition(node, generation, partition))
-            .min(Comparator.comparingInt(loads(generation.directory())::count))
+        metadata
+            .zones()
+            .place(
+                target.stream().filter(node -> !leaver.equals(Optional.of(node))).toList(),
+                metadata.workers().stream()
+                    .filter(node -> liveness.isUp(node) && !target.contains(node))
+                    .filter(node -> room.get().fitsPartition(node, generation, partition)),
+                byLoad(generation.directory()))
             .orElse(null);
     if (joiner == null) {
       return replicas;
@@ -252,25 +257,56 @@ public final class DirectoryReconciler {
         : moved(generation, partition, leaver.orElseThrow(), joiner);
   }
 
-  /** Moves one replica from the fullest node to the emptiest. */
+  private List<Integer> spread(
+      ClusterMetadata metadata,
+      ForestGeneration generation,
+      int partition,
+      Supplier<DiskRoom> room) {
+    List<Integer> replicas = generation.directory().replicas(partition);
+    Stream<Integer> joiners =
+        metadata
+            .spreadingTargets(replicas)
+            .filter(
+                node ->
+                    liveness.isReady(node)
+                        && room.get().fitsPartition(node, generation, partition));
+    Zones.Move move =
+        metadata
+            .zones()
+            .spreadingMove(replicas, joiners, byLoad(generation.directory()))
+            .orElse(null);
+    // A build's outputs are on the replicas, and none of them counts as lacking the base yet.
+    if (move == null || generation.directory().awaitsBase()) {
+      return replicas;
+    }
+    room.get().assign(move.to(), generation, partition);
+    return moved(generation, partition, move.from(), move.to());
+  }
+
+  /** Moves one replica from the fullest node to the emptiest that the zones allow. */
   private DirectoryAssignment balanced(
       ClusterMetadata metadata, ForestGeneration generation, Supplier<DiskRoom> room) {
+    return metadata
+        .zones()
+        .balancingMoves(metadata.workers(), loads(generation.directory())::count)
+        .stream()
+        .flatMap(move -> afterMove(metadata.zones(), generation, move, room).stream())
+        .findFirst()
+        .orElse(generation.directory());
+  }
+
+  private static Optional<DirectoryAssignment> afterMove(
+      Zones zones, ForestGeneration generation, Zones.Move move, Supplier<DiskRoom> room) {
     DirectoryAssignment directory = generation.directory();
-    Multiset<Integer> loads = loads(directory);
-    Comparator<Integer> byLoad = Comparator.comparingInt(loads::count);
-    int fullest = Collections.max(metadata.workers(), byLoad);
-    int emptiest = Collections.min(metadata.workers(), byLoad);
-    if (loads.count(fullest) - loads.count(emptiest) < 2) {
-      return directory;
-    }
+    int fullest = move.from();
+    int emptiest = move.to();
     // The first replica gets the lookups, so the emptiest node takes its share of first places.
     boolean takesFirstPlace = firstPlaces(directory, emptiest) < firstPlaces(directory, fullest);
     return IntStream.range(0, directory.partitions().size())
         .boxed()
         .filter(
             partition ->
-                directory.target(partition).contains(fullest)
-                    && !directory.target(partition).contains(emptiest)
+                zones.allows(directory.target(partition), move)
                     && room.get().fitsPartition(emptiest, generation, partition))
         .min(
             Comparator.comparing(
@@ -278,8 +314,7 @@ public final class DirectoryReconciler {
                     (directory.target(partition).getFirst() == fullest) != takesFirstPlace))
         .map(
             partition ->
-                directory.withReplicas(partition, moved(generation, partition, fullest, emptiest)))
-        .orElse(directory);
+                directory.withReplicas(partition, moved(generation, partition, fullest, emptiest)));
   }
 
   private static List<Integer> moved(ForestGeneration generation, int partition, int from, int to) {
@@ -293,6 +328,11 @@ public final class DirectoryReconciler {
     return Stream.concat(replicas.stream().map(node -> node == from ? to : node), Stream.of(from))
         .distinct()
         .toList();
+  }
+
+  private static Comparator<Integer> byLoad(DirectoryAssignment directory) {
+    Supplier<Multiset<Integer>> loads = Suppliers.memoize(() -> loads(directory));
+    return Comparator.comparingInt(node -> loads.get().count(node));
   }
 
   /** Each node once for every partition that it is to hold. */

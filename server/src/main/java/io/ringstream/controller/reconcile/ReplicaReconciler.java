@@ -1,19 +1,22 @@
 package io.ringstream.controller.reconcile;
 
+import com.google.common.base.Suppliers;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.DiskRoom;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ReplicaPlacement;
+import io.ringstream.metadata.Zones;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -133,7 +136,10 @@ public final class ReplicaReconciler {
     return !placement.holders().contains(node) && liveness.replica(node, group).isPresent();
   }
 
-  /** A better target, if a member must go or there are too few. It differs by one node. */
+  /**
+   * A better target, if a member must go, or there are too few, or too many in one zone. It differs
+   * by one node.
+   */
   private Optional<List<Integer>> repaired(ClusterMetadata metadata, int group) {
     ReplicaPlacement placement = metadata.placement(group);
     int wanted = metadata.wantedReplicas(group);
@@ -143,18 +149,21 @@ public final class ReplicaReconciler {
             .filter(i -> mustGo(metadata, placement, target.get(i)))
             .findFirst()
             .orElse(-1);
-    if (leaver < 0 && (target.size() >= wanted || !placement.isAtRest())) {
+    if (leaver < 0 && !placement.isAtRest()) {
       return Optional.empty();
+    }
+    if (leaver < 0 && target.size() >= wanted) {
+      return spread(metadata, group);
     }
     if (group != ClusterMetadata.CONTROLLER_GROUP && isFillingAReplica(placement, group)) {
       return Optional.empty();
     }
-    var room = new DiskRoom(liveness, metadata);
-    return metadata.workers().stream()
-        .filter(node -> liveness.isUp(node) && !target.contains(node))
-        .filter(node -> !hasReplicaToDelete(placement, group, node))
-        .filter(node -> group == ClusterMetadata.CONTROLLER_GROUP || room.fitsShard(node, group))
-        .min(
+    List<Integer> staying = target.stream().filter(node -> target.indexOf(node) != leaver).toList();
+    return metadata
+        .zones()
+        .place(
+            staying,
+            joiners(metadata, group, metadata.workers().stream()),
             Comparator.<Integer, Boolean>comparing(metadata::isSlow)
                 .thenComparingLong(node -> load(metadata, node)))
         .map(
@@ -175,40 +184,52 @@ public final class ReplicaReconciler {
                     : Optional.empty());
   }
 
+  /** Those of the nodes that could take a replica of the group now. */
+  private Stream<Integer> joiners(ClusterMetadata metadata, int group, Stream<Integer> nodes) {
+    ReplicaPlacement placement = metadata.placement(group);
+    Supplier<DiskRoom> room = Suppliers.memoize(() -> new DiskRoom(liveness, metadata));
+    return nodes
+        .filter(node -> liveness.isUp(node) && !placement.target().contains(node))
+        .filter(node -> !hasReplicaToDelete(placement, group, node))
+        .filter(
+            node -> group == ClusterMetadata.CONTROLLER_GROUP || room.get().fitsShard(node, group));
+  }
+
+  /** A target that is better spread over the zones, for a group that has all its replicas. */
+  private Optional<List<Integer>> spread(ClusterMetadata metadata, int group) {
+    List<Integer> members = metadata.placement(group).target();
+    return metadata
+        .zones()
+        .spreadingMove(
+            members,
+            joiners(metadata, group, metadata.spreadingTargets(members).filter(liveness::isReady)),
+            Comparator.comparingLong(node -> load(metadata, node)))
+        .filter(_ -> members.stream().allMatch(node -> liveness.hasCompleteReplica(node, group)))
+        .map(move -> move.applyTo(members));
+  }
+
   /**
-   * Moves one replica from the fullest node to the emptiest, preferably one that the fullest also
-   * leads.
+   * Moves one replica from the fullest node to the emptiest that the zones allow, preferably one
+   * that the fullest also leads.
    */
   private void balance(NextControllerState pendingState) {
     ClusterMetadata metadata = pendingState.metadata();
-    int fullest =
-        Collections.max(metadata.workers(), Comparator.comparingLong(node -> load(metadata, node)));
-    int emptiest =
-        Collections.min(metadata.workers(), Comparator.comparingLong(node -> load(metadata, node)));
-    if (load(metadata, fullest) - load(metadata, emptiest) < 2) {
-      return;
+    Zones zones = metadata.zones();
+    for (Zones.Move move : zones.balancingMoves(metadata.workers(), node -> load(metadata, node))) {
+      Optional<Integer> chosen =
+          IntStream.range(0, metadata.shards().size())
+              .boxed()
+              .filter(shard -> zones.allows(metadata.placement(shard).target(), move))
+              .filter(shard -> joiners(metadata, shard, Stream.of(move.to())).findAny().isPresent())
+              .min(
+                  Comparator.comparingInt(
+                      shard -> metadata.placement(shard).target().indexOf(move.from())));
+      if (chosen.isPresent()) {
+        ReplicaPlacement placement = metadata.placement(chosen.get());
+        move(pendingState, chosen.get(), placement.towards(move.applyTo(placement.target())));
+        return;
+      }
     }
-    var room = new DiskRoom(liveness, metadata);
-    IntStream.range(0, metadata.shards().size())
-        .boxed()
-        .filter(
-            shard ->
-                metadata.placement(shard).target().contains(fullest)
-                    && !metadata.placement(shard).target().contains(emptiest)
-                    && !hasReplicaToDelete(metadata.placement(shard), shard, emptiest)
-                    && room.fitsShard(emptiest, shard))
-        .min(Comparator.comparingInt(shard -> metadata.placement(shard).target().indexOf(fullest)))
-        .ifPresent(
-            shard ->
-                move(
-                    pendingState,
-                    shard,
-                    metadata
-                        .placement(shard)
-                        .towards(
-                            metadata.placement(shard).target().stream()
-                                .map(node -> node == fullest ? emptiest : node)
-                                .toList())));
   }
 
   private static void move(NextControllerState pendingState, int group, ReplicaPlacement next) {

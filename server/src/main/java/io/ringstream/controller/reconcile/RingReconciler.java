@@ -149,6 +149,7 @@ public final class RingReconciler {
       next =
           next.with(
               withLivingFollowers(pendingState.metadata(), ring.only(first, ring.endStage())));
+      next = next.with(withSpreadJournals(pendingState.metadata(), next, saved));
     }
     if (!next.ring().equals(generation.ring())
         || !next.directory().equals(generation.directory())) {
@@ -260,6 +261,25 @@ public final class RingReconciler {
     if (candidate.isBeyond(pendingState.checkpoint(generation))) {
       pendingState.save(generation, candidate.startingAt(first));
     }
+  }
+
+  /** A follower makes way for one in another zone only while all holders have the checkpoint. */
+  private RingAssignment withSpreadJournals(
+      ClusterMetadata metadata, ForestGeneration generation, RingCheckpoint saved) {
+    RingAssignment ring = generation.ring();
+    for (int stage :
+        ring.stageNumbers().filter(it -> it >= generation.directory().retired()).toArray()) {
+      StageAssignment present = ring.assignment(stage);
+      StageAssignment spread = StagePlacer.spread(metadata, liveness, present, stage);
+      if (!spread.equals(present)
+          && present.holders().stream()
+              .allMatch(
+                  node ->
+                      liveness.keeps(node, generation.ringEpochId(), stage, saved.extent(stage)))) {
+        ring = ring.with(stage, spread);
+      }
+    }
+    return ring;
   }
 
   private RingAssignment withLivingFollowers(ClusterMetadata metadata, RingAssignment ring) {

@@ -5,6 +5,7 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.StageAssignment;
 import io.ringstream.platform.config.MemoryBudget;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -76,21 +77,49 @@ final class StagePlacer {
     if (assignment.holders().size() >= ClusterMetadata.REPLICAS) {
       return assignment;
     }
-    Stream<Integer> more =
-        metadata.workers().stream()
-            .filter(node -> liveness.isUp(node) && !assignment.holders().contains(node))
-            .sorted(
-                healthyFirst(metadata, liveness)
-                    .thenComparingLong(
-                        node ->
-                            stages(metadata).filter(other -> other.holders().contains(node)).count()
-                                + (isHead(metadata, node) ? 1 : 0))
-                    .thenComparingInt(node -> turn(metadata, node, stage)))
-            .limit(ClusterMetadata.REPLICAS - assignment.holders().size());
+    var holders = new ArrayList<>(assignment.holders());
+    for (int count = holders.size(); count < ClusterMetadata.REPLICAS; count++) {
+      metadata
+          .zones()
+          .place(
+              holders,
+              metadata.workers().stream().filter(liveness::isUp),
+              followerPreference(metadata, liveness, stage))
+          .ifPresent(holders::add);
+    }
+    return withHolders(assignment, holders);
+  }
+
+  /** Replaces one follower, if that spreads the stage's journal over more zones. */
+  static StageAssignment spread(
+      ClusterMetadata metadata, NodeLiveness liveness, StageAssignment assignment, int stage) {
+    List<Integer> holders = assignment.holders();
+    Comparator<Integer> hostFirst = Comparator.comparing(node -> node != assignment.host());
+    return metadata
+        .zones()
+        .spreadingMove(
+            holders,
+            metadata.spreadingTargets(holders).filter(liveness::isReady),
+            hostFirst.thenComparing(followerPreference(metadata, liveness, stage)))
+        .map(move -> withHolders(assignment, move.applyTo(holders)))
+        .orElse(assignment);
+  }
+
+  private static StageAssignment withHolders(StageAssignment assignment, List<Integer> holders) {
     return new StageAssignment(
         assignment.host(),
         assignment.incarnation(),
-        Stream.concat(assignment.followers().stream(), more).toList());
+        holders.stream().filter(node -> node != assignment.host()).toList());
+  }
+
+  private static Comparator<Integer> followerPreference(
+      ClusterMetadata metadata, NodeLiveness liveness, int stage) {
+    return healthyFirst(metadata, liveness)
+        .thenComparingLong(
+            node ->
+                stages(metadata).filter(other -> other.holders().contains(node)).count()
+                    + (isHead(metadata, node) ? 1 : 0))
+        .thenComparingInt(node -> turn(metadata, node, stage));
   }
 
   private static Comparator<Integer> healthyFirst(ClusterMetadata metadata, NodeLiveness liveness) {

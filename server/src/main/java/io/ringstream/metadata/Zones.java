@@ -1,0 +1,145 @@
+package io.ringstream.metadata;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Which members can fail together, and the one rule by which all replicas are placed: a group takes
+ * its next member from the zone of which it has fewest. A group is the nodes of one shard, journal
+ * or partition, or of the controller.
+ *
+ * @param byNode a node that is absent shares a zone with no other
+ */
+public record Zones(Map<Integer, String> byNode) {
+  public static final Zones NONE = new Zones(Map.of());
+
+  /** One node takes the place of another. */
+  public record Move(int from, int to) {
+    public List<Integer> applyTo(List<Integer> group) {
+      return group.stream().map(node -> node == from ? to : node).toList();
+    }
+  }
+
+  public Zones {
+    var named = new TreeMap<>(byNode);
+    named.values().removeIf(String::isEmpty);
+    byNode = Collections.unmodifiableMap(named);
+  }
+
+  /** The node's zone, or the empty string. */
+  public String of(int node) {
+    return byNode.getOrDefault(node, "");
+  }
+
+  /**
+   * The candidate that should join the {@code staying} members of a group. The preference decides
+   * only among those that spread it equally well, and its least wins.
+   */
+  public Optional<Integer> place(
+      Collection<Integer> staying, Stream<Integer> candidates, Comparator<Integer> preference) {
+    return candidates
+        .filter(node -> !staying.contains(node))
+        .min(
+            Comparator.<Integer>comparingLong(node -> neighbours(node, staying))
+                .thenComparing(preference));
+  }
+
+  /** Whether the move applies to the group, and leaves it spread at least as well. */
+  public boolean allows(List<Integer> group, Move move) {
+    return group.contains(move.from()) && !group.contains(move.to()) && gain(group, move) >= 0;
+  }
+
+  /** A move to one of the candidates that spreads the group better, if there is one. */
+  public Optional<Move> spreadingMove(
+      List<Integer> group, Stream<Integer> candidates, Comparator<Integer> preference) {
+    return group.reversed().stream()
+        .filter(node -> neighbours(node, group) > 0)
+        .max(
+            Comparator.<Integer>comparingLong(node -> neighbours(node, group))
+                .thenComparing(preference))
+        .flatMap(from -> place(group, candidates, preference).map(to -> new Move(from, to)))
+        .filter(move -> gain(group, move) > 0);
+  }
+
+  /** Spreads groups that hold nothing yet over those nodes, as evenly as the zones allow. */
+  public List<List<Integer>> spread(List<List<Integer>> groups, List<Integer> nodes) {
+    var loads = new HashMap<Integer, Integer>();
+    groups.forEach(group -> group.forEach(node -> loads.merge(node, 1, Integer::sum)));
+    Comparator<Integer> byLoad = Comparator.comparingInt(node -> loads.getOrDefault(node, 0));
+    var spread = new ArrayList<>(groups);
+    for (int i = 0; i < spread.size(); ) {
+      Move move = spreadingMove(spread.get(i), nodes.stream(), byLoad).orElse(null);
+      if (move == null) {
+        i++;
+      } else {
+        spread.set(i, move.applyTo(spread.get(i)));
+        loads.merge(move.from(), -1, Integer::sum);
+        loads.merge(move.to(), 1, Integer::sum);
+      }
+    }
+    return List.copyOf(spread);
+  }
+
+  /**
+   * The moves that would even out the nodes' counts of replicas, best first. Each goes from the
+   * fullest node of a zone to the emptiest of a zone, because the zones may forbid the best.
+   */
+  public List<Move> balancingMoves(List<Integer> nodes, ToLongFunction<Integer> load) {
+    Comparator<Integer> byLoad = Comparator.comparingLong(load);
+    Collection<List<Integer>> zones = byZone(nodes).values();
+    List<Integer> emptiest = zones.stream().map(zone -> Collections.min(zone, byLoad)).toList();
+    ToLongFunction<Move> gap = move -> load.applyAsLong(move.from()) - load.applyAsLong(move.to());
+    return zones.stream()
+        .map(zone -> Collections.max(zone, byLoad))
+        .flatMap(from -> emptiest.stream().map(to -> new Move(from, to)))
+        .filter(move -> gap.applyAsLong(move) >= 2)
+        .sorted(Comparator.comparingLong(gap).reversed())
+        .toList();
+  }
+
+  /** Whether a majority of the group is left, whichever zone is lost. */
+  public boolean isSpread(List<Integer> group) {
+    return 2 * mostInOneZone(group) < group.size();
+  }
+
+  /** How many of those nodes one failure can take. */
+  public int mostInOneZone(List<Integer> nodes) {
+    return byZone(nodes).entrySet().stream()
+        .mapToInt(zone -> zone.getKey().isEmpty() ? 1 : zone.getValue().size())
+        .max()
+        .orElse(0);
+  }
+
+  /** Those of the nodes that have no zone. */
+  public List<Integer> lacking(List<Integer> nodes) {
+    return nodes.stream().filter(node -> !byNode.containsKey(node)).toList();
+  }
+
+  /** The nodes without a zone are under the empty string. */
+  public Map<String, List<Integer>> byZone(List<Integer> nodes) {
+    return nodes.stream()
+        .collect(Collectors.groupingBy(this::of, TreeMap::new, Collectors.toList()));
+  }
+
+  private long gain(List<Integer> group, Move move) {
+    return neighbours(move.from(), group) - neighbours(move.to(), move.applyTo(group));
+  }
+
+  /** How many other members of the group are in the node's zone. */
+  long neighbours(int node, Collection<Integer> group) {
+    String zone = byNode.get(node);
+    return zone == null
+        ? 0
+        : group.stream().filter(other -> other != node && zone.equals(of(other))).count();
+  }
+}
