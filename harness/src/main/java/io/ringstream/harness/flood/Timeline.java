@@ -5,49 +5,55 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 
-/** Waiting times by the minute in which they began. Any thread may call. */
+/** Waiting times by the period in which they began. Any thread may call. */
 final class Timeline {
-  private static final long PERIOD_NANOS = Duration.ofMinutes(1).toNanos();
-
   private final long startNanos;
-  private final TreeMap<Long, Minute> minutes = new TreeMap<>();
+  private final Duration length;
+  private final TreeMap<Long, Period> periods = new TreeMap<>();
   private long lastAnswerNanos;
 
-  private static final class Minute {
+  private static final class Period {
     final List<Long> sendToAnswerMillis = new ArrayList<>();
     final List<Long> questionMillis = new ArrayList<>();
     long longestGapMillis;
     long refused;
+    long savedLinks;
   }
 
-  Timeline(long startNanos) {
+  Timeline(long startNanos, Duration length) {
+    this.length = length;
     this.startNanos = startNanos;
     this.lastAnswerNanos = startNanos;
   }
 
   synchronized void batchAnswered(long dueNanos) {
-    minuteOf(dueNanos).sendToAnswerMillis.add(millisSince(dueNanos));
+    periodOf(dueNanos).sendToAnswerMillis.add(millisSince(dueNanos));
   }
 
   synchronized void questionAnswered(long askedNanos) {
-    minuteOf(askedNanos).questionMillis.add(millisSince(askedNanos));
-    Minute minute = minuteOf(lastAnswerNanos);
-    minute.longestGapMillis = Math.max(minute.longestGapMillis, millisSince(lastAnswerNanos));
+    periodOf(askedNanos).questionMillis.add(millisSince(askedNanos));
+    Period period = periodOf(lastAnswerNanos);
+    period.longestGapMillis = Math.max(period.longestGapMillis, millisSince(lastAnswerNanos));
     lastAnswerNanos = System.nanoTime();
   }
 
-  synchronized void refused() {
-    minuteOf(System.nanoTime()).refused++;
+  synchronized void saved(int links) {
+    periodOf(System.nanoTime()).savedLinks += links;
   }
 
-  /** One line a minute. Times are the median, the 99th percentile and the longest. */
+  synchronized void refused(int times) {
+    periodOf(System.nanoTime()).refused += times;
+  }
+
+  /** One line a period. Times are the median, the 99th percentile and the longest. */
   synchronized List<String> lines() {
-    return minutes.entrySet().stream()
+    return periods.entrySet().stream()
         .map(
             entry ->
-                "minute %2d: send to answer %s ms, question %s ms, longest gap %d ms, %d refused"
+                "%4d s: %d links/s, send to answer %s ms, question %s ms, gap %d ms, %d refused"
                     .formatted(
-                        entry.getKey(),
+                        entry.getKey() * length.toSeconds(),
+                        entry.getValue().savedLinks / length.toSeconds(),
                         spread(entry.getValue().sendToAnswerMillis),
                         spread(entry.getValue().questionMillis),
                         entry.getValue().longestGapMillis,
@@ -55,8 +61,8 @@ final class Timeline {
         .toList();
   }
 
-  private Minute minuteOf(long nanos) {
-    return minutes.computeIfAbsent((nanos - startNanos) / PERIOD_NANOS, _ -> new Minute());
+  private Period periodOf(long nanos) {
+    return periods.computeIfAbsent((nanos - startNanos) / length.toNanos(), _ -> new Period());
   }
 
   private static long millisSince(long nanos) {
