@@ -6,17 +6,20 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A loop on a real thread. */
 public final class ThreadEventLoop implements EventLoop {
   private final String name;
   private final ScheduledExecutorService thread;
+  private final @Nullable BackgroundPacer pacer;
 
   public ThreadEventLoop(String name) {
-    this(name, Thread.ofPlatform().name(name).factory());
+    this(name, Thread.ofPlatform().name(name).factory(), null);
   }
 
-  private ThreadEventLoop(String name, ThreadFactory threads) {
+  private ThreadEventLoop(String name, ThreadFactory threads, @Nullable BackgroundPacer pacer) {
+    this.pacer = pacer;
     this.name = name;
     this.thread = new ScheduledThreadPoolExecutor(1, threads);
   }
@@ -28,25 +31,26 @@ public final class ThreadEventLoop implements EventLoop {
    * keep the gateway from replying.
    */
   public static EventLoops forNode(int cores) {
+    BackgroundPacer pacer = BackgroundPacer.ofThisProcess(cores);
     return EventLoops.named(
         name ->
             switch (name) {
               case EventLoops.SCAN, EventLoops.QUERY, EventLoops.COMPILER, EventLoops.BUILD ->
                   deferring(name);
-              case EventLoops.INDEX -> new BackgroundEventLoop(deferring(name));
+              case EventLoops.INDEX -> new BackgroundEventLoop(deferring(name), pacer);
               case EventLoops.RING, EventLoops.FEED, EventLoops.DIRECTORY, EventLoops.HOME ->
                   preferred(name);
-              default -> new ThreadEventLoop(name);
+              default -> new ThreadEventLoop(name, Thread.ofPlatform().name(name).factory(), pacer);
             },
         cores);
   }
 
   private static ThreadEventLoop deferring(String name) {
-    return new ThreadEventLoop(name, ThreadPriorities.low(Thread.ofPlatform().name(name)));
+    return new ThreadEventLoop(name, ThreadPriorities.low(Thread.ofPlatform().name(name)), null);
   }
 
   private static ThreadEventLoop preferred(String name) {
-    return new ThreadEventLoop(name, ThreadPriorities.high(Thread.ofPlatform().name(name)));
+    return new ThreadEventLoop(name, ThreadPriorities.high(Thread.ofPlatform().name(name)), null);
   }
 
   @Override
@@ -61,7 +65,7 @@ public final class ThreadEventLoop implements EventLoop {
 
   @Override
   public LongSupplier startBackgroundStep() {
-    LongSupplier sleepNanos = BackgroundEventLoop.startTask();
+    LongSupplier sleepNanos = pacer == null ? () -> 0 : pacer.startTask();
     return () -> TimeUnit.NANOSECONDS.toMillis(sleepNanos.getAsLong());
   }
 
