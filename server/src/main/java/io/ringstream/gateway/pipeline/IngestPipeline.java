@@ -64,6 +64,7 @@ public final class IngestPipeline implements AutoCloseable {
     private final RawBody raw;
     private final int rawBytes;
     private final AdmissionControl.Claim claim;
+    private boolean hasHeadStart;
     private long packedBytes;
     private long cpuMillis;
 
@@ -88,7 +89,18 @@ public final class IngestPipeline implements AutoCloseable {
 
     @Override
     public OptionalLong firstTryMillis() {
-      return claim.firstTryMillis();
+      return hasHeadStart ? OptionalLong.of(Long.MIN_VALUE) : claim.firstTryMillis();
+    }
+
+    @Override
+    public void giveHeadStart() {
+      hasHeadStart = true;
+      batch.attempt().giveHeadStart();
+    }
+
+    @Override
+    public boolean hasHeadStart() {
+      return hasHeadStart;
     }
 
     @Override

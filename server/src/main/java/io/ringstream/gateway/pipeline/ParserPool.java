@@ -60,6 +60,11 @@ final class ParserPool implements Executor, AutoCloseable {
 
     void turnAway();
 
+    /** Counts it among the longest waiters, here and at its shard. */
+    void giveHeadStart();
+
+    boolean hasHeadStart();
+
     /** Parses the body and passes it on. Returns the CPU time that this took, in milliseconds. */
     long start();
   }
@@ -72,6 +77,10 @@ final class ParserPool implements Executor, AutoCloseable {
   void add(Task task, boolean deferrable) {
     synchronized (this) {
       long backlogBytes = parsingBytes + queue.weight();
+      // A busy client's batch would look quiet by chance on one of its many retries.
+      if (task.firstTryMillis().isEmpty() && queue.isFromQuietClient(task)) {
+        task.giveHeadStart();
+      }
       queue.add(task);
       callHelper(backlogBytes);
     }
@@ -165,7 +174,8 @@ final class ParserPool implements Executor, AutoCloseable {
       reviewing = false;
     }
     expire();
-    takeWhile(task -> task.weight() <= NEVER_HELD_BYTES).forEach(Task::start);
+    takeWhile(task -> task.weight() <= NEVER_HELD_BYTES || task.hasHeadStart())
+        .forEach(Task::start);
     work();
   }
 

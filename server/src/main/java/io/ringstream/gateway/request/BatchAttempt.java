@@ -11,9 +11,12 @@ import io.vertx.core.http.HttpServerRequest;
  * recognized by its request's head, because most refused bodies are thrown away unread.
  */
 public final class BatchAttempt {
+  /** Longer than the batches of a flood wait. */
+  private static final long HEAD_START_MILLIS = 600_000;
+
   private final ClusterApi.RefusedBatches table;
   private final long batch;
-  private final long waitedBeforeMillis;
+  private volatile long waitedBeforeMillis;
   private final long beganNanos = System.nanoTime();
 
   public BatchAttempt(ClusterApi.RefusedBatches table, String token, HttpServerRequest request) {
@@ -25,6 +28,11 @@ public final class BatchAttempt {
   /** The time since the batch's first try, or 0 if this is the first. Any thread may call. */
   public long waitedMillis() {
     return waitedBeforeMillis == 0 ? 0 : totalMillis();
+  }
+
+  /** Counts the batch among the longest waiters, in this try and all later ones. */
+  public void giveHeadStart() {
+    waitedBeforeMillis = HEAD_START_MILLIS;
   }
 
   public void refused(Code code) {

@@ -25,6 +25,9 @@ public final class FairQueue<T extends FairQueue.Item> {
   /** A retry counts as one more for each such weight, so that large ones do not come in threes. */
   private static final long WEIGHT_PER_RETRY = 1 << 20;
 
+  /** With lines of this mean length, one busy client in 16 finds its own empty by chance. */
+  private static final int QUIET_ONE_IN = 3;
+
   private static final Comparator<Entry<?>> LONGEST_WAITER_FIRST =
       Comparator.<Entry<?>>comparingLong(entry -> entry.item.firstTryMillis().orElseThrow())
           .thenComparingLong(entry -> entry.serial);
@@ -50,6 +53,7 @@ public final class FairQueue<T extends FairQueue.Item> {
     final RoundRobin<ClientQueue<T>> clients = new RoundRobin<>();
     final NavigableSet<Entry<T>> retries = new TreeSet<>(LONGEST_WAITER_FIRST);
     long retriesInARow;
+    long items;
     long weight;
   }
 
@@ -84,6 +88,19 @@ public final class FairQueue<T extends FairQueue.Item> {
     return weight;
   }
 
+  /**
+   * Whether an item that has yet to be added would be its client's only one, while the other
+   * clients of its token have several times as much waiting, both in number and in weight.
+   */
+  public boolean isFromQuietClient(T item) {
+    return tokens
+        .find(item.sender().token())
+        .filter(token -> token.clients.find(item.sender().client()).isEmpty())
+        .filter(token -> token.items / token.clients.size() >= QUIET_ONE_IN)
+        .filter(token -> token.weight / token.clients.size() >= QUIET_ONE_IN * item.weight())
+        .isPresent();
+  }
+
   public void add(T item) {
     TokenQueue<T> token = tokens.findOrAdd(item.sender().token(), TokenQueue::new);
     ClientQueue<T> client = token.clients.findOrAdd(item.sender().client(), ClientQueue::new);
@@ -93,6 +110,7 @@ public final class FairQueue<T extends FairQueue.Item> {
       token.retries.add(entry);
     }
     client.weight += item.weight();
+    token.items++;
     token.weight += item.weight();
     weight += item.weight();
   }
@@ -171,6 +189,7 @@ public final class FairQueue<T extends FairQueue.Item> {
       token.retries.remove(entry);
     }
     entry.client.weight -= item.weight();
+    token.items--;
     token.weight -= item.weight();
     weight -= item.weight();
     if (entry.client.entries.isEmpty()) {

@@ -24,6 +24,10 @@ final class RoundRobin<V> {
     return newcomers.isEmpty() && regulars.isEmpty();
   }
 
+  int size() {
+    return newcomers.size() + regulars.size();
+  }
+
   Optional<V> find(String name) {
     return Optional.ofNullable(regulars.getOrDefault(name, newcomers.get(name)));
   }

@@ -24,6 +24,14 @@ class ParserPoolTest {
     public void turnAway() {}
 
     @Override
+    public void giveHeadStart() {}
+
+    @Override
+    public boolean hasHeadStart() {
+      return false;
+    }
+
+    @Override
     public long start() {
       parse.run();
       return 0;

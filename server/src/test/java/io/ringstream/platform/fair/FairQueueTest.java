@@ -58,6 +58,30 @@ class FairQueueTest {
   }
 
   @Test
+  void aClientIsQuietOnlyWhileTheOthersHaveSeveralTimesAsMuchWaiting() {
+    var quiet = new Waiting(client("quiet"), 100, 0);
+    assertThat(queue.isFromQuietClient(quiet)).isFalse();
+    for (int i = 0; i < 4; i++) {
+      add("flood", i);
+    }
+    assertThat(queue.isFromQuietClient(quiet)).isTrue();
+    assertThat(queue.isFromQuietClient(new Waiting(client("flood"), 100, 0))).isFalse();
+    assertThat(queue.isFromQuietClient(new Waiting(client("large"), 400, 0))).isFalse();
+
+    queue.takeNext();
+    queue.takeNext();
+    assertThat(queue.isFromQuietClient(new Waiting(client("quiet"), 1, 0))).isFalse();
+  }
+
+  @Test
+  void amongManyClientsWithOneItemEachNoneIsQuiet() {
+    for (int i = 0; i < 100; i++) {
+      add("sensor-" + i, i);
+    }
+    assertThat(queue.isFromQuietClient(new Waiting(client("another"), 1, 0))).isFalse();
+  }
+
+  @Test
   void aNewcomerDoesNotWaitBehindTheFloodsThatHaveHadTurns() {
     for (String flood : List.of("one", "two", "one", "two")) {
       add(flood, 0);
