@@ -1032,6 +1032,50 @@ paths:
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/shards:
+    get:
+      operationId: getShards
+      tags: [cluster]
+      summary: How many shards the cluster has, and should have
+      responses:
+        "200":
+          description: The shards as they now stand.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Shards"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    put:
+      operationId: growShards
+      tags: [cluster]
+      summary: Raise the number of shards
+      description: |
+        Links flow meanwhile, and a batch that is sent again still counts once. The new shards take links as soon
+        as all of them have leaders. It gets 409 for a count below the present one or above `limit`.
+        Asking for the present count changes nothing.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [count]
+              properties:
+                count: {type: integer, minimum: 1, maximum: 2048}
+            example: {"count": 6}
+      responses:
+        "200":
+          description: The shards as they now stand.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Shards"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/upgrade:
     get:
       operationId: getUpgrade
@@ -2608,6 +2652,14 @@ components:
       properties:
         policies: {type: object, additionalProperties: {$ref: "#/components/schemas/Policy"}}
 
+    Shards:
+      type: object
+      required: [count, open, recommended, limit]
+      properties:
+        count: {type: integer}
+        open: {type: integer, description: "How many take new links. The others are new, or have far less room than the rest."}
+        recommended: {type: integer, description: The count that suits the nodes and the stored links.}
+        limit: {type: integer, description: The highest count to which these nodes may grow.}
     Upgrade:
       type: object
       required: [level, nodes, unreachable]

@@ -311,6 +311,14 @@ class Client:
     def status(self):
         return self._call("GET", "/v1/status")
 
+    def shards(self) -> dict[str, int]:
+        """The "count" of shards, how many are "open" to new links, and the "recommended" count."""
+        return dict(self._call("GET", "/v1/shards"))
+
+    def grow_shards(self, count: int) -> dict[str, int]:
+        """Raises the number of shards, for good. Links flow meanwhile. It needs an admin's token."""
+        return dict(self._call("PUT", "/v1/shards", body=_encode({"count": count})))
+
     def dry_run(self, drop):
         """Counts exactly what a cut would drop, and what holds would save. That reads every stored link."""
         request = {"drop": drop}

@@ -11,6 +11,7 @@ import io.ringstream.cli.admin.CheckCommand;
 import io.ringstream.cli.admin.NodesCommand;
 import io.ringstream.cli.admin.RealmCommand;
 import io.ringstream.cli.admin.RestoreCommand;
+import io.ringstream.cli.admin.ShardsCommand;
 import io.ringstream.cli.admin.UpgradeCommand;
 import io.ringstream.cli.demo.DemoCommand;
 import io.ringstream.cli.job.ClockCommand;
@@ -111,6 +112,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ClockCommand.class,
       StatusCommand.class,
       NodesCommand.class,
+      ShardsCommand.class,
       UpgradeCommand.class,
       BackupCommand.class,
       RestoreCommand.class,

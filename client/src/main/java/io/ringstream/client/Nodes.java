@@ -1,6 +1,7 @@
 package io.ringstream.client;
 
 import io.ringstream.api.Roll;
+import io.ringstream.api.Shards;
 import io.ringstream.api.Upgrade;
 import java.time.Duration;
 import java.util.Map;
@@ -8,6 +9,7 @@ import java.util.Map;
 /** The cluster's members. Each call returns the roll as it stands afterwards. */
 public final class Nodes {
   private static final String PATH = "/v1/nodes";
+  private static final String SHARDS_PATH = "/v1/shards";
   private static final String UPGRADE_PATH = "/v1/upgrade";
 
   private final Transport transport;
@@ -35,6 +37,16 @@ public final class Nodes {
   /** Removes a member that holds nothing, for good. */
   public Roll remove(int id) {
     return call(new Request("DELETE", PATH, Integer.toString(id)));
+  }
+
+  public Shards shards() {
+    return transport.call(new Request("GET", SHARDS_PATH), Shards.class, timeout);
+  }
+
+  /** Raises the number of shards, for good. Links flow meanwhile. */
+  public Shards growShards(int count) {
+    return transport.call(
+        new Request("PUT", SHARDS_PATH).json(Map.of("count", count)), Shards.class, timeout);
   }
 
   /** The cluster's feature level, and the release that each member runs. */

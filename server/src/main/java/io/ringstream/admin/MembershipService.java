@@ -1,11 +1,14 @@
 package io.ringstream.admin;
 
 import io.ringstream.api.Roll;
+import io.ringstream.api.Shards;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ControllerMessages.AddNode;
 import io.ringstream.controller.protocol.ControllerMessages.DrainNode;
 import io.ringstream.controller.protocol.ControllerMessages.ListNodes;
 import io.ringstream.controller.protocol.ControllerMessages.RemoveNode;
+import io.ringstream.controller.protocol.ShardCountMessages.CountShards;
+import io.ringstream.controller.protocol.ShardCountMessages.GrowShards;
 import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import java.util.concurrent.CompletableFuture;
@@ -32,5 +35,15 @@ public record MembershipService(ControllerClient controller) implements ClusterA
   @Override
   public CompletableFuture<Roll> remove(int node, Author author) {
     return controller.call(new RemoveNode(node, author), TIMEOUT_MILLIS);
+  }
+
+  @Override
+  public CompletableFuture<Shards> shards() {
+    return controller.call(new CountShards(), TIMEOUT_MILLIS);
+  }
+
+  @Override
+  public CompletableFuture<Shards> growShards(int count, Author author) {
+    return controller.call(new GrowShards(count, author), TIMEOUT_MILLIS);
   }
 }

@@ -7,6 +7,7 @@ import io.ringstream.api.ConfirmedTime;
 import io.ringstream.api.Job;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Roll;
+import io.ringstream.api.Shards;
 import io.ringstream.api.Status;
 import io.ringstream.controller.build.BuildReconciler;
 import io.ringstream.controller.client.ClusterClock;
@@ -47,11 +48,14 @@ import io.ringstream.controller.protocol.ControllerMessages.Usage;
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.protocol.RealmMessages.StoredRealms;
+import io.ringstream.controller.protocol.ShardCountMessages.GrowShards;
 import io.ringstream.controller.reconcile.DirectoryReconciler;
 import io.ringstream.controller.reconcile.ForestRebuilder;
 import io.ringstream.controller.reconcile.MembershipReconciler;
 import io.ringstream.controller.reconcile.ReplicaReconciler;
 import io.ringstream.controller.reconcile.RingReconciler;
+import io.ringstream.controller.reconcile.RoutingReconciler;
+import io.ringstream.controller.reconcile.ShardGrowth;
 import io.ringstream.controller.reconcile.ShardQuorumRecovery;
 import io.ringstream.controller.reconcile.SlowNodeDetector;
 import io.ringstream.controller.state.AuditEntryBuilder;
@@ -120,6 +124,8 @@ final class ActiveController implements CommitBatcher.Listener {
   private final ForestRebuilder rebuilder;
   private final BuildReconciler builds;
   private final ReplicaReconciler replicaReconciler;
+  private final ShardGrowth growth;
+  private final RoutingReconciler routing;
   private final JobScheduler jobs;
   private final JobLogger jobLogger;
   private final MembershipReconciler members;
@@ -165,6 +171,8 @@ final class ActiveController implements CommitBatcher.Listener {
         new ForestRebuilder(
             liveness, ringProgress, directory, loop::nowMillis, config.replaceAfter());
     this.replicaReconciler = new ReplicaReconciler(liveness, config.replaceAfter());
+    this.growth = new ShardGrowth(liveness);
+    this.routing = new RoutingReconciler(liveness, loop::nowMillis);
     this.builds = new BuildReconciler(endpoint, liveness);
     this.jobs = new JobScheduler(liveness, ringProgress, builds, loop::nowMillis);
     this.jobLogger = new JobLogger(requireNonNull(machine.state()).metadata());
@@ -218,6 +226,10 @@ final class ActiveController implements CommitBatcher.Listener {
 
   CompletableFuture<ShardProgressResponse> reached(ReportShardProgress report) {
     int shard = report.shard();
+    if (shard >= reported.size()) {
+      // Only a later leader can have added that shard.
+      throw RpcException.notLeader(RpcException.NOBODY);
+    }
     if (progressFence.admits(report)) {
       reported.set(shard, reported.get(shard).with(report));
     }
@@ -242,7 +254,8 @@ final class ActiveController implements CommitBatcher.Listener {
               room.isFull(shard),
               liveness.largeBatches().credit(room, shard, report.end(), report.demand()),
               room.greatestCredit(shard),
-              token);
+              token,
+              state.metadata().routing().version());
         });
   }
 
@@ -410,6 +423,16 @@ final class ActiveController implements CommitBatcher.Listener {
     }
   }
 
+  CompletableFuture<Shards> shards() {
+    return rounds.read(state -> growth.describe(state.metadata()));
+  }
+
+  CompletableFuture<Shards> growShards(GrowShards request) {
+    return rounds.pendingRequest(
+        by(request.author(), pendingState -> growth.growTo(pendingState, request.count())),
+        state -> growth.describe(state.metadata()));
+  }
+
   CompletableFuture<Done> decide(Author author, Consumer<NextControllerState> change) {
     return rounds.pendingRequest(by(author, change), _ -> Done.DONE);
   }
@@ -477,6 +500,7 @@ final class ActiveController implements CommitBatcher.Listener {
             state ->
                 new StatusBuilder(state, liveness, ringProgress, throttle, security)
                     .describe(self, asker, watches.warnings())
+                    .withMoreWarnings(growth.warnings(state.metadata()))
                     .withMoreWarnings(heartbeats.clockWarnings(state.metadata())))
         .thenApply(status -> timeGuard.describe(status, rounds.state()));
   }
@@ -512,6 +536,7 @@ final class ActiveController implements CommitBatcher.Listener {
       ring.reconcile(pendingState);
       replicaReconciler.reconcile(pendingState);
       recovery.reconcile(pendingState);
+      routing.reconcile(pendingState);
       liveness.stalls().observe(pendingState.metadata(), liveness, loop.nowMillis());
       heartbeats.reconcile(pendingState.metadata());
     }
@@ -519,6 +544,12 @@ final class ActiveController implements CommitBatcher.Listener {
 
   @Override
   public void committed(ControllerState state) {
+    int shards = state.metadata().shards().size();
+    if (shards > reported.size()) {
+      reported.addAll(Collections.nCopies(shards - reported.size(), ShardProgress.NONE));
+      throttle.growTo(shards);
+      rounds.setPace(MinAppendInterval.controllerMillis(shards));
+    }
     diskRoom = null;
     liveness.committed(state.metadata());
     liveness.archives().noteArchived(state.metadata().retiredJobs(), state.auditArchived());

@@ -48,7 +48,7 @@ final class CatchUpCredit {
     List<JobRecord> jobs = new JobQueue(metadata).nextToBuild();
     Optional<? extends ForestProgress> building =
         Optional.ofNullable(metadata.building())
-            .filter(_ -> !metadata.isReplacingForest())
+            .filter(_ -> !metadata.isReplacingForest() || metadata.hasOutgrown(metadata.serving()))
             .flatMap(rings::progress)
             .filter(ring -> jobs.stream().allMatch(job -> ring.hasReached(job.positions())));
     if (building.isEmpty()) {

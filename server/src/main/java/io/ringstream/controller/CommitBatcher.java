@@ -146,6 +146,10 @@ final class CommitBatcher {
     return read.reply;
   }
 
+  void setPace(long millis) {
+    pacer.setInterval(millis);
+  }
+
   boolean hasEnded() {
     return ended;
   }

@@ -48,6 +48,8 @@ import io.ringstream.controller.protocol.ControllerMessages.SetPolicy;
 import io.ringstream.controller.protocol.ControllerMessages.SetToken;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
 import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.protocol.ShardCountMessages.CountShards;
+import io.ringstream.controller.protocol.ShardCountMessages.GrowShards;
 import io.ringstream.controller.protocol.UpgradeMessages.RaiseFeatureLevel;
 import io.ringstream.controller.state.AuditEntryBuilder;
 import io.ringstream.controller.state.ControllerStateMachine;
@@ -198,6 +200,8 @@ public final class ControllerReplica {
                 .holds(lift.author(), pendingState -> HoldUpdater.lift(pendingState, lift.id())));
     endpoint.serve(ListHolds.class, _ -> activeController().holds(READER, _ -> {}));
     endpoint.serve(ListPolicies.class, _ -> activeController().policies(READER, _ -> {}));
+    endpoint.serve(CountShards.class, _ -> activeController().shards());
+    endpoint.serve(GrowShards.class, ask -> activeController().growShards(ask));
     endpoint.serve(AddNode.class, this::addNode);
     endpoint.serve(
         DrainNode.class,

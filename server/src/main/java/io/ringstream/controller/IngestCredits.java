@@ -29,7 +29,7 @@ final class IngestCredits {
   /** The minimum claim, so that a shard with an empty queue has some credit for the next batch. */
   private static final long LEAST_CLAIM_LINKS = 4_096;
 
-  private final long[] claims;
+  private long[] claims = {};
   private final BurstLimit burst = new BurstLimit();
   private final CatchUpCredit catchUp = new CatchUpCredit();
   private long lastFed = -1;
@@ -40,8 +40,13 @@ final class IngestCredits {
   private long credit = UNLIMITED;
 
   IngestCredits(int shards) {
-    this.claims = new long[shards];
-    Arrays.fill(claims, LEAST_CLAIM_LINKS);
+    growTo(shards);
+  }
+
+  void growTo(int shards) {
+    int known = claims.length;
+    claims = Arrays.copyOf(claims, shards);
+    Arrays.fill(claims, known, shards, LEAST_CLAIM_LINKS);
   }
 
   /** Returns the credit of all shards together. */

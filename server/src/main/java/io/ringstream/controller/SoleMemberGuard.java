@@ -152,9 +152,8 @@ final class SoleMemberGuard {
     }
   }
 
-  /** A cluster that was founded by one node has one shard for good. */
   private static boolean wasFoundedAlone(ClusterMetadata metadata) {
-    return metadata.shards().size() == 1;
+    return metadata.routing().founded() == 1;
   }
 
   private void callTheOthers() {

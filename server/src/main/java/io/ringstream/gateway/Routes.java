@@ -147,6 +147,8 @@ public final class Routes {
     addSubject("/v1/nodes/{id}", ASK, LIGHT, nodes::find);
     add(PUT, "/v1/nodes/{id}", ADMINISTER, 200, LIGHT, NONE, nodes::set);
     add(DELETE, "/v1/nodes/{id}", ADMINISTER, 200, LIGHT, NONE, nodes::remove);
+    add(GET, "/v1/shards", ASK, 200, LIGHT, NONE, _ -> cluster.nodes().shards());
+    add(PUT, "/v1/shards", ADMINISTER, 200, LIGHT, NONE, nodes::growShards);
     add(GET, "/v1/upgrade", ADMINISTER, 200, LIGHT, NONE, _ -> cluster.upgrades().show());
     add(PUT, "/v1/upgrade", ADMINISTER, 200, LIGHT, NONE, nodes::finalizeUpgrade);
 

@@ -1,13 +1,18 @@
 package io.ringstream.ingest;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.dynatrace.hash4j.hashing.Hashing;
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.ShardRouting;
 import io.ringstream.model.Batch;
 import io.ringstream.platform.loop.LeaderClient;
 import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.rpc.Futures;
+import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.shard.protocol.BatchCoalescer;
 import io.ringstream.shard.protocol.BatchFragment;
@@ -24,6 +29,8 @@ import java.util.stream.IntStream;
 
 /** Routes each batch to the leader of its shard. */
 public final class BatchRouter implements ClusterApi.Links {
+  private static final long REROUTE_MILLIS = 25;
+
   private final LoopRpc endpoint;
   private final MetadataCache metadataCache;
   private final RandomGenerator random;
@@ -31,7 +38,7 @@ public final class BatchRouter implements ClusterApi.Links {
   private final Map<Integer, Route> ways = new HashMap<>();
 
   /** How batches get to one shard. */
-  private record Route(LeaderClient leader, BatchCoalescer coalescer) {}
+  private record Route(LeaderClient leader, BatchCoalescer coalescer, BatchCoalescer probes) {}
 
   public BatchRouter(
       LoopRpc endpoint, MetadataCache metadataCache, RandomGenerator random, InstantSource clock) {
@@ -39,16 +46,6 @@ public final class BatchRouter implements ClusterApi.Links {
     this.endpoint = endpoint;
     this.metadataCache = metadataCache;
     this.random = random;
-  }
-
-  /**
-   * Chooses a batch's shard. A retry must reach the same shard to be deduplicated, so this function
-   * must never change. A producer's sequences go round all the shards, which spreads a hot one
-   * evenly and leaves each shard few of its batches to remember.
-   */
-  static int shardOf(Batch.Origin origin, int shards) {
-    long start = Hashing.komihash5_0().hashCharsToLong(origin.producer()) >>> 2;
-    return (int) ((start + origin.sequence()) % shards);
   }
 
   @Override
@@ -65,8 +62,73 @@ public final class BatchRouter implements ClusterApi.Links {
 
   private CompletableFuture<Saved> dispatch(Batch batch, long deadlineMillis) {
     ClusterMetadata metadata = metadataCache.metadata();
+    return findEarlierTry(batch, metadata.routing(), deadlineMillis)
+        .thenCompose(
+            found ->
+                found.equals(Saved.NOT_YET)
+                    ? saveAtItsShard(batch, metadata, deadlineMillis)
+                    : completedFuture(found))
+        .thenCompose(
+            saved ->
+                saved.equals(Saved.MISROUTED)
+                    ? dispatchAgain(batch, deadlineMillis)
+                    : completedFuture(saved));
+  }
+
+  /** A shard knows a newer routing, which reaches this node with its next heartbeat. */
+  private CompletableFuture<Saved> dispatchAgain(Batch batch, long deadlineMillis) {
+    return leftMillis(deadlineMillis) <= REROUTE_MILLIS
+        ? failedFuture(RpcException.unknown("this node has yet to hear of the new shards"))
+        : endpoint
+            .loop()
+            .pause(REROUTE_MILLIS)
+            .thenCompose(_ -> dispatch(batch, deadlineMillis))
+            .exceptionallyCompose(BatchRouter::inDoubt);
+  }
+
+  /** A try at a former leader may have saved the batch, so only a conflict is still certain. */
+  private static CompletableFuture<Saved> inDoubt(Throwable failure) {
+    boolean isConflict =
+        RpcException.cause(failure) instanceof Refusal refusal
+            && (refusal.code() == Code.SEQUENCE_REUSED || refusal.code() == Code.SEQUENCE_TOO_OLD);
+    return failedFuture(isConflict ? failure : RpcException.unknown("an earlier try is in doubt"));
+  }
+
+  /** Asks the shards to which earlier routings would have sent the batch. */
+  private CompletableFuture<Saved> findEarlierTry(
+      Batch batch, ShardRouting routing, long deadlineMillis) {
     Batch.Origin origin = batch.origin();
-    int shard = origin == null ? anyShard(metadata) : shardOf(origin, metadata.shards().size());
+    if (origin == null || routing.earlier().isEmpty()) {
+      return completedFuture(Saved.NOT_YET);
+    }
+    return Futures.all(
+            routing.earlierShardsOf(origin).stream()
+                .map(shard -> probe(shard, batch, routing.version(), deadlineMillis))
+                .toList())
+        .thenApply(
+            replies ->
+                replies.stream()
+                    .filter(reply -> !reply.equals(Saved.NOT_YET))
+                    .findFirst()
+                    .orElse(Saved.NOT_YET));
+  }
+
+  private CompletableFuture<Saved> probe(
+      int shard, Batch batch, int routingVersion, long deadlineMillis) {
+    Route way = wayTo(shard);
+    return way.leader()
+        .call(
+            (node, millis) ->
+                way.probes().send(node, Save.probe(shard, batch, routingVersion, millis)),
+            true,
+            leftMillis(deadlineMillis));
+  }
+
+  private CompletableFuture<Saved> saveAtItsShard(
+      Batch batch, ClusterMetadata metadata, long deadlineMillis) {
+    Batch.Origin origin = batch.origin();
+    ShardRouting routing = metadata.routing();
+    int shard = origin == null ? anyShard(metadata) : routing.current().shardOf(origin);
     // A batch without an origin cannot be deduplicated, so a retry could save it twice.
     return wayTo(shard)
         .leader()
@@ -75,6 +137,7 @@ public final class BatchRouter implements ClusterApi.Links {
                 send(
                     node,
                     shard,
+                    routing.version(),
                     batch,
                     BatchFragment.split(batch, random.nextLong()),
                     deadlineMillis),
@@ -93,22 +156,29 @@ public final class BatchRouter implements ClusterApi.Links {
             new Route(
                 new LeaderClient(
                     endpoint, () -> metadataCache.metadata().placement(shard).holders()),
-                new BatchCoalescer(endpoint)));
+                new BatchCoalescer(endpoint),
+                BatchCoalescer.forProbes(endpoint)));
   }
 
   private int anyShard(ClusterMetadata metadata) {
-    int shards = metadata.shards().size();
+    List<Integer> open = metadata.routing().current().open();
+    int shards = open.size();
     int first = random.nextInt(shards);
     return IntStream.range(first, first + shards)
-        .map(shard -> shard % shards)
+        .map(turn -> open.get(turn % shards))
         .filter(
             shard -> metadataCache.ready().contains(metadata.placement(shard).target().getFirst()))
         .findFirst()
-        .orElse(first);
+        .orElse(open.get(first));
   }
 
   private CompletableFuture<Saved> send(
-      int node, int shard, Batch batch, List<BatchFragment> fragments, long deadlineMillis) {
+      int node,
+      int shard,
+      int routingVersion,
+      Batch batch,
+      List<BatchFragment> fragments,
+      long deadlineMillis) {
     CompletableFuture<Saved> reply =
         wayTo(shard)
             .coalescer()
@@ -120,7 +190,9 @@ public final class BatchRouter implements ClusterApi.Links {
                     fragments.getFirst(),
                     leftMillis(deadlineMillis),
                     fragments.stream().mapToLong(BatchFragment::links).sum(),
-                    batch.waitedMillis()));
+                    batch.waitedMillis(),
+                    routingVersion,
+                    false));
     if (fragments.size() == 1) {
       return reply;
     }
@@ -128,9 +200,15 @@ public final class BatchRouter implements ClusterApi.Links {
     // and the coalescers belong to the loop.
     return reply.thenComposeAsync(
         saved ->
-            saved.watermark() > 0
+            !saved.equals(Saved.NOT_YET)
                 ? completedFuture(saved)
-                : send(node, shard, batch, fragments.subList(1, fragments.size()), deadlineMillis),
+                : send(
+                    node,
+                    shard,
+                    routingVersion,
+                    batch,
+                    fragments.subList(1, fragments.size()),
+                    deadlineMillis),
         endpoint.loop());
   }
 }

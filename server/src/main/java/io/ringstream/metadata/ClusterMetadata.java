@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param key the secret under which names are fingerprinted
  * @param draining members that are to hold nothing, so that they can be removed
  * @param removed former members, whose ids are never given again, for they might come back
+ * @param routing which of the shards takes each batch
  * @param forests by view
  * @param lastGenerationId the highest id that a generation has had
  * @param jobs by number: all after the retired ones, and the few of those that still matter
@@ -68,6 +69,7 @@ public record ClusterMetadata(
     List<Integer> removed,
     ReplicaPlacement control,
     List<ReplicaPlacement> shards,
+    ShardRouting routing,
     Map<String, Forest> forests,
     long lastGenerationId,
     @JsonProperty("orders") List<JobRecord> jobs,
@@ -106,6 +108,7 @@ public record ClusterMetadata(
     featureLevel = Math.max(featureLevel, FeatureLevels.FIRST);
     FeatureLevels.SUPPORTED.require(featureLevel);
     migration = Objects.requireNonNullElse(migration, Migration.NOT_BEGUN);
+    routing = routing == null ? ShardRouting.founding(shards.size()) : routing;
   }
 
   /** A new cluster without zones. */
@@ -135,6 +138,7 @@ public record ClusterMetadata(
         List.of(),
         foundingPlacement(founders, 0),
         shards,
+        ShardRouting.founding(shards.size()),
         Map.of(Forest.MAIN_VIEW, new Forest(ForestGeneration.empty(1, 0, shards.size()), null)),
         1,
         List.of(),
@@ -162,13 +166,32 @@ public record ClusterMetadata(
             .toList());
   }
 
+  /** Declines for a shard that is newer than this metadata, as one in a peer's request can be. */
   public ReplicaPlacement placement(int group) {
+    if (group >= shards.size()) {
+      throw RpcException.declined("this node has yet to hear of shard " + group);
+    }
     return group == CONTROLLER_GROUP ? control : shards.get(group);
   }
 
   /** The controller's group, and then every shard's. */
   public List<Integer> groups() {
     return IntStream.range(CONTROLLER_GROUP, shards.size()).boxed().toList();
+  }
+
+  public boolean hasAddedShards() {
+    return shards.size() > routing.founded();
+  }
+
+  /**
+   * Whether shards were added, and a new generation would now have at least half as many partitions
+   * again as that one. It gets two for each node.
+   */
+  public boolean hasOutgrown(ForestGeneration generation) {
+    int partitions = generation.directory().partitions().size();
+    return hasAddedShards()
+        && partitions > 0
+        && 4 * Math.min(workers().size(), shards.size()) >= 3 * partitions;
   }
 
   public Optional<NodeAddress> member(int id) {
@@ -385,7 +408,7 @@ public record ClusterMetadata(
 
   /** How far the shard had got at the scope of the last retired job that took effect. */
   public long retiredEnd(int shard) {
-    return lastDone(retiredJobs).map(job -> job.positions()[shard]).orElse(0L);
+    return lastDone(retiredJobs).map(job -> job.end(shard)).orElse(0L);
   }
 
   /**
@@ -458,6 +481,11 @@ public record ClusterMetadata(
         });
   }
 
+  public ClusterMetadata withRouting(ShardRouting next) {
+    return edit(copy -> copy.routing = next);
+  }
+
+  /** The number after the last shard's adds a shard. */
   public ClusterMetadata withPlacement(int group, ReplicaPlacement placement) {
     return edit(copy -> copy.place(group, placement));
   }
@@ -556,7 +584,7 @@ public record ClusterMetadata(
   /** The position before which those jobs could touch that shard's links. */
   public long migratedEnd(int shard) {
     if (!migration.hasBegun()) {
-      return lastDone(endedJobs()).map(job -> job.positions()[shard]).orElse(0L);
+      return lastDone(endedJobs()).map(job -> job.end(shard)).orElse(0L);
     }
     return shard < migration.ends().size() ? migration.ends().get(shard) : 0;
   }

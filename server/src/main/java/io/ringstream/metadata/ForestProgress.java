@@ -25,7 +25,7 @@ public interface ForestProgress {
   }
 
   default boolean hasReached(long[] others) {
-    return IntStream.range(0, positions().length)
-        .allMatch(shard -> positions()[shard] >= others[shard]);
+    return IntStream.range(0, others.length)
+        .allMatch(shard -> ShardPositions.of(positions(), shard) >= others[shard]);
   }
 }

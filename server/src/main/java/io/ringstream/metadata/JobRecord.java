@@ -69,6 +69,11 @@ public record JobRecord(
     return CborCodec.encode(this).length;
   }
 
+  /** The position before which it touches that shard's links. */
+  public long end(int shard) {
+    return ShardPositions.of(positions, shard);
+  }
+
   public JobRecord in(State next) {
     return new JobRecord(number, spec, scope, positions, next);
   }

@@ -18,6 +18,7 @@ final class MetadataBuilder {
   List<Integer> removed;
   ReplicaPlacement control;
   List<ReplicaPlacement> shards;
+  ShardRouting routing;
   Map<String, Forest> forests;
   long lastGenerationId;
   List<JobRecord> jobs;
@@ -45,6 +46,7 @@ final class MetadataBuilder {
     removed = from.removed();
     control = from.control();
     shards = from.shards();
+    routing = from.routing();
     forests = from.forests();
     lastGenerationId = from.lastGenerationId();
     jobs = from.jobs();
@@ -69,7 +71,11 @@ final class MetadataBuilder {
       control = placement;
     } else {
       var changed = new ArrayList<>(shards);
-      changed.set(group, placement);
+      if (group == changed.size()) {
+        changed.add(placement);
+      } else {
+        changed.set(group, placement);
+      }
       shards = List.copyOf(changed);
     }
   }
@@ -84,6 +90,7 @@ final class MetadataBuilder {
         removed,
         control,
         shards,
+        routing,
         forests,
         lastGenerationId,
         jobs,

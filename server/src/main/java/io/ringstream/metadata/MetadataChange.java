@@ -22,6 +22,9 @@ public sealed interface MetadataChange {
 
   record NodeZones(Zones zones) implements MetadataChange {}
 
+  record Routing(ShardRouting routing) implements MetadataChange {}
+
+  /** The number after the last shard's adds a shard. */
   record Placement(int group, ReplicaPlacement placement) implements MetadataChange {}
 
   record ForestOfView(String view, @Nullable Forest forest) implements MetadataChange {}

@@ -63,6 +63,7 @@ public final class MetadataChanges {
       case MetadataChange.SlowNodes it -> next.slow = it.nodes();
       case MetadataChange.StoppingNodes it -> next.stopping = it.nodes();
       case MetadataChange.NodeZones it -> next.zones = it.zones();
+      case MetadataChange.Routing it -> next.routing = it.routing();
       case MetadataChange.Placement it -> next.place(it.group(), it.placement());
       case MetadataChange.ForestOfView it ->
           next.forests = with(next.forests, it.view(), it.forest());
@@ -99,8 +100,12 @@ public final class MetadataChanges {
     compareWhole(it -> new MetadataChange.StoppingNodes(it.stopping()));
     compareWhole(it -> new MetadataChange.NodeZones(it.zones()));
     for (int group : after.groups()) {
-      compareWhole(it -> new MetadataChange.Placement(group, it.placement(group)));
+      if (group >= before.shards().size()
+          || !before.placement(group).equals(after.placement(group))) {
+        found.add(new MetadataChange.Placement(group, after.placement(group)));
+      }
     }
+    compareWhole(it -> new MetadataChange.Routing(it.routing()));
     compareById(ClusterMetadata::forests, MetadataChange.ForestOfView::new);
     compareWhole(it -> new MetadataChange.LastGeneration(it.lastGenerationId()));
     compareJobs();

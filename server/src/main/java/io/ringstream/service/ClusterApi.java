@@ -15,6 +15,7 @@ import io.ringstream.api.Policy;
 import io.ringstream.api.Realm;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Roll;
+import io.ringstream.api.Shards;
 import io.ringstream.api.Status;
 import io.ringstream.api.Token;
 import io.ringstream.api.Upgrade;
@@ -243,7 +244,7 @@ public interface ClusterApi {
     CompletableFuture<List<String>> setPrefixes(List<String> prefixes, Author author);
   }
 
-  /** Changes who is a member. Each change is idempotent. */
+  /** Changes who is a member, and how many shards they hold. Each change is idempotent. */
   interface Nodes {
     CompletableFuture<Roll> roll();
 
@@ -253,6 +254,10 @@ public interface ClusterApi {
     CompletableFuture<Roll> drain(int node, Author author);
 
     CompletableFuture<Roll> remove(int node, Author author);
+
+    CompletableFuture<Shards> shards();
+
+    CompletableFuture<Shards> growShards(int count, Author author);
   }
 
   /** Shows and raises the cluster's feature level. */

@@ -291,7 +291,7 @@ public final class LocalShardReplicas {
    */
   private ShardStateMachine newMachine(int shard) {
     ClusterMetadata metadata = metadataCache.metadata();
-    var machine = new ShardStateMachine(folder(shard), metadata.shards().size());
+    var machine = new ShardStateMachine(folder(shard), metadata.routing().founded());
     boolean canGetAllJobs =
         metadata.members().size() > 1
             || metadataCache.archive().jobs().last() >= metadata.retiredJobs();
@@ -494,6 +494,9 @@ public final class LocalShardReplicas {
                             .taken()
                             .map(taken -> taken.log().leader())
                             .orElse(RpcException.NOBODY)));
+    if (save.isProbe()) {
+      return leader.probe(save);
+    }
     replica.rates.admit(save, metadataCache.metadata(), main.loop().nowMillis());
     return leader.save(save);
   }

@@ -6,6 +6,7 @@ import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.ShardPositions;
 import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.disk.DiskLedger.Priority;
 import io.ringstream.platform.loop.LoopRpc;
@@ -382,7 +383,7 @@ final class ReplicaMaintenance {
   private void discardAside(ClusterMetadata metadata) {
     if (log.isCaughtUp()
         && store.end() > 0
-        && store.end() >= metadata.serving().base().positions()[shard]) {
+        && store.end() >= ShardPositions.of(metadata.serving().base().positions(), shard)) {
       deleteAsideIf(() -> store.gaps().isEmpty());
     }
   }

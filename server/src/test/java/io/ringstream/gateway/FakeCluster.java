@@ -17,6 +17,7 @@ import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Roll;
 import io.ringstream.api.Secrets;
+import io.ringstream.api.Shards;
 import io.ringstream.api.Status;
 import io.ringstream.api.Token;
 import io.ringstream.api.Upgrade;
@@ -585,6 +586,16 @@ public final class FakeCluster
   @Override
   public CompletableFuture<Roll> roll() {
     return answer(ROLL, "roll");
+  }
+
+  @Override
+  public CompletableFuture<Shards> shards() {
+    return answer(new Shards(3, 3, 3, 12), "shards");
+  }
+
+  @Override
+  public CompletableFuture<Shards> growShards(int count, Author author) {
+    return answer(new Shards(count, 3, count, 12), "growShards", count);
   }
 
   @Override

@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * What kind of cluster a seed makes.
  *
- * @param founders all the nodes, or all but the last, which joins later
+ * @param founders how many of the first nodes found the cluster; the others join later
  * @param stageCapacity in blocks: tiny, so that stages seal and retire all the time
  * @param entities how many names the sensors draw from
  * @param snapshotEvery in log entries
@@ -29,7 +29,7 @@ record Shape(
     int percentOfRoom = world.oneOf(List.of(30, 45, 45, 70, 100, 200));
     return new Shape(
         nodes,
-        nodes > 3 && world.chance(0.2) ? nodes - 1 : nodes,
+        founders(world, nodes),
         capacity,
         Math.max(2, Math.max(1, nodes - 1) * capacity * percentOfRoom / 100),
         world.oneOf(List.of(4, 20, 100, 10_000)),
@@ -37,5 +37,12 @@ record Shape(
         Duration.ofSeconds(world.oneOf(List.of(2, 10))),
         world.oneOf(List.of(20L, 200L, 1_000L)),
         world.oneOf(List.of(0.0, 0.0002, 0.002)));
+  }
+
+  private static int founders(World world, int nodes) {
+    if (world.addsShards() && nodes >= 5 && world.chance(0.6)) {
+      return 3;
+    }
+    return nodes > 3 && world.chance(0.2) ? nodes - 1 : nodes;
   }
 }

@@ -87,12 +87,19 @@ final class Simulation {
     watchers.start();
     holds.start();
     policies.start();
+    var grower = new ShardGrower(world, fleet, sensors);
+    if (world.addsShards()) {
+      grower.start();
+    }
     world.runFor(world.between(10 * SECOND, 45 * SECOND));
 
     world.note(0, () -> "the storm is over");
     fleet.calm();
     // A request to drain a node or to lift a mute may still be on its way.
     world.runFor(10 * SECOND);
+    if (world.addsShards()) {
+      demand("shards are added, and all take links", grower::review);
+    }
     demand("the policy is removed", policies::remove);
     demand("every hold is lifted", holds::liftAll);
     demand(

@@ -23,6 +23,9 @@ final class World {
   /** In a million seeds from this one, every generation has homes. */
   static final long FIRST_SEED_WITH_HOMES = 3_000_001;
 
+  /** In a million seeds from this one, shards are added. Every second one has homes. */
+  static final long FIRST_SEED_THAT_GROWS = 8_000_001;
+
   private final long seed;
   private final SplittableRandom random;
   private final Consumer<String> narrator;
@@ -58,7 +61,14 @@ final class World {
     return seed >= FIRST_SEED_THAT_SPILLS;
   }
 
+  boolean addsShards() {
+    return seed >= FIRST_SEED_THAT_GROWS && seed < FIRST_SEED_THAT_GROWS + 1_000_000;
+  }
+
   boolean hasHomes() {
+    if (addsShards()) {
+      return seed % 2 == 0;
+    }
     return seed >= FIRST_SEED_WITH_HOMES && seed < FIRST_SEED_WITH_HOMES + 1_000_000;
   }
 

@@ -2,6 +2,7 @@ package io.ringstream.harness.http;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Job;
+import io.ringstream.api.Shards;
 import io.ringstream.api.Status;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,17 @@ public final class Client {
     return send(Request.get("/v1/connected").with("a", a).with("b", b))
         .as(Answer.Connected.class)
         .connected();
+  }
+
+  public void growShards(int count) {
+    send(Request.put("/v1/shards", Map.of("count", count))).as(Shards.class);
+  }
+
+  public void awaitOpenShards(int count) {
+    Await.until(
+        count + " open shards",
+        () -> send(Request.get("/v1/shards")).as(Shards.class),
+        shards -> shards.open() == count);
   }
 
   public Status status() {

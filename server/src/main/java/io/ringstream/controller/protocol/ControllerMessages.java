@@ -194,6 +194,7 @@ public final class ControllerMessages {
    * @param creditLinks how many more links it may accept before it reports again
    * @param room how much of the disks it may fill before it reports again
    * @param greatestRoom a batch beyond this need not wait, since only a cut can make room for it
+   * @param routingVersion it must save no batch that was routed by an older version
    */
   public record ShardProgressResponse(
       long end,
@@ -202,7 +203,8 @@ public final class ControllerMessages {
       boolean diskFull,
       DiskCredit room,
       DiskCredit greatestRoom,
-      FencingToken fence) {}
+      FencingToken fence,
+      int routingVersion) {}
 
   /**
    * A head's long poll for a watermark. If {@code fresh}, the reply is at least as new as anything

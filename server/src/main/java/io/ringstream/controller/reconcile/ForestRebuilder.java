@@ -3,8 +3,10 @@ package io.ringstream.controller.reconcile;
 import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.controller.state.PausedForests;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.JobQueue;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,6 +18,9 @@ import org.slf4j.LoggerFactory;
  * Decides when a forest must be built again from the links, because all replicas of some part of it
  * are damaged or out of reach. Those replicas may come back. So the serving forest is never given
  * up before its replacement is ready, and the replacement is dropped if the forest recovers first.
+ *
+ * <p>It also replaces a forest that the cluster has outgrown, because a generation keeps its number
+ * of partitions.
  */
 public final class ForestRebuilder {
   private static final Logger LOG = LoggerFactory.getLogger(ForestRebuilder.class);
@@ -27,12 +32,15 @@ public final class ForestRebuilder {
   private static final long MIN_WAIT_MILLIS = 40_000;
   private static final long REBUILT_LINKS_PER_MILLI = 1_000;
 
+  private static final long RESIZE_AGAIN_MILLIS = 30 * 60_000;
+
   private final NodeLiveness liveness;
   private final HeadReportTracker ringProgress;
   private final DirectoryReconciler directory;
   private final LongSupplier clock;
   private final long replaceAfterMillis;
   private final Map<Long, Long> unavailableSinceMillis = new HashMap<>();
+  private long nextResizeMillis = Long.MIN_VALUE;
 
   public ForestRebuilder(
       NodeLiveness liveness,
@@ -60,7 +68,12 @@ public final class ForestRebuilder {
       if (isLost(serving)) {
         LOG.warn("Part of generation {} is missing, so a replacement is built", serving.id());
         pendingState.revise(metadata.building(serving.jobsThrough()));
+      } else if (shouldResize(metadata)) {
+        LOG.info("Generation {} has too few partitions, so a replacement is built", serving.id());
+        pendingState.revise(metadata.building(serving.jobsThrough()));
       }
+    } else if (metadata.isReplacingForest() && metadata.hasOutgrown(serving) && !isLost(serving)) {
+      resize(pendingState, building);
     } else if (metadata.isReplacingForest() && isAvailable(serving)) {
       LOG.info("Generation {} is available again, and needs no replacement", serving.id());
       pendingState.revise(metadata.withGenerations(serving, null));
@@ -79,6 +92,33 @@ public final class ForestRebuilder {
     } else if (isLost(building) && !mayComeBack(pendingState, building)) {
       LOG.warn("Part of generation {} is lost, so its build starts again", building.id());
       pendingState.revise(metadata.building(building.jobsThrough()));
+    }
+  }
+
+  private boolean shouldResize(ClusterMetadata metadata) {
+    return metadata.hasOutgrown(metadata.serving())
+        && clock.getAsLong() >= nextResizeMillis
+        && new JobQueue(metadata).nextToBuild().isEmpty()
+        && metadata.workers().stream().allMatch(liveness::isUp);
+  }
+
+  /** A job's generation has the new partitions too, so a job never waits for this one. */
+  private void resize(NextControllerState pendingState, ForestGeneration building) {
+    ClusterMetadata metadata = pendingState.metadata();
+    ForestGeneration serving = metadata.serving();
+    boolean lacksRoom =
+        building.directory().partitions().size() == serving.directory().partitions().size()
+            || new PausedForests(liveness).blockingNode(building).isPresent();
+    if (lacksRoom) {
+      LOG.warn("The disks have no room for a forest with more partitions. It is tried again later");
+      nextResizeMillis = clock.getAsLong() + RESIZE_AGAIN_MILLIS;
+    }
+    if (lacksRoom || isLost(building) || !new JobQueue(metadata).nextToBuild().isEmpty()) {
+      pendingState.revise(metadata.withGenerations(serving, null));
+    } else if (ringProgress.mayTakeOver(building, serving, pendingState.ringWatermark())) {
+      LOG.info("Generation {} replaces generation {}", building.id(), serving.id());
+      pendingState.revise(
+          metadata.withGenerations(building.withFloor(pendingState.watermark()), null));
     }
   }
 

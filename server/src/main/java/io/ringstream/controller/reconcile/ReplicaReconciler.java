@@ -165,6 +165,7 @@ public final class ReplicaReconciler {
             staying,
             joiners(metadata, group, metadata.workers().stream()),
             Comparator.<Integer, Boolean>comparing(metadata::isSlow)
+                .thenComparingLong(node -> arrivals(metadata, node))
                 .thenComparingLong(node -> load(metadata, node)))
         .map(
             joiner -> {
@@ -239,6 +240,13 @@ public final class ReplicaReconciler {
         pendingState.metadata().placement(group).target(),
         next.target());
     pendingState.revise(pendingState.metadata().withPlacement(group, next));
+  }
+
+  /** A node fills one replica at a time, so a repair is fastest if each goes to another node. */
+  private static long arrivals(ClusterMetadata metadata, int node) {
+    return metadata.shards().stream()
+        .filter(shard -> shard.target().contains(node) && !shard.members().contains(node))
+        .count();
   }
 
   private static long load(ClusterMetadata metadata, int node) {

@@ -104,6 +104,12 @@ public final class AuditEntryBuilder {
     notePolicies(before.policies(), after.policies());
     noteTokens(before.accessTokens(), after.accessTokens());
     noteMembers(before, after);
+    if (after.shards().size() != before.shards().size()) {
+      add(
+          "shards.grown",
+          Integer.toString(after.shards().size()),
+          "from " + before.shards().size());
+    }
     if (after.featureLevel() != before.featureLevel()) {
       add(
           "upgrade.finalized",

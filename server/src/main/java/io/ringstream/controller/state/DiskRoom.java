@@ -104,6 +104,11 @@ public final class DiskRoom {
     accounts.values().forEach(it -> it.promisedBytes += (long) (bytes * it.forestShare));
   }
 
+  /** The size of one complete replica. */
+  public long shardBytes(int shard) {
+    return shardSizes[shard].bytes();
+  }
+
   /** Whether a disk of that shard takes no more links. */
   public boolean isFull(int shard) {
     return accountsOf(shard).stream().anyMatch(account -> account.disk.full());

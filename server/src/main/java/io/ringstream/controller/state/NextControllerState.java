@@ -11,12 +11,14 @@ import io.ringstream.metadata.JobQueue;
 import io.ringstream.metadata.MetadataChanges;
 import io.ringstream.metadata.MetadataUpdate;
 import io.ringstream.metadata.RingCheckpoint;
+import io.ringstream.metadata.ShardPositions;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.raft.LogEntryId;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.watch.WatchLogRecord;
 import io.ringstream.watch.WatchState;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** The controller's next state, which one round modifies and then commits. */
 public final class NextControllerState {
   private final ControllerState before;
-  private final long[] positions;
+  private long[] positions;
   private final List<List<WatermarkRange>> unloggedWatermarks;
   private final Map<Long, RingCheckpoint> checkpoints;
   private final List<LogEntryId> acknowledged;
@@ -110,6 +112,16 @@ public final class NextControllerState {
     audit.note(metadata, next);
     metadata = next;
     changed = true;
+    if (next.shards().size() > positions.length) {
+      addShardsToLedger(next.shards().size());
+    }
+  }
+
+  private void addShardsToLedger(int shards) {
+    int added = shards - positions.length;
+    positions = ShardPositions.widened(positions, shards);
+    unloggedWatermarks.addAll(Collections.nCopies(added, List.of()));
+    acknowledged.addAll(Collections.nCopies(added, LogEntryId.NONE));
   }
 
   /**
@@ -214,7 +226,7 @@ public final class NextControllerState {
   /** Gives one new watermark to all that the shards have saved since the last. */
   public void advance(List<ShardProgress> reported) {
     long next = watermark + 1;
-    for (int shard = 0; shard < positions.length; shard++) {
+    for (int shard = 0; shard < reported.size(); shard++) {
       ShardProgress progress = reported.get(shard);
       // The first test fences a leader of an older epoch: the shard may go on without its links.
       if (progress.entry().epoch() != metadata.placement(shard).epoch().number()

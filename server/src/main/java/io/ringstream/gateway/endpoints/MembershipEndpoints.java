@@ -2,9 +2,11 @@ package io.ringstream.gateway.endpoints;
 
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Roll;
+import io.ringstream.api.Shards;
 import io.ringstream.api.Upgrade;
 import io.ringstream.gateway.request.AdmittedRequest;
 import io.ringstream.gateway.request.StrictDecoding;
+import io.ringstream.model.LinkAddress;
 import io.ringstream.service.ClusterApi;
 import java.util.concurrent.CompletableFuture;
 
@@ -30,6 +32,11 @@ public record MembershipEndpoints(ClusterApi cluster) {
 
   public CompletableFuture<Roll> remove(AdmittedRequest call) {
     return cluster.nodes().remove(id(call), call.author());
+  }
+
+  public CompletableFuture<Shards> growShards(AdmittedRequest call) {
+    long count = call.json().only("count").whole("count", 1, LinkAddress.MAX_SHARDS);
+    return cluster.nodes().growShards((int) count, call.author());
   }
 
   public CompletableFuture<Upgrade> finalizeUpgrade(AdmittedRequest call) {

@@ -11,7 +11,7 @@ public final class AppendPacer {
   static final long BUSY_INTERVAL_MILLIS = 60;
   static final long RECENT_MILLIS = 500;
 
-  private final long intervalMillis;
+  private long intervalMillis;
   private final int manyRequests;
   private long appendedMillis = Long.MIN_VALUE / 2;
   private long servedManyMillis = Long.MIN_VALUE / 2;
@@ -20,6 +20,10 @@ public final class AppendPacer {
   public AppendPacer(long intervalMillis, int manyRequests) {
     this.intervalMillis = intervalMillis;
     this.manyRequests = manyRequests;
+  }
+
+  public void setInterval(long millis) {
+    intervalMillis = millis;
   }
 
   /** A request has arrived, and no other waits. */

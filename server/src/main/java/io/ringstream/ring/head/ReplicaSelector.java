@@ -28,7 +28,7 @@ final class ReplicaSelector {
 
   private final MetadataCache metadataCache;
   private final LongSupplier clock;
-  private final int[] refusals;
+  private int[] refusals;
   private final Map<Integer, Long> silentAtMillis = new HashMap<>();
 
   /** The node to ask, and the position up to which to ask it for links. */
@@ -75,6 +75,10 @@ final class ReplicaSelector {
     }
     silentAtMillis.put(node, clock.getAsLong());
     return refusals[shard];
+  }
+
+  void growTo(int shards) {
+    refusals = Arrays.copyOf(refusals, shards);
   }
 
   /** The next watermark's links are asked of the leaders again. */

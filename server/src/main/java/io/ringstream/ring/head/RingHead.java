@@ -185,6 +185,10 @@ public final class RingHead {
     return generation.directory().retired();
   }
 
+  private boolean knowsShardsOf(WatermarkResponse target) {
+    return target.positions().length <= context.metadataCache().metadata().shards().size();
+  }
+
   /** Does all that can be done now: sends what is ready, and asks for more. */
   private void proceed() {
     while (!closed) {
@@ -208,7 +212,10 @@ public final class RingHead {
       if (!boarding.isEmpty()
           || (fetcher.isAtRest() && fetcher.watermark() > lastSent.watermark())) {
         sendWithQuestions(boarding, first);
-      } else if (fetcher.isAtRest() && newest != null && newest.watermark() > fetcher.watermark()) {
+      } else if (fetcher.isAtRest()
+          && newest != null
+          && newest.watermark() > fetcher.watermark()
+          && knowsShardsOf(newest)) {
         fetcher.aimAt(newest);
       } else {
         boolean serving = newest != null && newest.role() == Role.SERVING;

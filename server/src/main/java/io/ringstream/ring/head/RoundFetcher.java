@@ -11,6 +11,7 @@ import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.HomeAssignment;
 import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.RingCheckpoint;
+import io.ringstream.metadata.ShardPositions;
 import io.ringstream.platform.metrics.Metric;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.ring.protocol.RingContext;
@@ -156,7 +157,10 @@ final class RoundFetcher implements LinkFetcher {
   @Override
   public void aimAt(WatermarkResponse watermarkResponse) {
     target = watermarkResponse;
-    arriveAt(reached.positions(), reached.links(), reached.counts());
+    arriveAt(
+        ShardPositions.widened(reached.positions(), watermarkResponse.positions().length),
+        reached.links(),
+        reached.counts());
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.RingEpochId;
+import io.ringstream.metadata.ShardPositions;
 import io.ringstream.platform.metrics.Metric;
 import io.ringstream.ring.protocol.RingContext;
 import io.ringstream.shard.protocol.ShardMessages.Feed;
@@ -30,14 +31,14 @@ final class ShardFetcher implements LinkFetcher {
   private final RingContext context;
   private final RingEpochId ringEpoch;
   private final Runnable onProgress;
-  private final int maxLabels;
-  private final long[] positions;
+  private final long windowBytes;
+  private long[] positions;
 
   /** For each shard, the retired stages of the request that is under way, or {@link #IDLE}. */
-  private final int[] requested;
+  private int[] requested = {};
 
   /** How long each shard's last read took. With a costly predicate, one chunk can take minutes. */
-  private final long[] lastFeedMillis;
+  private long[] lastFeedMillis = {};
 
   private final ReplicaSelector sources;
   private List<byte[]> bundles = new ArrayList<>();
@@ -60,10 +61,7 @@ final class ShardFetcher implements LinkFetcher {
     this.ringEpoch = generation.ringEpochId();
     this.onProgress = onProgress;
     this.positions = base.positions().clone();
-    this.maxLabels = (int) (windowBytes / positions.length / BYTES_PER_LABEL);
-    this.requested = new int[positions.length];
-    Arrays.fill(requested, IDLE);
-    this.lastFeedMillis = new long[positions.length];
+    this.windowBytes = windowBytes;
     this.sources =
         new ReplicaSelector(context.metadataCache(), context.loop()::nowMillis, positions.length);
     // The stages may hold more than the base's links, though none beyond the floor.
@@ -102,6 +100,9 @@ final class ShardFetcher implements LinkFetcher {
 
   @Override
   public void aimAt(WatermarkResponse watermarkResponse) {
+    if (watermarkResponse.positions().length > requested.length) {
+      growTo(watermarkResponse.positions().length);
+    }
     target = watermarkResponse;
     watermark = RingCheckpoint.BETWEEN_WATERMARKS;
     noteArrival();
@@ -140,6 +141,15 @@ final class ShardFetcher implements LinkFetcher {
     closed = true;
   }
 
+  private void growTo(int shards) {
+    int known = requested.length;
+    positions = ShardPositions.widened(positions, shards);
+    lastFeedMillis = Arrays.copyOf(lastFeedMillis, shards);
+    requested = Arrays.copyOf(requested, shards);
+    Arrays.fill(requested, known, shards, IDLE);
+    sources.growTo(shards);
+  }
+
   private void feedTowards(
       int shard, WatermarkResponse watermarkResponse, boolean serving, int retired) {
     long from = positions[shard];
@@ -156,7 +166,7 @@ final class ShardFetcher implements LinkFetcher {
             source.to(),
             ringEpoch,
             retired,
-            maxLabels,
+            (int) (windowBytes / positions.length / BYTES_PER_LABEL),
             live));
   }
 
@@ -166,7 +176,8 @@ final class ShardFetcher implements LinkFetcher {
     long timeoutMillis = Math.clamp(3 * lastFeedMillis[shard], FEED_MILLIS, MAX_FEED_MILLIS);
     long bytes =
         Math.min(
-            BYTES_PER_LINK * (request.to() - request.from()), (long) BYTES_PER_LABEL * maxLabels);
+            BYTES_PER_LINK * (request.to() - request.from()),
+            (long) BYTES_PER_LABEL * request.maxLabels());
     requested[shard] = request.retired();
     expectedBytes += bytes;
     Runnable finish =

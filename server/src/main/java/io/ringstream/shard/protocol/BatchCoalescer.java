@@ -23,10 +23,12 @@ import java.util.function.Function;
  */
 public final class BatchCoalescer {
   private static final long GATHER_MILLIS = 40;
+  private static final long GATHER_PROBES_MILLIS = 5;
   private static final long SMALL_BYTES = 4 * 1024;
   private static final int MAX_BATCHES = 64;
 
   private final LoopRpc endpoint;
+  private final long gatherMillis;
   private List<QueuedBatch> waiting = new ArrayList<>();
   private int destination = RpcException.NOBODY;
   private long leftMillis = Long.MIN_VALUE / 2;
@@ -34,7 +36,19 @@ public final class BatchCoalescer {
   private record QueuedBatch(Save save, CompletableFuture<Saved> reply) {}
 
   public BatchCoalescer(LoopRpc endpoint) {
+    this(endpoint, GATHER_MILLIS);
+  }
+
+  private BatchCoalescer(LoopRpc endpoint, long gatherMillis) {
     this.endpoint = endpoint;
+    this.gatherMillis = gatherMillis;
+  }
+
+  /**
+   * Probes wait for no log, and delay the batches behind them, so they are gathered only briefly.
+   */
+  public static BatchCoalescer forProbes(LoopRpc endpoint) {
+    return new BatchCoalescer(endpoint, GATHER_PROBES_MILLIS);
   }
 
   public CompletableFuture<Saved> send(int node, Save save) {
@@ -50,7 +64,7 @@ public final class BatchCoalescer {
       endpoint
           .loop()
           .after(
-              Math.max(0, leftMillis + GATHER_MILLIS - endpoint.loop().nowMillis()),
+              Math.max(0, leftMillis + gatherMillis - endpoint.loop().nowMillis()),
               () -> flush(batches));
     }
     waiting.add(new QueuedBatch(save, new CompletableFuture<>()));

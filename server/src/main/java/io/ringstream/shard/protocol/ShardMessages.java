@@ -4,6 +4,7 @@ import io.ringstream.api.Link;
 import io.ringstream.home.WindowOutcome;
 import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.RingEpochId;
+import io.ringstream.model.Batch;
 import io.ringstream.model.PackedChunk;
 import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.platform.rpc.ErrorResponse;
@@ -25,6 +26,8 @@ public final class ShardMessages {
    *
    * @param linksLeft those of this fragment and of its batch's later ones
    * @param waitedMillis since the batch's first try, if it has been refused before, or else 0
+   * @param routingVersion of the routing that chose the shard
+   * @param isProbe it carries no links, and only asks whether this shard has saved the batch
    */
   public record Save(
       int shard,
@@ -32,11 +35,18 @@ public final class ShardMessages {
       BatchFragment fragment,
       long timeoutMillis,
       long linksLeft,
-      long waitedMillis)
+      long waitedMillis,
+      int routingVersion,
+      boolean isProbe)
       implements RpcRequest<Saved> {
     /** For a batch's last fragment. */
     public Save(int shard, ClientKey sender, BatchFragment fragment, long timeoutMillis) {
-      this(shard, sender, fragment, timeoutMillis, fragment.links(), 0);
+      this(shard, sender, fragment, timeoutMillis, fragment.links(), 0, 0, false);
+    }
+
+    public static Save probe(int shard, Batch batch, int routingVersion, long timeoutMillis) {
+      var empty = new BatchFragment(0, 0, true, batch.origin(), List.of());
+      return new Save(shard, batch.sender(), empty, timeoutMillis, 0, 0, routingVersion, true);
     }
 
     @Override
@@ -45,7 +55,13 @@ public final class ShardMessages {
     }
   }
 
-  public record Saved(long watermark) {}
+  public record Saved(long watermark) {
+    /** The reply to a fragment before the last, and to a probe for a batch that the shard lacks. */
+    public static final Saved NOT_YET = new Saved(0);
+
+    /** Nothing was saved, because the routing has changed. */
+    public static final Saved MISROUTED = new Saved(-1);
+  }
 
   /** Asks the leader to save several small, independent batches that share one message. */
   public record SaveAll(List<Save> saves) implements RpcRequest<AllSaved> {

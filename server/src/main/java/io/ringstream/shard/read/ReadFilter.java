@@ -68,7 +68,7 @@ public final class ReadFilter {
           spec.held() == null
               ? null
               : LinkPredicate.of(ZonePinner.pin(spec.held(), spec.heldZones())),
-          job.positions()[shard]);
+          job.end(shard));
     }
 
     boolean isCut() {

@@ -8,6 +8,7 @@ import io.ringstream.shard.dedup.ProducerRecord;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,17 @@ public final class RetryCheck {
    */
   public static @Nullable AppendResult onArrival(
       ShardStateMachine machine, Batch.Origin origin, long maxNames) {
+    return lookUp(
+        machine, origin, () -> machine.producers().hasRoomFor(origin.producer(), maxNames));
+  }
+
+  /** The same for a batch that goes to another shard, and so needs no room in this one. */
+  public static @Nullable AppendResult onProbe(ShardStateMachine machine, Batch.Origin origin) {
+    return lookUp(machine, origin, () -> true);
+  }
+
+  private static @Nullable AppendResult lookUp(
+      ShardStateMachine machine, Batch.Origin origin, BooleanSupplier hasRoom) {
     ProducerDedupTable table = machine.producers();
     if (table.holds(origin.producer())) {
       return table.recall(origin);
@@ -41,7 +53,7 @@ public final class RetryCheck {
           new AppendResult.Refused(
               Code.UNAVAILABLE,
               "This shard cannot tell whether the batch is a retry until it has repaired a file of its producers. Send the batch again.");
-      case Lookup.Absent _ when table.hasRoomFor(origin.producer(), maxNames) -> null;
+      case Lookup.Absent _ when hasRoom.getAsBoolean() -> null;
       case Lookup.Absent _ ->
           new AppendResult.Refused(
               Code.TOO_MANY_PRODUCERS,

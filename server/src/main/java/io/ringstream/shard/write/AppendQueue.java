@@ -131,6 +131,14 @@ public final class AppendQueue {
     queue.takeAll(which).forEach(batch -> refuse(batch, why.get()));
   }
 
+  /** Sends the waiting batches back to their gateways, to be routed again. */
+  void returnAsMisrouted() {
+    for (PendingBatch batch : queue.takeAll(_ -> true)) {
+      release(batch);
+      batch.reply().complete(Saved.MISROUTED);
+    }
+  }
+
   /** The links of all whole batches that have yet to be released. */
   long links() {
     return links;

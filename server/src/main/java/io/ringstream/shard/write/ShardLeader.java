@@ -1,5 +1,8 @@
 package io.ringstream.shard.write;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.client.ControllerClient;
@@ -67,6 +70,7 @@ public final class ShardLeader {
   private final AppendPacer pacer;
   private final SmallBatchAllowance allowance = new SmallBatchAllowance();
   private final DiskAllowance disk = new DiskAllowance();
+  private final RoutingFence routing = new RoutingFence();
   private final Deque<PendingFragment> toAppend = new ArrayDeque<>();
   private final List<Unacknowledged> unacknowledged = new ArrayList<>();
   private List<WatermarkRange> watermarks = List.of();
@@ -132,7 +136,41 @@ public final class ShardLeader {
     return state == State.ENDED;
   }
 
+  /** Replies as to a retry if this shard has the batch, and saves nothing. */
+  public CompletableFuture<Saved> probe(Save probe) {
+    learnRouting(probe.routingVersion());
+    long deadlineMillis = loop.nowMillis() + probe.timeoutMillis();
+    var reply = new CompletableFuture<Saved>();
+    loop.when(
+        routing.whenFenced(),
+        _ -> answerProbe(requireNonNull(probe.fragment().origin()), deadlineMillis, reply),
+        reply::completeExceptionally);
+    proceed();
+    return reply;
+  }
+
+  private void answerProbe(
+      Batch.Origin origin, long deadlineMillis, CompletableFuture<Saved> reply) {
+    AppendResult known =
+        hasEnded() ? new AppendResult.Incomplete() : RetryCheck.onProbe(machine, origin);
+    if (known == null) {
+      reply.complete(Saved.NOT_YET);
+    } else {
+      settle(known, deadlineMillis, reply);
+    }
+  }
+
+  private void learnRouting(int version) {
+    if (routing.learn(version)) {
+      appendQueue.returnAsMisrouted();
+    }
+  }
+
   public CompletableFuture<Saved> save(Save save) {
+    learnRouting(save.routingVersion());
+    if (save.routingVersion() < routing.version()) {
+      return completedFuture(Saved.MISROUTED);
+    }
     Batch.Origin origin = save.fragment().origin();
     AppendResult known =
         origin == null ? null : RetryCheck.onArrival(machine, origin, limits.dedup().maxNames());
@@ -160,6 +198,7 @@ public final class ShardLeader {
 
   public void end() {
     state = State.ENDED;
+    routing.end();
     appendQueue.clear(RpcException.notLeader(RpcException.NOBODY));
     abandon(List.copyOf(toAppend));
     toAppend.clear();
@@ -176,6 +215,7 @@ public final class ShardLeader {
         !toAppend.isEmpty()
             || mayTakeMore()
             || hasProducersToAge()
+            || routing.needsEntry()
             || (hasWatermarksToStore() && sinceEntryMillis >= STORE_WATERMARKS_WITHIN_MILLIS);
     if (!appending && hasWork) {
       appending = true;
@@ -235,9 +275,13 @@ public final class ShardLeader {
             retries.finish(limits.tableBytes().getAsLong()));
     lastEntryMillis = loop.nowMillis();
     pacer.noteAppend(lastEntryMillis, taken.size());
+    int fencedVersion = toAppend.isEmpty() ? routing.version() : 0;
     loop.when(
         log.append(CborCodec.encode(entry)),
-        outcomes -> applied(taken, outcomes),
+        outcomes -> {
+          routing.noteApplied(fencedVersion);
+          applied(taken, outcomes);
+        },
         _ -> {
           abandon(taken);
           end();
@@ -406,6 +450,7 @@ public final class ShardLeader {
       loop.after(RESIGN_AFTER_MILLIS, this::end);
       return;
     }
+    learnRouting(covered.routingVersion());
     watermarks = covered.stamps();
     coveredEnd = covered.end();
     creditLinks = covered.creditLinks();

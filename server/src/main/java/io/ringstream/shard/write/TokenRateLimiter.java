@@ -39,7 +39,7 @@ public final class TokenRateLimiter {
     if (rate == null || save.fragment().index() > 0) {
       return;
     }
-    double perSecond = (double) rate / metadata.shards().size();
+    double perSecond = (double) rate / metadata.routing().current().open().size();
     double links = perSecond * BURST_SECONDS;
     Bucket last = buckets.get(token);
     if (last == null) {

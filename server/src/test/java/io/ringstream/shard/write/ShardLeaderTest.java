@@ -62,6 +62,7 @@ class ShardLeaderTest {
   private ShardLeader leader;
   private final FencingToken fence = new FencingToken("progress", 1, 1);
   private long batchesSent;
+  private int routingVersion;
   private long memoryBytes = 1 << 20;
   private DiskCredit room = DiskCredit.UNLIMITED;
   private DiskCredit greatestRoom = DiskCredit.UNLIMITED;
@@ -105,7 +106,9 @@ class ShardLeaderTest {
 
   @Test
   void aReportThatDidNotCountIsMadeAgainWithTheNewToken() {
-    var response = new ShardProgressResponse(0, List.of(), 0, false, room, greatestRoom, fence);
+    var response =
+        new ShardProgressResponse(
+            0, List.of(), 0, false, room, greatestRoom, fence, routingVersion);
     peers.reply(ReportShardProgress.class, _ -> true, response);
     loop.runFor(PACE_MILLIS);
 
@@ -194,7 +197,9 @@ class ShardLeaderTest {
   @Test
   void aFullDiskRefusesEvenASmallBatchThatHasCredit() {
     var batch = save("a", 2);
-    respond(new ShardProgressResponse(0, List.of(), AMPLE_CREDIT, true, room, greatestRoom, fence));
+    respond(
+        new ShardProgressResponse(
+            0, List.of(), AMPLE_CREDIT, true, room, greatestRoom, fence, routingVersion));
 
     tickAfter(TIMEOUT_MILLIS - 500);
 
@@ -287,6 +292,46 @@ class ShardLeaderTest {
   }
 
   @Test
+  void aProbeFindsABatchWhoseEntryWasUnderWayWhenTheRoutingChanged() {
+    grantCredit(AMPLE_CREDIT);
+    var first = save("a", 2);
+    var probe = probe("a", 2);
+    commit();
+    commit();
+    assertThat(probe).isNotDone();
+
+    cover(new WatermarkRange(0, 2, 7));
+
+    assertThat(first).isCompletedWithValue(new Saved(7));
+    assertThat(probe).isCompletedWithValue(new Saved(7));
+  }
+
+  @Test
+  void aBatchThatAProbeWasDeniedIsNeverSavedUnderTheOldRouting() {
+    grantCredit(0);
+    var queued = save("a", LARGE);
+    var probe = probe("a", LARGE);
+    assertThat(probe).as("a deposed leader must not deny it").isNotDone();
+    commit();
+    grantCredit(AMPLE_CREDIT);
+
+    assertThat(probe).isCompletedWithValue(Saved.NOT_YET);
+    assertThat(queued).isCompletedWithValue(Saved.MISROUTED);
+    assertThat(save("a", LARGE)).isCompletedWithValue(Saved.MISROUTED);
+    assertThat(machine.store().end()).isZero();
+  }
+
+  @Test
+  void aNewLeaderLearnsTheRoutingBeforeItSavesAnything() {
+    var batch = save("a", 2);
+    routingVersion = 1;
+
+    grantCredit(AMPLE_CREDIT);
+
+    assertThat(batch).isCompletedWithValue(Saved.MISROUTED);
+  }
+
+  @Test
   void aLateResponseDoesNotReviveALeaderThatHasEnded() {
     leader.end();
 
@@ -359,6 +404,14 @@ class ShardLeaderTest {
     return reply;
   }
 
+  private CompletableFuture<Saved> probe(String producer, int count) {
+    var batch =
+        new Batch(new Batch.Origin(producer, 0, count), new ClientKey("t", producer), List.of());
+    var reply = leader.probe(Save.probe(0, batch, 1, TIMEOUT_MILLIS));
+    loop.runFor(PACE_MILLIS);
+    return reply;
+  }
+
   private void commit() {
     log.commit();
     loop.runFor(PACE_MILLIS);
@@ -371,14 +424,16 @@ class ShardLeaderTest {
   }
 
   private void grantCredit(long links) {
-    respond(new ShardProgressResponse(0, List.of(), links, false, room, greatestRoom, fence));
+    respond(
+        new ShardProgressResponse(
+            0, List.of(), links, false, room, greatestRoom, fence, routingVersion));
   }
 
   private void cover(WatermarkRange... ranges) {
     long end = ranges[ranges.length - 1].to();
     respond(
         new ShardProgressResponse(
-            end, List.of(ranges), AMPLE_CREDIT, false, room, greatestRoom, fence));
+            end, List.of(ranges), AMPLE_CREDIT, false, room, greatestRoom, fence, routingVersion));
   }
 
   /** A leader's first report has no token, so it must report again. */

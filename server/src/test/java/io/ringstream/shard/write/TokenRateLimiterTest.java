@@ -81,7 +81,9 @@ class TokenRateLimiterTest {
     var fragment = new BatchFragment(1, index, true, null, List.of(LINKS));
     try {
       limiter.admit(
-          new Save(0, new ClientKey(token, "client"), fragment, 0, linksLeft, 0), METADATA, millis);
+          new Save(0, new ClientKey(token, "client"), fragment, 0, linksLeft, 0, 0, false),
+          METADATA,
+          millis);
       return true;
     } catch (Refusal refusal) {
       assertThat(refusal.code()).isEqualTo(Code.RATE_LIMITED);

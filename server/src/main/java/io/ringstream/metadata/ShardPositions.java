@@ -1,0 +1,20 @@
+package io.ringstream.metadata;
+
+import java.util.Arrays;
+
+/**
+ * Reads vectors that have a position for each shard. Jobs, checkpoints and cursors outlast a
+ * growth, so their vectors lack the newer shards, which had no links then.
+ */
+public final class ShardPositions {
+  private ShardPositions() {}
+
+  public static long of(long[] positions, int shard) {
+    return shard < positions.length ? positions[shard] : 0;
+  }
+
+  /** A copy with at least that many shards. */
+  public static long[] widened(long[] positions, int shards) {
+    return Arrays.copyOf(positions, Math.max(positions.length, shards));
+  }
+}
