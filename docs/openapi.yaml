@@ -2743,6 +2743,9 @@ components:
         whole:
           type: boolean
           description: This node has caught up, every member is up, and everything has all its replicas.
+        spread:
+          type: boolean
+          description: The nodes have zones, and everything would outlast the loss of one. If they have zones and this is false, the warnings name what is not spread.
         node: {type: integer, description: "The node that answered."}
         control_leader:
           type: [integer, "null"]
@@ -2762,6 +2765,7 @@ components:
       properties:
         id: {type: integer}
         url: {type: string}
+        zone: {type: [string, "null"], description: Null if its settings name none.}
         up: {type: boolean}
         caught_up:
           type: boolean
@@ -2776,7 +2780,7 @@ components:
             prefer another node.
         slow_cause:
           type: [string, "null"]
-          description: One of cpu, disk and network while it is slow.
+          description: One of cpu, disk and network while it is slow, or stopping from SIGTERM until its next start.
         delays:
           type: object
           description: What its probes measured in the last five seconds. Zeros if it is down.

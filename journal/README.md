@@ -132,6 +132,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [A seeded simulation runs real nodes on one thread](simulation.md) | Yes | Reasoned |
 | [CI runs its phases in turn, and the longest tests first](test-schedule.md) | Yes | Reasoned |
 | [Outsiders read the code for bugs](reading.md) | Yes | Tests |
+| [One rule spreads replicas over zones, and a stopping node counts as slow](zones.md) | Yes | Measured |
 | [The benchmark times each batch and each producer](measuring.md) | Yes | Measured |
 | [How the promises of version 0.3 were checked](checks-0.3.md) | Yes | Tests |
 | [Which known losses and wrong answers of 0.2.1 have ended](losses-and-wrong-answers.md) | Yes | Tests |

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The cluster as one node sees it.
  *
  * @param whole the node has caught up, every member is up, and everything has all its replicas
+ * @param spread the nodes have zones, and everything would outlast the loss of one
  * @param node the node that answered
  * @param controlLeader {@code null} if this node cannot reach the controller
  * @param linksSaved all links ever saved, dropped ones too; its growth is the ingest rate
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Status(
     boolean whole,
+    boolean spread,
     int node,
     @Nullable Integer controlLeader,
     long watermark,
@@ -45,6 +47,7 @@ public record Status(
   private Status with(List<String> allWarnings, List<String> allWaiting) {
     return new Status(
         whole,
+        spread,
         node,
         controlLeader,
         watermark,
@@ -64,20 +67,26 @@ public record Status(
   /**
    * A member.
    *
+   * @param zone {@code null} if its settings name none
    * @param caughtUp all its replicas are complete and may vote
-   * @param slow the cluster keeps work away from it, because it lags behind the others
-   * @param slowCause "cpu", "disk" or "network" if it is slow, and otherwise {@code null}
+   * @param slow the cluster keeps work away from it, because it lags behind the others or is
+   *     stopping
+   * @param slowCause "cpu", "disk", "network" or "stopping" if it is slow, and otherwise {@code
+   *     null}
    */
   public record Node(
       int id,
       String url,
+      @Nullable String zone,
       boolean up,
       boolean caughtUp,
       boolean control,
       double diskFill,
       boolean slow,
       @Nullable String slowCause,
-      Delays delays) {}
+      Delays delays) {
+    public static final String STOPPING = "stopping";
+  }
 
   /**
    * What a node's probes have measured lately.

@@ -528,6 +528,7 @@ final class ActiveController implements CommitBatcher.Listener {
       WatchSwitchGuard guard = watches.switchGuard();
       guard.reconcile(pendingState, this::isRunning);
       jobs.reconcile(pendingState, _ -> guard.prepareSwitch(pendingState, lagAtMost(pendingState)));
+      heartbeats.recordStatements(pendingState);
       slowNodes.reconcile(pendingState);
       retention.reconcile(pendingState, jobs.purgedEverywhere());
       rebuilder.reconcile(pendingState);

@@ -58,6 +58,7 @@ import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.ReplicaPlacement;
+import io.ringstream.metadata.Zones;
 import io.ringstream.model.Label;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.config.NodeAddress;
@@ -71,6 +72,7 @@ import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.Author;
 import io.ringstream.watch.WatchEnvironment;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -354,7 +356,8 @@ public final class ControllerReplica {
     return new MetadataResponse(
         metadata == null ? null : PeerMetadata.passOn(config.id(), metadata, ask).orElse(null),
         configured(),
-        client.isControllerReachable());
+        client.isControllerReachable(),
+        config.zone());
   }
 
   private Set<Integer> configured() {
@@ -399,13 +402,18 @@ public final class ControllerReplica {
                   .filter(
                       taken ->
                           mayFound && taken.log().isLeader() && taken.machine().state() == null)
-                  .ifPresent(taken -> found(taken.log()));
+                  .ifPresent(taken -> found(taken.log(), all));
             },
             _ -> asking = false);
   }
 
-  private void found(ReplicatedLog<Boolean> log) {
-    ClusterMetadata metadata = ClusterMetadata.founding(config.members(), newKey.get());
+  private void found(ReplicatedLog<Boolean> log, List<MetadataResponse> founders) {
+    var zones = new HashMap<Integer, String>();
+    for (int i = 0; i < founders.size(); i++) {
+      zones.put(config.members().get(i).id(), founders.get(i).zone());
+    }
+    ClusterMetadata metadata =
+        ClusterMetadata.founding(config.members(), new Zones(zones), newKey.get());
 
     log.append(CborCodec.encode(ControllerStateMachine.Round.founding(metadata)))
         .thenAccept(

@@ -7,12 +7,15 @@ import io.ringstream.controller.protocol.ControllerMessages.ClusterTime;
 import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
 import io.ringstream.controller.protocol.ControllerMessages.HeartbeatResponse;
 import io.ringstream.controller.state.ControllerState;
+import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataUpdate;
+import io.ringstream.metadata.Zones;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.raft.LogEntryId;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -39,6 +42,7 @@ final class Heartbeats {
   private final Map<Integer, Probe> probes = new HashMap<>();
   private final Map<Integer, Long> speaking = new HashMap<>();
   private final Map<Integer, Long> displaced = new HashMap<>();
+  private final Map<Integer, Heartbeat> latest = new HashMap<>();
   private Set<Integer> ready = Set.of();
 
   /** Which incarnation answered a probe that was sent after a heartbeat of {@code sender}. */
@@ -61,6 +65,7 @@ final class Heartbeats {
         displaced.put(node, before);
       }
       liveness.heard(node, beat.nodeReport());
+      latest.put(node, beat);
       clocks.heard(node, beat.clock());
     }
   }
@@ -79,6 +84,24 @@ final class Heartbeats {
         ready,
         // A node serves once it has the time, and must know by then when the oldest links arrived.
         state.metadata().upgradedMillis() == 0 ? null : time(state.metadata()).orElse(null));
+  }
+
+  /** Records the members' zones, and which are stopping. A member not yet heard stays as it was. */
+  void recordStatements(NextControllerState pendingState) {
+    ClusterMetadata metadata = pendingState.metadata();
+    var stated = new HashMap<Integer, String>();
+    var stopping = new ArrayList<Integer>();
+    for (int node : metadata.memberIds()) {
+      Heartbeat beat = latest.get(node);
+      stated.put(node, beat == null ? metadata.zones().of(node) : beat.zone());
+      if (beat == null ? metadata.stopping().contains(node) : beat.isStopping()) {
+        stopping.add(node);
+      }
+    }
+    var zones = new Zones(stated);
+    if (!zones.equals(metadata.zones()) || !stopping.equals(metadata.stopping())) {
+      pendingState.revise(metadata.withZones(zones).withStopping(List.copyOf(stopping)));
+    }
   }
 
   /** Works out what all replies share. */

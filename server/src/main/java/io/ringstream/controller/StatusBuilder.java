@@ -50,6 +50,7 @@ record StatusBuilder(
                 .filter(nodeReport -> nodeReport.incarnation() == asker.incarnation())
                 .isPresent()
             && nodes.stream().allMatch(Status.Node::caughtUp)
+            && metadata.stopping().isEmpty()
             && metadata.groups().stream()
                 .allMatch(
                     group ->
@@ -64,8 +65,11 @@ record StatusBuilder(
     var recovery =
         new RecoveryWarnings(state, liveness, DiskRoom.of(liveness, state, ringProgress));
     Map<String, String> policies = policyWarnings();
+    var zones = new ZoneWarnings(metadata, liveness);
+    List<String> zoneWarnings = zones.all();
     return new Status(
         whole,
+        zones.hasZones() && zoneWarnings.isEmpty(),
         asker.node(),
         leader,
         state.ledger().watermark(),
@@ -78,6 +82,7 @@ record StatusBuilder(
                 List.copyOf(policies.values()),
                 nodeWarnings(nodes, recovery),
                 slowWarnings(),
+                zoneWarnings,
                 recovery.all(),
                 ProducerWarnings.of(metadata, liveness),
                 IndexWarnings.of(metadata, liveness),
@@ -106,6 +111,7 @@ record StatusBuilder(
     return new Status.Node(
         id,
         security.url(member),
+        metadata.zones().byNode().get(id),
         liveness.isRunning(id),
         caughtUp,
         metadata.control().target().contains(id),
@@ -115,7 +121,7 @@ record StatusBuilder(
             .filter(slow -> slow.node() == id)
             .map(slow -> slow.cause().name().toLowerCase(Locale.ROOT))
             .findFirst()
-            .orElse(null),
+            .orElse(metadata.stopping().contains(id) ? Status.Node.STOPPING : null),
         liveness.nodeReport(id).map(NodeReport::delays).orElse(Status.Delays.NONE));
   }
 

@@ -1,10 +1,11 @@
 package io.ringstream.metadata;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -71,21 +72,24 @@ public record Zones(Map<Integer, String> byNode) {
         .filter(move -> gain(group, move) > 0);
   }
 
-  /** Spreads groups that hold nothing yet over those nodes, as evenly as the zones allow. */
+  /**
+   * Spreads groups that hold nothing yet over those nodes, as evenly as the zones allow. Each keeps
+   * its first member, which is to lead it.
+   */
   public List<List<Integer>> spread(List<List<Integer>> groups, List<Integer> nodes) {
-    var loads = new HashMap<Integer, Integer>();
-    groups.forEach(group -> group.forEach(node -> loads.merge(node, 1, Integer::sum)));
-    Comparator<Integer> byLoad = Comparator.comparingInt(node -> loads.getOrDefault(node, 0));
-    var spread = new ArrayList<>(groups);
-    for (int i = 0; i < spread.size(); ) {
-      Move move = spreadingMove(spread.get(i), nodes.stream(), byLoad).orElse(null);
-      if (move == null) {
-        i++;
-      } else {
-        spread.set(i, move.applyTo(spread.get(i)));
-        loads.merge(move.from(), -1, Integer::sum);
-        loads.merge(move.to(), 1, Integer::sum);
+    if (groups.stream().allMatch(group -> mostInOneZone(group) == 1)) {
+      return groups;
+    }
+    Multiset<Integer> loads = HashMultiset.create(groups.stream().map(List::getFirst).toList());
+    var spread = new ArrayList<List<Integer>>();
+    for (List<Integer> group : groups) {
+      var members = new ArrayList<>(group.subList(0, 1));
+      while (members.size() < group.size()) {
+        members.add(
+            place(members, nodes.stream(), Comparator.comparingInt(loads::count)).orElseThrow());
+        loads.add(members.getLast());
       }
+      spread.add(List.copyOf(members));
     }
     return List.copyOf(spread);
   }

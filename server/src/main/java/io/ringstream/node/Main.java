@@ -101,8 +101,19 @@ public final class Main {
     afterStart(node, watchdog, MAX_START_MILLIS, restoreCompiler);
     Gateway gateway = Gateway.start(config, tls, node, peers.counters());
     EventLoopWatchdog.watchForSpinning(gateway.eventLoop(), watchdog);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> awaitHandOver(node), "planned-stop"));
     LoggerFactory.getLogger(Main.class)
         .info("Node {} listens on port {}", config.id(), config.self().httpPort());
+  }
+
+  /** The time limit holds even if the node's main loop is stuck. */
+  private static void awaitHandOver(Node node) {
+    node.prepareToStop()
+        .completeOnTimeout(
+            PlannedStop.Outcome.OUT_OF_TIME,
+            PlannedStop.LIMIT_MILLIS + READY_POLL_MILLIS,
+            TimeUnit.MILLISECONDS)
+        .join();
   }
 
   private static void afterStart(Node node, EventLoop loop, long leftMillis, Runnable task) {

@@ -91,6 +91,7 @@ public final class Node implements ClusterApi {
   private final AuditService audit;
   private final UpgradeService upgrades;
   private final LatencyProbes probes;
+  private final PlannedStop plannedStop;
   private String lastAdvice = "";
 
   public Node(NodeConfig config, NodeEnvironment world) {
@@ -217,7 +218,13 @@ public final class Node implements ClusterApi {
         metadataCache,
         controller,
         config.scrubEvery());
+    this.plannedStop = new PlannedStop(main, metadataCache, controller, this::nodeReport);
     controller.startHeartbeats(this::nodeReport, clock);
+  }
+
+  /** Has other nodes take over this one's work. The process should end when this completes. */
+  public CompletableFuture<PlannedStop.Outcome> prepareToStop() {
+    return plannedStop.begin();
   }
 
   @Override
@@ -300,6 +307,7 @@ public final class Node implements ClusterApi {
             _ ->
                 new Status(
                     false,
+                    false,
                     config.id(),
                     null,
                     0,
@@ -321,7 +329,7 @@ public final class Node implements ClusterApi {
   @Override
   public boolean isSlow() {
     ClusterMetadata metadata = metadataCache.latest();
-    return metadata != null && metadata.isSlow(config.id());
+    return controller.isStopping() || (metadata != null && metadata.isSlow(config.id()));
   }
 
   @Override

@@ -292,7 +292,9 @@ class ActiveControllerTest {
             1, metadataVersion, disk, 4, 0, List.of(), List.of(), List.of(), Status.Delays.NONE),
         new ClockReading(clockMillis, clockMillis, true),
         false,
-        Testimony.NONE);
+        Testimony.NONE,
+        "",
+        false);
   }
 
   private void commitFor(long millis) {

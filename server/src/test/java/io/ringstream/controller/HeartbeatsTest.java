@@ -114,7 +114,9 @@ class HeartbeatsTest {
     var report =
         new NodeReport(
             incarnation, 9, disk, 4, purged, List.of(), List.of(), List.of(), Status.Delays.NONE);
-    var beat = new Heartbeat(node, 0, report, new ClockReading(0, 0, true), false, Testimony.NONE);
+    var beat =
+        new Heartbeat(
+            node, 0, report, new ClockReading(0, 0, true), false, Testimony.NONE, "", false);
 
     heartbeats.heard(beat, metadata);
     heartbeats.reconcile(metadata);

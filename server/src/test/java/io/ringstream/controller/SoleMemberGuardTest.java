@@ -79,7 +79,7 @@ class SoleMemberGuardTest {
     loop.runFor(0);
     assertThat(guard.passes(cache.metadata())).isFalse();
 
-    peers.reply(GetMetadata.class, _ -> true, new MetadataResponse(null, Set.of(), false));
+    peers.reply(GetMetadata.class, _ -> true, new MetadataResponse(null, Set.of(), false, ""));
     loop.runFor(0);
     assertThat(guard.passes(cache.metadata())).isTrue();
   }

@@ -172,11 +172,21 @@ public final class FakeCluster
             new Status.Directory(3, 900, 100, 200_000, 4, 0));
     var node =
         new Status.Node(
-            0, "http://127.0.0.1:7400", true, true, true, 0.2, false, null, Status.Delays.NONE);
+            0,
+            "http://127.0.0.1:7400",
+            null,
+            true,
+            true,
+            true,
+            0.2,
+            false,
+            null,
+            Status.Delays.NONE);
     var shard = new Status.Shard(0, List.of(0), null, 1);
     return answer(
         new Status(
             true,
+            false,
             0,
             0,
             42,

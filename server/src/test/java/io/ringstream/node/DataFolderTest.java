@@ -208,6 +208,7 @@ class DataFolderTest {
         "c",
         0,
         TestMetadata.members(1),
+        "",
         "127.0.0.1",
         data,
         MemoryBudget.of(MemoryBudget.MIN_TOTAL_BYTES, Long.MAX_VALUE),

@@ -60,7 +60,8 @@ final class Host implements ReplicatedLog.Factory {
             disk.data(),
             shape.replaceAfter(),
             shape.scrubEvery(),
-            world.hasHomes());
+            world.hasHomes(),
+            "");
   }
 
   int id() {

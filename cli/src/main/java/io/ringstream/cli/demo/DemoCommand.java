@@ -60,7 +60,7 @@ public final class DemoCommand implements Callable<Integer> {
       terminal.print("Starting " + NODES + " nodes, each a process of its own...");
       var plan =
           new LocalCluster.Plan(
-              NODES, basePort, null, Map.of(ConfigKey.FOREST_MEMORY, "32m"), false);
+              NODES, basePort, null, null, Map.of(ConfigKey.FOREST_MEMORY, "32m"), false);
       Manifest manifest = LocalCluster.in(dir).start(plan);
       String console = Location.of(manifest).console();
       terminal.print("The cluster is at " + manifest.urls().getFirst());

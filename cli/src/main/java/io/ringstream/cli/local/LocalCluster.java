@@ -8,6 +8,7 @@ import io.ringstream.api.Secrets;
 import io.ringstream.api.Status;
 import io.ringstream.cli.access.Authority;
 import io.ringstream.client.Ringstream;
+import io.ringstream.node.PlannedStop;
 import io.ringstream.platform.config.ConfigFile;
 import io.ringstream.platform.config.ConfigKey;
 import io.ringstream.platform.config.NodeAddress;
@@ -20,6 +21,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +36,7 @@ public final class LocalCluster {
   private static final String LOOPBACK = "127.0.0.1";
   private static final Duration START_LIMIT = Duration.ofMinutes(5);
   private static final Duration STOP_GRACE = Duration.ofSeconds(3);
+  private static final Duration RESTART_GRACE = STOP_GRACE.plusMillis(PlannedStop.LIMIT_MILLIS);
   private static final Duration EXIT_LIMIT = Duration.ofSeconds(30);
   private static final Duration PORT_GRACE = Duration.ofSeconds(2);
 
@@ -42,11 +46,13 @@ public final class LocalCluster {
    * What to start. A used folder keeps its nodes and ports, and whatever else is not named here.
    *
    * @param pin the core for node 0
+   * @param zones how many zones the nodes take turns to be in
    */
   public record Plan(
       int nodes,
       int basePort,
       @Nullable Integer pin,
+      @Nullable Integer zones,
       Map<ConfigKey, String> settings,
       boolean tls) {}
 
@@ -88,7 +94,7 @@ public final class LocalCluster {
         throw new StartupException(
             "There is no node %d: name one from 0 to %d.".formatted(id, last));
       }
-      end(List.of(manifest.nodes().get(id)));
+      end(List.of(manifest.nodes().get(id)), RESTART_GRACE);
       LocalNode node = node(id);
       node.requireFreePorts(Deadline.after(EXIT_LIMIT));
       Process process = node.launch(manifest.pin());
@@ -98,7 +104,10 @@ public final class LocalCluster {
     }
   }
 
-  /** Starts one more node, with the settings of the last, and adds it. Copies then move to it. */
+  /**
+   * Starts one more node, with the settings of the last but in the smallest zone, and adds it.
+   * Copies then move to it.
+   */
   public Manifest.Node add() throws IOException, InterruptedException {
     Manifest manifest;
     Process process;
@@ -125,7 +134,7 @@ public final class LocalCluster {
   /** Returns how many nodes were running. */
   public int stop() throws IOException, InterruptedException {
     try (var _ = lock()) {
-      return end(Manifest.read(dir).nodes());
+      return end(Manifest.read(dir).nodes(), STOP_GRACE);
     }
   }
 
@@ -166,6 +175,9 @@ public final class LocalCluster {
       }
       for (var setting : plan.settings().entrySet()) {
         file = file.with(setting.getKey(), setting.getValue());
+      }
+      if (plan.zones() != null) {
+        file = file.with(ConfigKey.ZONE, Integer.toString(nodes.size() % plan.zones()));
       }
       if (plan.tls() && file.config().security().tls() == null) {
         file = certify(file);
@@ -208,6 +220,7 @@ public final class LocalCluster {
             .getLast()
             .at(node(id).configFile())
             .with(ConfigKey.ID, Integer.toString(id))
+            .with(ConfigKey.ZONE, smallestZone(files))
             // These two speak of the last node's own disk.
             .with(ConfigKey.DATA, "data")
             .with(ConfigKey.TRUST_DISK, "false")
@@ -225,6 +238,12 @@ public final class LocalCluster {
             0,
             added.config().data().toString()));
     return new Manifest(before.token(), before.ca(), before.pin(), nodes);
+  }
+
+  private static String smallestZone(List<ConfigFile> files) {
+    List<String> zones = files.stream().map(file -> file.config().zone()).toList();
+    return Collections.min(
+        zones, Comparator.comparingInt(zone -> Collections.frequency(zones, zone)));
   }
 
   private ConfigFile certify(ConfigFile file) throws IOException {
@@ -294,14 +313,13 @@ public final class LocalCluster {
    * arguments, because a command that was killed just after a launch has left one that the manifest
    * lacks.
    */
-  private int end(List<Manifest.Node> nodes) throws InterruptedException {
+  private int end(List<Manifest.Node> nodes, Duration grace) throws InterruptedException {
     List<ProcessHandle> processes =
         ProcessHandle.allProcesses().filter(process -> isOneOf(nodes, process.info())).toList();
     processes.forEach(ProcessHandle::destroy);
-    if (!Deadline.after(STOP_GRACE)
-        .await(() -> processes.stream().allMatch(LocalCluster::isOver))) {
-      processes.forEach(ProcessHandle::destroyForcibly);
-    }
+    Deadline.after(grace)
+        .await(() -> processes.stream().allMatch(process -> isOver(process) || isPaused(process)));
+    processes.forEach(ProcessHandle::destroyForcibly);
     if (!Deadline.after(EXIT_LIMIT)
         .await(() -> processes.stream().allMatch(LocalCluster::isOver))) {
       throw new StartupException("A node outlived being killed: see whether its disk hangs.");
@@ -315,12 +333,19 @@ public final class LocalCluster {
 
   /** A zombie counts as alive until it is reaped, but holds nothing once it has one thread left. */
   private static boolean isOver(ProcessHandle process) {
+    String status = kernelStatus(process);
+    return !process.isAlive() || (status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
+  }
+
+  private static boolean isPaused(ProcessHandle process) {
+    return kernelStatus(process).contains("State:\tT");
+  }
+
+  private static String kernelStatus(ProcessHandle process) {
     try {
-      String status = Files.readString(Path.of("/proc", Long.toString(process.pid()), "status"));
-      return !process.isAlive()
-          || (status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
+      return Files.readString(Path.of("/proc", Long.toString(process.pid()), "status"));
     } catch (IOException goneOrNotLinux) {
-      return !process.isAlive();
+      return "";
     }
   }
 

@@ -65,6 +65,12 @@ public final class LocalCommand {
     private @Nullable Integer pin;
 
     @Option(
+        names = "--zones",
+        paramLabel = "Z",
+        description = "Put node i in zone i mod Z. It takes 3 to outlast the loss of one.")
+    private @Nullable Integer zones;
+
+    @Option(
         names = "--tls",
         description = "Use TLS for all traffic. Clients must trust DIR/ca.pem.")
     private boolean tls;
@@ -80,7 +86,10 @@ public final class LocalCommand {
       if (nodes < 1 || nodes > MAX_NODES) {
         throw new StartupException("A local cluster has 1 to 64 nodes: change --nodes.");
       }
-      var plan = new LocalCluster.Plan(nodes, basePort, pin, settings(), tls);
+      if (zones != null && (zones < 1 || zones > MAX_NODES)) {
+        throw new StartupException("A local cluster has 1 to 64 zones: change --zones.");
+      }
+      var plan = new LocalCluster.Plan(nodes, basePort, pin, zones, settings(), tls);
       for (Manifest.Node node : LocalCluster.in(folder.dir).start(plan).nodes()) {
         System.out.printf("node %d  %s  pid %d%n", node.id(), node.url(), node.pid());
       }

@@ -62,12 +62,13 @@ public final class StatusCommand implements Callable<Integer> {
 
   private static void drawHeadline(Status status, Terminal terminal) {
     terminal.print(
-        "%s, as node %d sees it: %d of %s up."
+        "%s, as node %d sees it: %d of %s up%s."
             .formatted(
                 status.whole() ? "Healthy" : "NOT HEALTHY",
                 status.node(),
                 status.nodes().stream().filter(Status.Node::up).count(),
-                Formatting.count(status.nodes().size(), "node")));
+                Formatting.count(status.nodes().size(), "node"),
+                status.spread() ? ", and everything is spread over the zones" : ""));
     terminal.print(
         "Watermark %s; %s ever saved, %s waiting for the ring%s."
             .formatted(
@@ -79,21 +80,32 @@ public final class StatusCommand implements Callable<Integer> {
 
   private static List<List<String>> nodes(Status status) {
     var rows = new ArrayList<List<String>>();
-    rows.add(List.of("NODE", "URL", "STATE", "DISK", "SHARDS", "CONTROL"));
+    rows.add(List.of("NODE", "URL", "STATE", "DISK", "SHARDS", "CONTROL", "ZONE"));
     for (Status.Node node : status.nodes()) {
-      String state =
-          node.slow() ? "SLOW " + node.slowCause() : node.caughtUp() ? "up" : "catching up";
       String role = Objects.equals(status.controlLeader(), node.id()) ? "leader" : "member";
       rows.add(
           List.of(
               Integer.toString(node.id()),
               node.url(),
-              node.up() ? state : "DOWN",
+              node.up() ? state(node) : "DOWN",
               node.up() ? Formatting.percent(node.diskFill()) : "?",
               shards(status.shards(), node.id()),
-              node.control() ? role : ""));
+              node.control() ? role : "",
+              Objects.requireNonNullElse(node.zone(), "")));
+    }
+    if (status.nodes().stream().allMatch(node -> node.zone() == null)) {
+      rows.replaceAll(row -> row.subList(0, row.size() - 1));
     }
     return rows;
+  }
+
+  private static String state(Status.Node node) {
+    if (node.slow()) {
+      return Status.Node.STOPPING.equals(node.slowCause())
+          ? "stopping"
+          : "SLOW " + node.slowCause();
+    }
+    return node.caughtUp() ? "up" : "catching up";
   }
 
   private static String shards(List<Status.Shard> shards, int node) {

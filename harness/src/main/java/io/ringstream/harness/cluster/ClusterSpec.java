@@ -34,6 +34,10 @@ public record ClusterSpec(Path launcher, int nodes, String memory, List<String> 
     return withOption("--forest-memory", size);
   }
 
+  public ClusterSpec withZones(int zones) {
+    return withOption("--zones", Integer.toString(zones));
+  }
+
   public ClusterSpec withTls() {
     return options.contains("--tls") ? this : withOption("--tls");
   }

@@ -139,6 +139,19 @@ public final class LocalCluster implements AutoCloseable {
     kill(List.of(listing().nodes().get(node)));
   }
 
+  public void killAtOnce(List<Integer> nodes) {
+    kill(nodes.stream().map(listing().nodes()::get).toList());
+  }
+
+  /** Sends SIGTERM, runs {@code meanwhile}, and waits for the process to end. */
+  public void terminate(int id, Runnable meanwhile) {
+    Node node = listing().nodes().get(id);
+    lastEnded.put(id, node);
+    Kernel.signal(node.pid(), "TERM");
+    meanwhile.run();
+    Await.until("node " + id + " to stop", node::pid, pid -> !Kernel.isAlive(pid));
+  }
+
   /** Kills every node at the same moment. */
   public void killAll() {
     kill(listing().nodes());

@@ -72,6 +72,18 @@ final class Nodes {
     note("killed node " + node);
   }
 
+  void killAtOnce(List<Integer> nodes) {
+    requireNoCrash();
+    cluster.killAtOnce(nodes);
+    note("killed nodes " + nodes);
+  }
+
+  void terminate(int node, Runnable meanwhile) {
+    note("telling node " + node + " to stop");
+    cluster.terminate(node, meanwhile);
+    note("node " + node + " has stopped");
+  }
+
   void killAll() {
     requireNoCrash();
     cluster.killAll();

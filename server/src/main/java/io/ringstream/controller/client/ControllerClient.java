@@ -53,6 +53,7 @@ public final class ControllerClient {
   private int outsider;
   private int nextMetadataSource;
   private volatile boolean controllerReachable;
+  private volatile boolean stopping;
   private volatile OptionalLong lastMetadataAtMillis = OptionalLong.empty();
 
   public ControllerClient(NodeConfig config, LoopRpc endpoint, MetadataCache metadataCache) {
@@ -75,6 +76,15 @@ public final class ControllerClient {
 
   public void startHeartbeats(Supplier<NodeReport> nodeReport, ClusterClock clock) {
     endpoint.loop().execute(() -> beat(nodeReport, clock));
+  }
+
+  /** From now on, heartbeats say that this node is about to stop. Any thread may call. */
+  public void announceStop() {
+    stopping = true;
+  }
+
+  public boolean isStopping() {
+    return stopping;
   }
 
   /** Whether the last heartbeat was answered. Any thread may call. */
@@ -182,7 +192,9 @@ public final class ControllerClient {
             nodeReport.get(),
             clock.reading(),
             isRemoved(),
-            witness.testimony());
+            witness.testimony(),
+            config.zone(),
+            stopping);
     long sentMillis = endpoint.loop().nowMillis();
 
     endpoint

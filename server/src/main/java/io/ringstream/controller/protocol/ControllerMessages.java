@@ -69,6 +69,8 @@ public final class ControllerMessages {
    * @param clock the time of day by the node's own clock
    * @param isRemoved the node knows that it has been removed, and so needs no more metadata
    * @param testimony what the node has seen of the controller's history
+   * @param zone from its settings, or the empty string
+   * @param isStopping it has been told to stop, and wants its work taken over
    */
   public record Heartbeat(
       NodeAddress node,
@@ -76,7 +78,9 @@ public final class ControllerMessages {
       NodeReport nodeReport,
       ClockReading clock,
       boolean isRemoved,
-      Testimony testimony)
+      Testimony testimony,
+      String zone,
+      boolean isStopping)
       implements RpcRequest<HeartbeatResponse> {}
 
   /** {@code time} is null until a new leader has heard enough clocks. */
@@ -129,9 +133,14 @@ public final class ControllerMessages {
   public record GetMetadata(int node, long knownVersion, int endedJobs)
       implements RpcRequest<MetadataResponse> {}
 
-  /** {@code configured} are the members in the settings of the node that was asked. */
+  /**
+   * The members {@code configured} and the zone are from the settings of the node that was asked.
+   */
   public record MetadataResponse(
-      @Nullable MetadataUpdate revision, Set<Integer> configured, boolean reachesController) {}
+      @Nullable MetadataUpdate revision,
+      Set<Integer> configured,
+      boolean reachesController,
+      String zone) {}
 
   /** Makes a node a working member, at the address in its heartbeats. */
   public record AddNode(int node, Author author) implements Change<Roll> {}

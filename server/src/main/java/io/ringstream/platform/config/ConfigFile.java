@@ -90,6 +90,7 @@ public final class ConfigFile {
         required(ConfigKey.CLUSTER, name -> name),
         self.id(),
         members,
+        optional(ConfigKey.ZONE, ConfigFile::zone, ""),
         optional(ConfigKey.LISTEN, address -> address, self.host()),
         required(ConfigKey.DATA, this::localPath),
         budget,
@@ -174,6 +175,15 @@ public final class ConfigFile {
       throw new StartupException(
           "The setting %s cannot be \"%s\": %s.".formatted(setting.key(), text, bad.getMessage()));
     }
+  }
+
+  /** Capitals are refused, so that two spellings of one rack cannot pass for two zones. */
+  private static String zone(String text) {
+    if (!text.matches("[a-z0-9._-]{1,64}")) {
+      throw new IllegalArgumentException(
+          "write up to 64 lower-case letters, digits, dots, hyphens and underscores");
+    }
+    return text;
   }
 
   private static int cores(String text) {

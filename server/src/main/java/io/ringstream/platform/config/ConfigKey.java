@@ -9,6 +9,7 @@ public enum ConfigKey {
   CLUSTER("", "A name that all members share, and no other cluster."),
   ID("", "Which of the members this node is."),
   MEMBERS("", "This node and the others, each as id@host:http-port:peer-port, between commas."),
+  ZONE("", "The rack or other group of machines that can fail together with this one."),
   LISTEN("", "The address to bind. By default, this node's host among the members."),
   ADMIN_TOKEN_SHA256("", "The hash of the token \"admin\". A new value replaces that token, once."),
   TLS_CERTIFICATE("", "This node's certificate, as a PEM file. It turns TLS on, for all traffic."),

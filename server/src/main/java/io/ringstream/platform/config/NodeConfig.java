@@ -10,6 +10,7 @@ import java.util.List;
  * @param file where these settings were read, and will be read again at the next start
  * @param cluster a name that all members share, and no other cluster
  * @param members this node, and the others that it knows of; at the first start, the founders
+ * @param zone the machines that can fail together with this one, or the empty string
  * @param listen the address to bind
  * @param replaceAfter how long a member may stay away before its replicas are made again elsewhere
  * @param scrubEvery how often all files are read, to find damage before they are needed
@@ -23,6 +24,7 @@ public record NodeConfig(
     String cluster,
     int id,
     List<NodeAddress> members,
+    String zone,
     String listen,
     Path data,
     MemoryBudget budget,

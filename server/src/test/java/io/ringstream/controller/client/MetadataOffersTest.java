@@ -35,6 +35,6 @@ class MetadataOffersTest {
 
   private static MetadataResponse offer(long key, boolean reachesController) {
     var metadata = ClusterMetadata.founding(TestMetadata.members(5), new Label(key, key));
-    return new MetadataResponse(MetadataUpdate.of(metadata, 0), Set.of(), reachesController);
+    return new MetadataResponse(MetadataUpdate.of(metadata, 0), Set.of(), reachesController, "");
   }
 }

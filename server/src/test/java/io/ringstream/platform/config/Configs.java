@@ -15,7 +15,7 @@ public final class Configs {
       Path data,
       Duration replaceAfter,
       Duration scrubEvery) {
-    return of(cluster, id, members, data, replaceAfter, scrubEvery, false);
+    return of(cluster, id, members, data, replaceAfter, scrubEvery, false, "");
   }
 
   public static NodeConfig of(
@@ -25,12 +25,14 @@ public final class Configs {
       Path data,
       Duration replaceAfter,
       Duration scrubEvery,
-      boolean homes) {
+      boolean homes,
+      String zone) {
     return new NodeConfig(
         Path.of("node.conf"),
         cluster,
         id,
         members,
+        zone,
         "127.0.0.1",
         data,
         new MemoryBudget(MemoryBudget.MIN_TOTAL_BYTES, 421 * MemoryBudget.MIB, 64 * 1024),

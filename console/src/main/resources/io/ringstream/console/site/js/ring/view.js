@@ -208,6 +208,7 @@ function nodes(status, generations) {
   const columns = [
     ["Node", (node) => node.id, "number"],
     ["State", state],
+    ...(status.nodes.some((node) => node.zone) ? [["Zone", (node) => node.zone]] : []),
     [
       "Address",
       (node) => [
@@ -241,9 +242,10 @@ function nodes(status, generations) {
     ],
   ];
   const trouble = (node) => (node.up ? Number(node.slow || !node.caught_up) : 2);
+  const spread = status.spread ? "everything is spread over the zones; " : "";
   return panel(
     "Nodes",
-    el("span.stamp", {}, "those in trouble first"),
+    el("span.stamp", {}, `${spread}those in trouble first`),
     table(
       columns,
       status.nodes.toSorted((a, b) => trouble(b) - trouble(a)),
@@ -253,6 +255,7 @@ function nodes(status, generations) {
 
 function state(node) {
   if (!node.up) return badge("bad", "down");
+  if (node.slow_cause === "stopping") return badge("warn", "stopping");
   if (node.slow) return badge("warn", `slow ${node.slow_cause}`);
   return node.caught_up ? badge("good", "up") : badge("warn", "catching up");
 }

@@ -1,0 +1,109 @@
+package io.ringstream.controller;
+
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.DirectoryAssignment;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.ReplicaPlacement;
+import io.ringstream.metadata.Zones;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Names whatever would not outlast the loss of a zone. */
+record ZoneWarnings(ClusterMetadata metadata, NodeLiveness liveness) {
+  private static final int LEAST_ZONES = 3;
+
+  boolean hasZones() {
+    return !metadata.zones().equals(Zones.NONE);
+  }
+
+  /** None if everything is spread, or if no node has a zone. */
+  List<String> all() {
+    if (!hasZones()) {
+      return List.of();
+    }
+    Zones zones = metadata.zones();
+    List<Integer> lacking = zones.lacking(metadata.memberIds());
+    if (!lacking.isEmpty()) {
+      return List.of(
+          "The nodes %s have no zone, so replicas are not moved to spread them: give each the setting zone, and restart it."
+              .formatted(lacking));
+    }
+    if (zones.byZone(metadata.workers()).size() < LEAST_ZONES) {
+      return List.of(
+          "Nothing is spread well enough to outlast a zone, because that takes three zones: add nodes in other zones than %s."
+              .formatted(zones.byZone(metadata.workers()).keySet()));
+    }
+    var warnings = new ArrayList<String>();
+    if (!zones.isSpread(metadata.memberIds())) {
+      warnings.add(
+          "One zone has half of the nodes or more, and the others could not agree on the time without it: add nodes in the other zones.");
+    }
+    List<String> crowded = notSpread();
+    if (!crowded.isEmpty()) {
+      warnings.add(
+          "Not spread over the zones: %s. Replicas move by themselves once the other zones have running nodes with room for them."
+              .formatted(String.join("; ", crowded)));
+    }
+    return warnings;
+  }
+
+  private List<String> notSpread() {
+    var names = new ArrayList<String>();
+    if (isCrowded(ClusterMetadata.CONTROLLER_GROUP)) {
+      names.add("the controller");
+    }
+    name(names, "shards ", IntStream.range(0, metadata.shards().size()).filter(this::isCrowded));
+    for (ForestGeneration generation : metadata.generations()) {
+      DirectoryAssignment directory = generation.directory();
+      String owner = "generation " + generation.id() + "'s ";
+      name(
+          names,
+          owner + "partitions ",
+          IntStream.range(0, directory.partitions().size())
+              .filter(partition -> isCrowded(generation, partition)));
+      // A forest with homes keeps no copies of its stages, and feeds them again after any failure.
+      name(
+          names,
+          owner + "stages ",
+          generation
+              .ring()
+              .stageNumbers()
+              .filter(stage -> !directory.hasEras() && stage >= directory.retired())
+              .filter(
+                  stage ->
+                      !metadata.zones().isSpread(generation.ring().assignment(stage).holders())));
+    }
+    return names;
+  }
+
+  /** A group that is moving may have its old members or its new ones. */
+  private boolean isCrowded(int group) {
+    ReplicaPlacement placement = metadata.placement(group);
+    return !metadata.zones().isSpread(placement.members())
+        || !metadata.zones().isSpread(placement.target());
+  }
+
+  /** While a partition moves, only the replicas that have its files count. */
+  private boolean isCrowded(ForestGeneration generation, int partition) {
+    List<Integer> replicas = generation.directory().replicas(partition);
+    return !metadata
+        .zones()
+        .isSpread(
+            replicas.stream()
+                .filter(
+                    node ->
+                        replicas.size() <= ClusterMetadata.REPLICAS
+                            || liveness.isCurrent(node, generation, partition))
+                .limit(ClusterMetadata.REPLICAS)
+                .toList());
+  }
+
+  private static void name(List<String> names, String kind, IntStream numbers) {
+    List<Integer> all = numbers.boxed().toList();
+    if (!all.isEmpty()) {
+      names.add(kind + all);
+    }
+  }
+}
