@@ -106,6 +106,14 @@ paths:
 
         A body may have 16 MiB, and 64 MiB once decompressed. Its content type is ignored.
       parameters:
+        - name: dry_run
+          in: query
+          description: Save nothing, and reply with a preview.
+          schema: {type: boolean, default: false}
+        - name: time_zone
+          in: query
+          description: The zone of a mapped log's times that name none, such as UTC or Europe/Oslo.
+          schema: {type: string}
         - name: Ringstream-Producer
           in: header
           description: Who sends, in 1 to 128 bytes. Each token has its own. A batch that is sent again within a week of its saving never counts twice. A sender may take a new name at every start.
@@ -121,7 +129,7 @@ paths:
           schema: {enum: [identity, gzip, zstd]}
         - name: format
           in: query
-          schema: {enum: [links, zeek, suricata, ocsf, ecs, csv, edges], default: links}
+          schema: {type: string, examples: [links, zeek, suricata, ocsf, ecs, windows, okta, entra, cloudtrail, vpcflow, cef, csv, edges, your-mapping], default: links}
         - name: columns
           in: query
           description: >-
@@ -162,7 +170,7 @@ paths:
           description: Further links to take from logs. It may be repeated.
           schema:
             type: array
-            items: {enum: [name-to-address, client-to-server, account-to-server]}
+            items: {enum: [name-to-address, client-to-server, account-to-server, blocked, failed-logons]}
       requestBody:
         required: true
         content:
@@ -176,7 +184,10 @@ paths:
           description: The batch is saved.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/Receipt"}
+              schema:
+                oneOf:
+                  - {$ref: "#/components/schemas/Receipt"}
+                  - {$ref: "#/components/schemas/Preview"}
         "409": {$ref: "#/components/responses/Conflict"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
@@ -1448,6 +1459,168 @@ paths:
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/mappings:
+    get:
+      operationId: listMappings
+      tags: [cluster]
+      summary: The names of the mappings
+      responses:
+        "200":
+          description: The names of all mappings.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/MappingNames"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/mappings/{id}:
+    get:
+      operationId: findMapping
+      tags: [cluster]
+      summary: One mapping, built in or stored
+      description: >
+        A token of any role may read it.
+      parameters:
+        - $ref: "#/components/parameters/Mapping"
+        - $ref: "#/components/parameters/RevisionOnly"
+      responses:
+        "200":
+          description: The mapping.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - {$ref: "#/components/schemas/MappingFile"}
+                  - {$ref: "#/components/schemas/Revision"}
+        "404": {$ref: "#/components/responses/NoSuchSubject"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    put:
+      operationId: setMapping
+      tags: [cluster]
+      summary: Store or replace a mapping
+      description: >
+        The body is YAML or JSON of up to 32 KiB, as mappings.md describes. Only an admin may
+        send it. It gets 409 if the cluster has 64 other mappings.
+      parameters:
+        - $ref: "#/components/parameters/Mapping"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/yaml:
+            schema: {type: string}
+            example: |
+              time: r.at
+              rules:
+                - links:
+                    - src: account(r.user)
+                      dst: address(r.from)
+      responses:
+        "200":
+          description: The mapping.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/MappingFile"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    delete:
+      operationId: removeMapping
+      tags: [cluster]
+      summary: Remove a stored mapping
+      parameters:
+        - $ref: "#/components/parameters/Mapping"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "200":
+          description: The names of all mappings.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/MappingNames"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/assets:
+    get:
+      operationId: findAssets
+      tags: [cluster]
+      summary: The list of assets
+      parameters:
+        - $ref: "#/components/parameters/RevisionOnly"
+      responses:
+        "200":
+          description: The list.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - {$ref: "#/components/schemas/AssetList"}
+                  - {$ref: "#/components/schemas/Revision"}
+        "404": {$ref: "#/components/responses/NoSuchSubject"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    put:
+      operationId: setAssets
+      tags: [cluster]
+      summary: Replace the list of assets
+      description: >
+        The body is CSV of up to 4 MiB and 50,000 rows, as names.md describes. Only an admin may
+        send it. Links that are already saved keep their names.
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          text/csv:
+            schema: {type: string}
+            example: |
+              name,address,from
+              pc1.corp.example,10.0.0.5,2026-01-01
+      responses:
+        "200":
+          description: The size of the list.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/AssetCount"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    delete:
+      operationId: removeAssets
+      tags: [cluster]
+      summary: Remove the list of assets
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "200":
+          description: The size of the list.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/AssetCount"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/realms:
     get:
       operationId: listRealms
@@ -1915,6 +2088,12 @@ components:
     token: {type: http, scheme: bearer}
 
   parameters:
+    Mapping:
+      name: id
+      in: path
+      required: true
+      description: The mapping's name, which is also that of its format.
+      schema: {type: string, pattern: "^[a-z0-9][a-z0-9._-]{0,63}$"}
     RevisionOnly:
       name: revision_only
       in: query
@@ -2291,6 +2470,39 @@ components:
           description: What looks like a mistake in links that were saved, such as times in seconds. Absent if nothing does.
           type: array
           items: {type: string}
+    Preview:
+      description: What a body would give. The counts are those of a receipt.
+      type: object
+      required: [links, skipped, problems, warnings, sample]
+      properties:
+        links: {type: integer}
+        skipped: {type: object, additionalProperties: {type: integer}}
+        problems: {type: array, items: {$ref: "#/components/schemas/BadRecord"}}
+        warnings: {type: array, items: {type: string}}
+        sample: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/Link"}}
+    MappingFile:
+      type: object
+      required: [name, built_in, text]
+      properties:
+        name: {type: string}
+        built_in: {type: boolean}
+        text: {type: string}
+    MappingNames:
+      type: object
+      required: [built_in, stored]
+      properties:
+        built_in: {type: array, items: {type: string}}
+        stored: {type: array, items: {type: string}}
+    AssetList:
+      type: object
+      required: [csv]
+      properties:
+        csv: {type: string}
+    AssetCount:
+      type: object
+      required: [rows]
+      properties:
+        rows: {type: integer}
     BadRecord:
       type: object
       required: [line, detail]
@@ -2716,6 +2928,11 @@ components:
           type: object
           description: The name of each realm in the table. Left out if there are none.
           additionalProperties: {type: string}
+        mappings:
+          type: object
+          description: The text of each stored mapping, by name. Left out if there are none.
+          additionalProperties: {type: string}
+        assets: {type: string, description: The list of assets. Left out if there is none.}
         unfinished_taggings:
           type: array
           description: The taggings that had not taken effect, or had failed and were not dismissed. Left out if there are none.

@@ -193,16 +193,20 @@ class Client:
     def send_body(
         self, body, format="links", *, sensor=None, tags=(), extras=(),
         site=None, columns=None, separator=None,
+        time_zone: "str | None" = None, dry_run: bool = False,
     ):
         """Saves up to 16 MiB of a log, perhaps compressed, as one batch. Returns the receipt.
 
         A table without a header needs `columns`, such as "src,dst,-,time". So does one whose titles
         are unknown, as in "src=User,dst=Host". `separator` is a word such as "semicolon".
+        With `dry_run` nothing is saved, and the reply has the first 100 links in "sample".
         """
         body = body.encode() if isinstance(body, str) else bytes(body)
         query = {"format": format, "sensor": sensor, "tag": _names(tags), "extra": _names(extras)}
         query.update(columns=columns, separator=separator)
-        query["site"] = site
+        query.update(site=site, time_zone=time_zone)
+        if dry_run:
+            return self._call("POST", "/v1/links", {**query, "dry_run": "true"}, body)
         with self._sending:  # A batch that fell 64 sequences behind would be refused.
             if self._process != os.getpid():
                 self._become_producer()
@@ -374,6 +378,30 @@ class Client:
     def confirm_time(self) -> str:
         """Vouches for this machine's clock, so that waiting policies go on. Returns the cluster's time."""
         return self._call("PUT", "/v1/clock", body=_encode({"now_millis": int(1000 * time.time())}))["now"]
+
+    def mappings(self) -> "dict[str, list[str]]":
+        """The names of the mappings, under "built_in" and "stored"."""
+        return self._call("GET", "/v1/mappings")
+
+    def mapping(self, name: str) -> str:
+        return self._call("GET", _path("mappings", name))["text"]
+
+    def set_mapping(self, name: str, text: str) -> None:
+        """Stores a mapping in YAML or JSON, whose name is then a format for `send_body`."""
+        self._call("PUT", _path("mappings", name), body=text.encode())
+
+    def remove_mapping(self, name: str) -> None:
+        self._call("DELETE", _path("mappings", name))
+
+    def assets(self) -> str:
+        return self._call("GET", "/v1/assets")["csv"]
+
+    def load_assets(self, csv: str) -> int:
+        """Replaces the list of assets for new links, and returns the number of its rows."""
+        return self._call("PUT", "/v1/assets", body=csv.encode())["rows"]
+
+    def remove_assets(self) -> None:
+        self._call("DELETE", "/v1/assets")
 
     def holds(self):
         """The holds that are in force, by id."""
@@ -782,7 +810,11 @@ def _members_of(method, target):
     if target.endswith(_REVISION_ONLY):
         return ("etag",)
     if (method, collection) == ("POST", "links"):
-        return "watermark", "links"
+        return ("sample" if target.endswith("&dry_run=true") else "watermark"), "links"
+    if collection == "mappings":
+        return ("text",) if id and method != "DELETE" else ("stored",)
+    if collection == "assets":
+        return ("csv",) if method == "GET" else ("rows",)
     if (method, collection) == ("PUT", "watches"):
         return ("watch",)
     if collection in _JOBS:

@@ -15,6 +15,8 @@ import java.util.Map;
  * @param unfinishedTaggings those whose tags the links lack: they had not taken effect at the
  *     watermark, or had failed, and nobody had ordered them again or dismissed them
  * @param realms the name of each realm in the table
+ * @param mappings the text of each stored mapping, by name
+ * @param assets the list of assets, or the empty string
  */
 public record Backup(
     long watermark,
@@ -23,7 +25,9 @@ public record Backup(
     List<Mute> mutes,
     Map<String, String> holds,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Tagging> unfinishedTaggings,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> realms) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> realms,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> mappings,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) String assets) {
   /** A client sends this header with {@link #FORMAT} to say that it keeps holds and watches. */
   public static final String FORMAT_HEADER = "Ringstream-Backup-Format";
 
@@ -34,6 +38,8 @@ public record Backup(
     holds = holds == null ? Map.of() : holds;
     unfinishedTaggings = unfinishedTaggings == null ? List.of() : unfinishedTaggings;
     realms = realms == null ? Map.of() : realms;
+    mappings = mappings == null ? Map.of() : mappings;
+    assets = assets == null ? "" : assets;
   }
 
   /** {@code now} in its predicate is {@code nowMillis}. */

@@ -77,6 +77,11 @@ public record BodyOptions(
     return declaring("site", site);
   }
 
+  /** States the zone of a mapped log's times that name none, such as {@code Europe/Oslo}. */
+  public BodyOptions withTimeZone(@Nullable String zone) {
+    return declaring("time_zone", zone);
+  }
+
   /** Uses the end of {@code name} if the whole is too long for a sensor. */
   public BodyOptions withDefaultSensor(String name) {
     String end = name;

@@ -77,6 +77,11 @@ final class Request {
     return header("Content-Type", "application/json");
   }
 
+  Request text(String contentType, String text) {
+    draft.method(method, BodyPublishers.ofString(text));
+    return header("Content-Type", contentType);
+  }
+
   HttpRequest.Builder to(URI node) {
     return draft.copy().uri(URI.create(node.toString().replaceFirst("/$", "") + target));
   }

@@ -8,6 +8,7 @@ import io.ringstream.api.Holds;
 import io.ringstream.api.Job;
 import io.ringstream.api.LinkFilter;
 import io.ringstream.api.Policy;
+import io.ringstream.api.Preview;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
@@ -378,6 +379,20 @@ public final class Ringstream implements AutoCloseable {
 
   public Watches watches() {
     return new Watches(transport, timeout);
+  }
+
+  public Mappings mappings() {
+    return new Mappings(transport, timeout);
+  }
+
+  public AssetLists assets() {
+    return new AssetLists(transport, timeout);
+  }
+
+  /** Says which links a body would give, and saves nothing. */
+  public Preview preview(byte[] body, BodyOptions options) {
+    Request request = options.addTo(new Request("POST", "/v1/links")).query("dry_run", true);
+    return transport.call(request.body(body), Preview.class, timeout);
   }
 
   public Realms realms() {

@@ -12,6 +12,7 @@ import io.ringstream.controller.protocol.RealmMessages.SetRealm;
 import io.ringstream.controller.protocol.RealmMessages.StoredRealms;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.RealmTable;
 import io.ringstream.metadata.StoredRealm;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.service.Author;
@@ -37,12 +38,20 @@ public final class RealmService implements ClusterApi.Realms {
 
   @Override
   public Realm.Table known() {
+    return view(newest());
+  }
+
+  private Map<String, StoredRealm> newest() {
     ClusterMetadata metadata = metadataCache.latest();
     StoredRealms reply = newestReply;
-    return view(
-        metadata == null || metadata.version() < reply.metadataVersion()
-            ? reply.realms()
-            : metadata.realms());
+    return metadata == null || metadata.version() < reply.metadataVersion()
+        ? reply.realms()
+        : metadata.realms();
+  }
+
+  @Override
+  public Realm.Table knownWith(List<String> newRealms) {
+    return view(new RealmTable(newest()).reserve(1, newRealms).realms());
   }
 
   @Override

@@ -46,6 +46,7 @@ import io.ringstream.controller.protocol.ControllerMessages.ShardProgressRespons
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
 import io.ringstream.controller.protocol.ControllerMessages.Usage;
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
+import io.ringstream.controller.protocol.IngestFileMessages.MetadataVersion;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.protocol.RealmMessages.StoredRealms;
 import io.ringstream.controller.protocol.ShardCountMessages.GrowShards;
@@ -383,6 +384,12 @@ final class ActiveController implements CommitBatcher.Listener {
   CompletableFuture<HoldList> holds(Author author, Consumer<NextControllerState> change) {
     return rounds.pendingRequest(
         by(author, change), state -> new HoldList(state.metadata().holds()));
+  }
+
+  CompletableFuture<MetadataVersion> versionAfter(
+      Author author, Consumer<NextControllerState> change) {
+    return rounds.pendingRequest(
+        by(author, change), state -> new MetadataVersion(state.metadata().version()));
   }
 
   CompletableFuture<StoredRealms> realms(Author author, Consumer<NextControllerState> change) {

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.ringstream.api.Answer;
 import io.ringstream.api.Code;
 import io.ringstream.api.Job;
+import io.ringstream.api.Preview;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
@@ -82,7 +83,7 @@ final class MonitoringEndpoints {
   void served(String token, Route route, Object value, Duration took) {
     String name = route.method() + " " + route.path();
     counters.add(Metric.REQUESTS_TOTAL, 1, name);
-    if (route.cost() == AdmissionControl.Cost.BATCH) {
+    if (route.cost() == AdmissionControl.Cost.BATCH && !(value instanceof Preview)) {
       batches.saved(token);
       counters.observe(Metric.ACKNOWLEDGEMENT_SECONDS, took);
     } else if (value instanceof Answer) {

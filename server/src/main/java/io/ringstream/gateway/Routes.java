@@ -9,6 +9,7 @@ import static io.ringstream.gateway.request.RoutePermission.ADMINISTER;
 import static io.ringstream.gateway.request.RoutePermission.ASK;
 import static io.ringstream.gateway.request.RoutePermission.MEASURE;
 import static io.ringstream.gateway.request.RoutePermission.OPERATE;
+import static io.ringstream.gateway.request.RoutePermission.READ_MAPPINGS;
 import static io.ringstream.gateway.request.RoutePermission.SEND;
 import static io.ringstream.gateway.request.RoutePermission.WATCH;
 import static io.vertx.core.http.HttpMethod.DELETE;
@@ -26,6 +27,7 @@ import io.ringstream.gateway.endpoints.AuditEndpoint;
 import io.ringstream.gateway.endpoints.BackupEndpoints;
 import io.ringstream.gateway.endpoints.GroupQueryEndpoints;
 import io.ringstream.gateway.endpoints.IngestEndpoint;
+import io.ringstream.gateway.endpoints.IngestFileEndpoints;
 import io.ringstream.gateway.endpoints.JobEndpoints;
 import io.ringstream.gateway.endpoints.LinkQueryEndpoints;
 import io.ringstream.gateway.endpoints.LoginTicketEndpoints;
@@ -135,6 +137,15 @@ public final class Routes {
     addSubject("/v1/webhook-prefixes", ASK, LISTING, _ -> watches.prefixes());
     add(PUT, "/v1/webhook-prefixes", ADMINISTER, 200, LIGHT, NONE, watches::setPrefixes);
     add(GET, "/v1/backup/watches/{id}", ADMINISTER, 200, COSTLY, NONE, watches::definition);
+
+    IngestFileEndpoints files = new IngestFileEndpoints(cluster);
+    add(GET, "/v1/mappings", READ_MAPPINGS, 200, LISTING, NONE, _ -> files.mappings());
+    addSubject("/v1/mappings/{id}", READ_MAPPINGS, LISTING, files::mapping);
+    add(PUT, "/v1/mappings/{id}", ADMINISTER, 200, COSTLY, NONE, files::setMapping);
+    add(DELETE, "/v1/mappings/{id}", ADMINISTER, 200, LIGHT, NONE, files::removeMapping);
+    addSubject("/v1/assets", ASK, COSTLY, _ -> files.assets());
+    add(PUT, "/v1/assets", ADMINISTER, 200, COSTLY, NONE, files::setAssets);
+    add(DELETE, "/v1/assets", ADMINISTER, 200, LIGHT, NONE, files::removeAssets);
 
     RealmEndpoints realms = new RealmEndpoints(cluster);
     add(GET, "/v1/realms", ASK, 200, LISTING, NONE, _ -> cluster.realms().list());

@@ -9,6 +9,7 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.ShardRouting;
 import io.ringstream.model.Batch;
+import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.platform.loop.LeaderClient;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.Futures;
@@ -22,6 +23,7 @@ import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -58,6 +60,29 @@ public final class BatchRouter implements ClusterApi.Links {
             ? completedFuture(submit).thenComposeAsync(Supplier::get, deferred)
             : submit.get();
     return saved.thenApply(Saved::watermark);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Long>> findSaved(
+      Batch.Origin origin, ClientKey sender, long timeoutMillis) {
+    long deadlineMillis = endpoint.loop().nowMillis() + timeoutMillis;
+    var batch = new Batch(origin, sender, List.of());
+    ShardRouting routing = metadataCache.metadata().routing();
+    int shard = routing.current().shardOf(origin);
+    return endpoint
+        .loop()
+        .submit(
+            () ->
+                Futures.all(
+                    List.of(
+                        findEarlierTry(batch, routing, deadlineMillis),
+                        probe(shard, batch, routing.version(), deadlineMillis))))
+        .thenApply(
+            replies ->
+                replies.stream()
+                    .filter(reply -> !reply.equals(Saved.NOT_YET))
+                    .map(Saved::watermark)
+                    .findFirst());
   }
 
   private CompletableFuture<Saved> dispatch(Batch batch, long deadlineMillis) {

@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  * @param retiredJobs how many of the first jobs every member has purged and has in its archive
  * @param holds by id
  * @param realms by whole realm; see {@link RealmTable}
+ * @param ingestFiles the mappings by name, and the list of assets
  * @param slow members that lag behind their peers, from which work is kept away
  * @param stopping members that have been told to stop, and have not started again since
  * @param zones as the members last stated them
@@ -77,6 +78,7 @@ public record ClusterMetadata(
     Map<String, StoredHold> holds,
     Map<String, StoredPolicy> policies,
     Map<String, StoredRealm> realms,
+    Map<String, IngestFile> ingestFiles,
     @JsonProperty("keyring") AccessTokens accessTokens,
     List<SlowNode> slow,
     List<Integer> stopping,
@@ -143,6 +145,7 @@ public record ClusterMetadata(
         1,
         List.of(),
         0,
+        Map.of(),
         Map.of(),
         Map.of(),
         Map.of(),
@@ -458,6 +461,7 @@ public record ClusterMetadata(
           copy.holds = Map.of();
           copy.policies = Map.of();
           copy.realms = Map.of();
+          copy.ingestFiles = Map.of();
         });
   }
 
@@ -599,6 +603,10 @@ public record ClusterMetadata(
 
   public ClusterMetadata withHolds(Map<String, StoredHold> all) {
     return edit(copy -> copy.holds = all);
+  }
+
+  public ClusterMetadata withIngestFiles(Map<String, IngestFile> all) {
+    return edit(copy -> copy.ingestFiles = all);
   }
 
   public ClusterMetadata withRealms(Map<String, StoredRealm> all) {

@@ -26,6 +26,7 @@ final class MetadataBuilder {
   Map<String, StoredHold> holds;
   Map<String, StoredPolicy> policies;
   Map<String, StoredRealm> realms;
+  Map<String, IngestFile> ingestFiles;
   AccessTokens accessTokens;
   List<SlowNode> slow;
   List<Integer> stopping;
@@ -54,6 +55,7 @@ final class MetadataBuilder {
     holds = from.holds();
     policies = from.policies();
     realms = from.realms();
+    ingestFiles = from.ingestFiles();
     accessTokens = from.accessTokens();
     slow = from.slow();
     stopping = from.stopping();
@@ -98,6 +100,7 @@ final class MetadataBuilder {
         holds,
         policies,
         realms,
+        ingestFiles,
         accessTokens,
         slow,
         stopping,

@@ -46,6 +46,8 @@ public sealed interface MetadataChange {
 
   record RealmName(String realm, @Nullable StoredRealm entry) implements MetadataChange {}
 
+  record IngestFileOfKey(String key, @Nullable IngestFile file) implements MetadataChange {}
+
   record Tokens(AccessTokens tokens) implements MetadataChange {}
 
   record UpgradeTime(long millis) implements MetadataChange {}

@@ -83,6 +83,8 @@ public final class MetadataChanges {
       case MetadataChange.Hold it -> next.holds = with(next.holds, it.id(), it.hold());
       case MetadataChange.Policy it -> next.policies = with(next.policies, it.id(), it.policy());
       case MetadataChange.RealmName it -> next.realms = with(next.realms, it.realm(), it.entry());
+      case MetadataChange.IngestFileOfKey it ->
+          next.ingestFiles = with(next.ingestFiles, it.key(), it.file());
       case MetadataChange.Tokens it -> next.accessTokens = it.tokens();
       case MetadataChange.UpgradeTime it -> next.upgradedMillis = it.millis();
       case MetadataChange.MigrationState it -> next.migration = it.migration();
@@ -114,6 +116,7 @@ public final class MetadataChanges {
     compareById(ClusterMetadata::holds, MetadataChange.Hold::new);
     compareById(ClusterMetadata::policies, MetadataChange.Policy::new);
     compareById(ClusterMetadata::realms, MetadataChange.RealmName::new);
+    compareById(ClusterMetadata::ingestFiles, MetadataChange.IngestFileOfKey::new);
     compareWhole(it -> new MetadataChange.Tokens(it.accessTokens()));
     compareWhole(it -> new MetadataChange.UpgradeTime(it.upgradedMillis()));
     compareWhole(it -> new MetadataChange.InheritedJobs(it.inheritedZones(), it.inheritedJobs()));

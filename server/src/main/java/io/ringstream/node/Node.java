@@ -1,6 +1,7 @@
 package io.ringstream.node;
 
 import io.ringstream.admin.AuditService;
+import io.ringstream.admin.IngestFileService;
 import io.ringstream.admin.MembershipService;
 import io.ringstream.admin.RealmService;
 import io.ringstream.admin.TokenService;
@@ -88,6 +89,7 @@ public final class Node implements ClusterApi {
   private final JobService service;
   private final TokenService tokens;
   private final RealmService realms;
+  private final IngestFileService ingestFiles;
   private final AuditService audit;
   private final UpgradeService upgrades;
   private final LatencyProbes probes;
@@ -204,6 +206,7 @@ public final class Node implements ClusterApi {
     replicaHandle.reportWarnings(
         () -> Stream.concat(migration.warnings().stream(), policies.warnings().stream()).toList());
     metadataCache.watch(loops.main(), this::advise);
+    this.ingestFiles = new IngestFileService(main, metadataCache, controller);
     this.realms = new RealmService(metadataCache, controller);
     this.tokens = new TokenService(config, loops.main(), metadataCache, controller, clock);
     var inbound =
@@ -265,6 +268,11 @@ public final class Node implements ClusterApi {
   @Override
   public Watches watches() {
     return asMember(new WatchService(controller, world.loops().feed()));
+  }
+
+  @Override
+  public IngestFiles ingestFiles() {
+    return ingestFiles;
   }
 
   @Override

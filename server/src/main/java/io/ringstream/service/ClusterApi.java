@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,8 @@ public interface ClusterApi {
   Tokens tokens();
 
   Realms realms();
+
+  IngestFiles ingestFiles();
 
   Watches watches();
 
@@ -93,6 +96,10 @@ public interface ClusterApi {
      * Completes with the batch's watermark once it is acknowledged, or fails within the timeout.
      */
     CompletableFuture<Long> save(Batch batch, long timeoutMillis);
+
+    /** The watermark of that batch if it has been saved. This saves nothing. */
+    CompletableFuture<Optional<Long>> findSaved(
+        Batch.Origin origin, ClientKey sender, long timeoutMillis);
 
     default CompletableFuture<Long> save(Batch batch) {
       return save(batch, USUAL_TIMEOUT_MILLIS);
@@ -305,10 +312,34 @@ public interface ClusterApi {
     CompletableFuture<List<Token>> revoke(String name, Author author);
   }
 
+  /**
+   * The mappings and the assets. A read asks nobody, and gives the newest that this node has.
+   * Suppliers of the same text are equal.
+   */
+  interface IngestFiles {
+    Optional<Supplier<String>> mapping(String name);
+
+    List<String> mappingNames();
+
+    Optional<Supplier<String>> assets();
+
+    /** Completes once this node has every change that was made before the call. */
+    CompletableFuture<?> refresh();
+
+    /** Null removes the mapping. */
+    CompletableFuture<?> setMapping(String name, @Nullable String text, Author author);
+
+    /** Null removes the list. */
+    CompletableFuture<?> setAssets(@Nullable String csv, Author author);
+  }
+
   /** Names realms in the accounts of logs. Each call returns the whole table. */
   interface Realms {
     /** The newest table that this node has heard of. It asks nobody. */
     Realm.Table known();
+
+    /** The same, as it would be if these realms were reserved. */
+    Realm.Table knownWith(List<String> newRealms);
 
     /** Keeps names for a batch's new realms, until {@link #claim} or {@link #release}. */
     CompletableFuture<Realm.Table> reserve(long reservation, List<String> realms);

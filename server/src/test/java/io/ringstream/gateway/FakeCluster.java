@@ -25,6 +25,7 @@ import io.ringstream.controller.protocol.ControllerMessages.Jobs;
 import io.ringstream.controller.protocol.WatchMessages.Watches;
 import io.ringstream.ingest.RefusedBatchTable;
 import io.ringstream.model.Batch;
+import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.ManualRpc;
@@ -199,6 +200,12 @@ public final class FakeCluster
             List.of(ring),
             List.of()),
         "status");
+  }
+
+  @Override
+  public CompletableFuture<Optional<Long>> findSaved(
+      Batch.Origin origin, ClientKey sender, long timeoutMillis) {
+    return answer(Optional.empty(), "findSaved");
   }
 
   @Override
@@ -495,6 +502,11 @@ public final class FakeCluster
   }
 
   @Override
+  public IngestFiles ingestFiles() {
+    return new FakeIngestFiles(() -> answer(true, "ingestFiles"));
+  }
+
+  @Override
   public Realms realms() {
     return new FakeRealms(table -> answer(table, "realms"));
   }
@@ -648,7 +660,9 @@ public final class FakeCluster
             List.of(new Backup.Mute("m", "true", 0)),
             Map.of("h", "true"),
             List.of(),
-            Map.of("corp.example", "corp")),
+            Map.of("corp.example", "corp"),
+            Map.of("vpn", "rules: [{skip: other_kind}]"),
+            "name\npc1\n"),
         "begin");
   }
 

@@ -17,6 +17,11 @@ record FakeRealms(Function<Realm.Table, CompletableFuture<Realm.Table>> answer)
   }
 
   @Override
+  public Realm.Table knownWith(List<String> newRealms) {
+    return known();
+  }
+
+  @Override
   public CompletableFuture<Realm.Table> list() {
     return answer.apply(known());
   }

@@ -2,6 +2,7 @@ package io.ringstream.cli.kafka;
 
 import com.google.common.base.Throwables;
 import io.ringstream.cli.remote.Remote;
+import io.ringstream.cli.send.Formats;
 import io.ringstream.cli.send.Labels;
 import io.ringstream.cli.send.Retries;
 import io.ringstream.cli.terminal.CtrlC;
@@ -57,8 +58,8 @@ public final class KafkaCommand implements Callable<Integer> {
   @Option(
       names = "--format",
       paramLabel = "FORMAT",
-      description = "links, zeek, suricata, ocsf, ecs, csv or edges. Default: links.")
-  private BodyFormat format = BodyFormat.LINKS;
+      description = Formats.NAMES + " Default: links.")
+  private String formatName = "links";
 
   @Option(
       names = "--dead-letters",
@@ -131,9 +132,10 @@ public final class KafkaCommand implements Callable<Integer> {
   }
 
   private void consume(Ringstream cluster, Totals totals) throws IOException {
+    BodyFormat format = Formats.named(formatName, cluster);
     BodyOptions options =
         labels.options(format, true).withDefaultSensor("kafka:" + String.join(",", topics));
-    var validator = new MessageValidator(reading(options));
+    var validator = new MessageValidator(reading(format, options));
     var workers = new Workers(validator, remote.secretFingerprint(), resendOpenBatches);
     Admin admin = kafka.admin();
     try (var producer = kafka.producer();
@@ -193,7 +195,7 @@ public final class KafkaCommand implements Callable<Integer> {
     }
   }
 
-  private ParseOptions reading(BodyOptions options) {
+  private static ParseOptions reading(BodyFormat format, BodyOptions options) {
     return new ParseOptions(
             format, false, "", options.sensor(), options.tags(), Set.copyOf(options.extras()), 0)
         .with(new Declarations(options.declared()));

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.CharMatcher;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.ingest.format.BodyFormat;
+import io.ringstream.ingest.format.mapping.Mapping;
+import io.ringstream.ingest.format.mapping.WordRows;
 import io.ringstream.ingest.format.table.Columns;
 import io.ringstream.ingest.format.table.CsvQuotes;
 import io.ringstream.ingest.format.table.CsvTable;
@@ -82,6 +84,11 @@ final class Header {
       }
       return lastKind == CsvTable.Kind.HEADER || lastKind == CsvTable.Kind.COMMENT;
     }
+    Mapping mapping = format.mapping().orElse(null);
+    if (mapping != null) {
+      return mapping.input() == Mapping.Input.WORDS
+          && WordRows.isHeader(mapping, text(bytes, from, to));
+    }
     boolean hasMark = bytes[from] == (byte) 0xef && text(bytes, from, to).startsWith("#");
     return format == BodyFormat.ZEEK && (bytes[from] == '#' || hasMark);
   }
@@ -108,6 +115,10 @@ final class Header {
       if (lastKind == CsvTable.Kind.HEADER) {
         lines.put("columns", line);
       }
+      return;
+    }
+    if (format.mapping().isPresent()) {
+      lines.put("columns", line);
       return;
     }
     if (line.startsWith(ZEEK_KEYS.getFirst())) {

@@ -1,6 +1,5 @@
 package io.ringstream.cli.send;
 
-import io.ringstream.cli.terminal.Formatting;
 import io.ringstream.client.BodyOptions;
 import io.ringstream.ingest.format.BodyFormat;
 import io.ringstream.ingest.format.table.Columns;
@@ -32,8 +31,8 @@ public final class Labels {
       names = "--extra",
       paramLabel = "KIND",
       description =
-          "Further links to take from logs: name-to-address, client-to-server or"
-              + " account-to-server. May be repeated.")
+          "Further links to take from logs: name-to-address, client-to-server,"
+              + " account-to-server, blocked or failed-logons. May be repeated.")
   private List<String> extras = new ArrayList<>();
 
   @Option(
@@ -53,13 +52,21 @@ public final class Labels {
               + " the header shows, or a comma if there is none.")
   private @Nullable String separator;
 
+  @Option(
+      names = "--time-zone",
+      paramLabel = "ZONE",
+      description =
+          "The zone of times that name none, as in CEF and NXLog: UTC, Europe/Oslo or -05:00.")
+  private @Nullable String timeZone;
+
   public Columns columns() {
     return Columns.parse(columns, separator);
   }
 
   public BodyOptions options(BodyFormat format, boolean skipErrors) {
-    return new BodyOptions(Formatting.word(format), sensor, tags, extras, skipErrors)
+    return new BodyOptions(format.toString(), sensor, tags, extras, skipErrors)
         .withSite(site)
+        .withTimeZone(timeZone)
         .withColumns(columns)
         .withSeparator(separator);
   }

@@ -50,9 +50,13 @@ public final class SendCommand implements Callable<Integer> {
   @Option(
       names = "--format",
       paramLabel = "FORMAT",
-      description =
-          "links, zeek, suricata, ocsf, ecs, csv or edges. Default: what each file looks like.")
-  private @Nullable BodyFormat format;
+      description = Formats.NAMES + " Default: what each file looks like.")
+  private @Nullable String formatName;
+
+  @Option(
+      names = "--dry-run",
+      description = "Save nothing. Show the first links, and why other records give none.")
+  private boolean dryRun;
 
   @Mixin private Labels labels;
 
@@ -105,6 +109,8 @@ public final class SendCommand implements Callable<Integer> {
   private boolean allowNoLinks;
 
   private @Nullable Integer exitCode;
+  private @Nullable BodyFormat format;
+  private @Nullable SendPreview preview;
 
   @Mixin private Remote remote;
 
@@ -113,6 +119,9 @@ public final class SendCommand implements Callable<Integer> {
     List<Path> paths = paths();
     if (follow && paths.size() != 1) {
       throw new Failure("--follow takes one file: name exactly one.");
+    }
+    if (follow && dryRun) {
+      throw new Failure("--dry-run reads each file once: leave --follow out.");
     }
     List<Input> inputs = follow ? List.of(followed(paths.getFirst())) : Input.find(paths);
     if (state != null && !follow) {
@@ -132,6 +141,8 @@ public final class SendCommand implements Callable<Integer> {
     var totals = new SendTotals(terminal::note, follow, allowNoLinks);
     try (Ringstream cluster = remote.locate(TIMEOUT).onRetry(totals::retrying).connect()) {
       requireReachable();
+      format = formatName == null ? null : Formats.named(formatName, cluster);
+      preview = dryRun ? new SendPreview(cluster) : null;
       return follow
           ? follow(inputs.getFirst(), cluster, totals, terminal)
           : sendAll(inputs, cluster, totals, terminal);
@@ -169,9 +180,8 @@ public final class SendCommand implements Callable<Integer> {
 
   private int sendAll(
       List<Input> inputs, Ringstream cluster, SendTotals totals, Terminal terminal) {
-    var uploader =
-        new Uploader(
-            cluster.producer("send"), totals, terminal, format, labels.columns(), this::options);
+    BatchSink sink = preview == null ? BatchSink.saving(cluster.producer("send")) : preview;
+    var uploader = new Uploader(sink, totals, terminal, format, labels.columns(), this::options);
     try (var _ = CtrlC.says(() -> reportSignal(totals))) {
       try (uploader) {
         inputs.stream().takeWhile(_ -> !uploader.isOver()).forEach(uploader::send);
@@ -236,7 +246,8 @@ public final class SendCommand implements Callable<Integer> {
       exitCode = totals.exitCode();
       // Standard output may have gone with the rest of a pipeline.
       try {
-        remote.show(report, terminal -> draw(report, terminal));
+        remote.show(
+            preview == null ? report : preview.report(report), terminal -> draw(report, terminal));
       } finally {
         report.errors().forEach(remote.terminal()::note);
       }
@@ -244,14 +255,18 @@ public final class SendCommand implements Callable<Integer> {
     return exitCode;
   }
 
-  private static void draw(SendTotals.Report report, Terminal terminal) {
-    terminal.print(
-        String.format(
-            Locale.ROOT,
-            "Saved %s in %.1f s%s.",
-            Formatting.count(report.links(), "link"),
-            report.seconds(),
-            report.links() == 0 ? "" : ", up to watermark " + report.watermark()));
+  private void draw(SendTotals.Report report, Terminal terminal) {
+    if (preview != null) {
+      preview.draw(report.links(), terminal);
+    } else {
+      terminal.print(
+          String.format(
+              Locale.ROOT,
+              "Saved %s in %.1f s%s.",
+              Formatting.count(report.links(), "link"),
+              report.seconds(),
+              report.links() == 0 ? "" : ", up to watermark " + report.watermark()));
+    }
     report
         .skipped()
         .forEach(

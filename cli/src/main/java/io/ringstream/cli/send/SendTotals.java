@@ -196,7 +196,7 @@ final class SendTotals {
   }
 
   synchronized String progress() {
-    return "%s saved, %s/s%s"
+    return "%s, %s/s%s"
         .formatted(
             Formatting.count(links, "link"),
             Formatting.number(Math.round(links / seconds())),

@@ -78,11 +78,7 @@ final class Splitter {
 
   /** Whether that format is JSON, in an input that does or does not begin as JSON does. */
   static boolean isJson(BodyFormat format, boolean beginsAsJson) {
-    return switch (format) {
-      case LINKS, SURICATA, OCSF, ECS -> true;
-      case CSV, EDGES -> false;
-      case ZEEK -> beginsAsJson;
-    };
+    return format == BodyFormat.ZEEK ? beginsAsJson : !format.isText();
   }
 
   static boolean beginsAsJson(String head) {

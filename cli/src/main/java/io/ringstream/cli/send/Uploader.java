@@ -8,15 +8,18 @@ import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.client.BodyOptions;
-import io.ringstream.client.Producer;
 import io.ringstream.ingest.format.BodyFormat;
 import io.ringstream.ingest.format.Utf16Check;
+import io.ringstream.ingest.format.mapping.RecordArrayStream;
 import io.ringstream.ingest.format.table.Columns;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executors;
@@ -25,7 +28,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Takes inputs, one after another, to a producer, until all are sent or something goes wrong. */
+/** Takes inputs, one after another, to a sink, until all are sent or something goes wrong. */
 final class Uploader implements AutoCloseable {
   static final String UNRECOGNISED =
       "its format was not recognised, so name it with --format. An edge list needs that if its first line could be a title; put # before any line that is one.";
@@ -36,7 +39,7 @@ final class Uploader implements AutoCloseable {
   private static final long TICK_MILLIS = 200;
   private static final Set<BodyFormat> PLAIN_TEXT = Set.of(BodyFormat.CSV, BodyFormat.EDGES);
 
-  private final Producer producer;
+  private final BatchSink sink;
   private final SendTotals totals;
   private final Terminal terminal;
   private final @Nullable BodyFormat givenFormat;
@@ -47,13 +50,13 @@ final class Uploader implements AutoCloseable {
   private final ScheduledExecutorService ticker = Executors.newScheduledThreadPool(2);
 
   Uploader(
-      Producer producer,
+      BatchSink sink,
       SendTotals totals,
       Terminal terminal,
       @Nullable BodyFormat givenFormat,
       Columns columns,
       Function<BodyFormat, BodyOptions> options) {
-    this.producer = producer;
+    this.sink = sink;
     this.totals = totals;
     this.terminal = terminal;
     this.givenFormat = givenFormat;
@@ -68,7 +71,15 @@ final class Uploader implements AutoCloseable {
       Optional<BodyFormat> format = formatOf(input, head);
       if (format.isPresent()) {
         totals.recognised(input, format.get());
-        split(input, in, head, format.get());
+        List<String> keys = format.get().recordKeys();
+        if (RecordArrayStream.begins(head, keys)) {
+          var records =
+              new RecordArrayStream(
+                  new SequenceInputStream(new ByteArrayInputStream(head), in), keys);
+          split(input, records, new byte[0], format.get());
+        } else {
+          split(input, in, head, format.get());
+        }
       }
     } catch (IOException | Failure broken) {
       totals.fail(input.name() + ": " + broken.getMessage(), Exit.INVALID);
@@ -94,7 +105,7 @@ final class Uploader implements AutoCloseable {
   /** Waits for every reply. */
   @Override
   public void close() {
-    producer.flush();
+    sink.flush();
     ticker.close();
     terminal.endProgress();
   }
@@ -143,8 +154,7 @@ final class Uploader implements AutoCloseable {
       return;
     }
     boolean skips = reading.skipErrors() || !reading.format().equals("links");
-    producer
-        .send(excerpt.body(), reading)
+    sink.send(excerpt.body(), reading)
         .whenComplete(
             (receipt, failure) -> {
               switch (failure) {

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 
 /** Results go to standard output, and all else to standard error. Any thread may call it. */
@@ -32,6 +34,18 @@ public final class Terminal {
 
   public void print(String line) {
     printDisarmed(Formatting.disarm(line));
+  }
+
+  /** Prints a file so that it can be saved again. Only what could steer a terminal is escaped. */
+  public void printFile(String text) {
+    text.replace("\ufeff", "")
+        .lines()
+        .map(
+            line ->
+                Stream.of(line.split("\t", -1))
+                    .map(Formatting::disarmJson)
+                    .collect(Collectors.joining("\t")))
+        .forEach(this::printDisarmed);
   }
 
   /** Prints an export's lines. Only CSV needs the spelling for people, which a node can undo. */

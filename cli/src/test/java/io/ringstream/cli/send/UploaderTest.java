@@ -35,7 +35,7 @@ class UploaderTest {
                 .connect();
         var uploader =
             new Uploader(
-                nowhere.producer("send"),
+                BatchSink.saving(nowhere.producer("send")),
                 totals,
                 new Terminal(Main.commands()),
                 BodyFormat.CSV,

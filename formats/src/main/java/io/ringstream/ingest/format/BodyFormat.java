@@ -1,21 +1,93 @@
 package io.ringstream.ingest.format;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
+import com.google.common.io.Resources;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
+import io.ringstream.ingest.format.mapping.Mapping;
 import io.ringstream.ingest.format.table.Columns;
-import java.util.Arrays;
-import java.util.Locale;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** The formats of links that a request body can have. */
-public enum BodyFormat {
-  LINKS,
-  ZEEK,
-  SURICATA,
-  OCSF,
-  ECS,
-  CSV,
-  EDGES;
+/**
+ * A format that a request body can have: one that is written in Java, or a mapping. Each built-in
+ * format has one instance. Formats are equal if their names are.
+ */
+public final class BodyFormat {
+  public static final BodyFormat LINKS = new BodyFormat("links", null);
+  public static final BodyFormat ZEEK = new BodyFormat("zeek", null);
+  public static final BodyFormat SURICATA = new BodyFormat("suricata", null);
+  public static final BodyFormat OCSF = new BodyFormat("ocsf", null);
+  public static final BodyFormat ECS = new BodyFormat("ecs", null);
+  public static final BodyFormat CSV = new BodyFormat("csv", null);
+  public static final BodyFormat EDGES = new BodyFormat("edges", null);
+  public static final BodyFormat WINDOWS = shipped("windows");
+  public static final BodyFormat OKTA = shipped("okta");
+  public static final BodyFormat ENTRA = shipped("entra");
+  public static final BodyFormat CLOUDTRAIL = shipped("cloudtrail");
+  public static final BodyFormat VPCFLOW = shipped("vpcflow");
+  public static final BodyFormat CEF = shipped("cef");
+
+  private static final List<BodyFormat> BUILT_IN =
+      List.of(
+          LINKS,
+          ZEEK,
+          SURICATA,
+          OCSF,
+          ECS,
+          CSV,
+          EDGES,
+          WINDOWS,
+          OKTA,
+          ENTRA,
+          CLOUDTRAIL,
+          VPCFLOW,
+          CEF);
+
+  private final String name;
+  private final @Nullable Supplier<String> text;
+  private final Supplier<Optional<Mapping>> mapping;
+
+  private BodyFormat(String name, @Nullable Supplier<String> text) {
+    this.name = Ascii.toLowerCase(name);
+    this.text = text;
+    this.mapping = Suppliers.memoize(() -> mappingText().map(Mapping::compile));
+  }
+
+  /** The format of a mapping, whose text is read and compiled when a body first needs it. */
+  public static BodyFormat mapped(String name, Supplier<String> text) {
+    return new BodyFormat(name, text);
+  }
+
+  public static List<BodyFormat> builtIn() {
+    return BUILT_IN;
+  }
+
+  /** The built-in format of that name, in any case. */
+  public static Optional<BodyFormat> find(String name) {
+    for (BodyFormat format : BUILT_IN) {
+      if (Ascii.equalsIgnoreCase(format.name, name)) {
+        return Optional.of(format);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The refusal of a name that is neither a built-in format's nor a stored mapping's. */
+  public static Refusal unknown() {
+    return new Refusal(
+        Code.INVALID_REQUEST,
+        "The format must be one of " + BUILT_IN + ", or the name of a mapping.");
+  }
 
   /** The format of a file that begins with these bytes, once decompressed, if they show it. */
   public static Optional<BodyFormat> recognise(byte[] head) {
@@ -27,14 +99,79 @@ public enum BodyFormat {
     return FormatDetector.of(head, columns);
   }
 
-  /** The format of that name in any case, or else a refusal that lists the names. */
-  public static BodyFormat named(String name) {
-    for (BodyFormat format : values()) {
-      if (format.name().equalsIgnoreCase(name)) {
-        return format;
-      }
-    }
-    String known = Arrays.toString(values()).toLowerCase(Locale.ROOT);
-    throw new Refusal(Code.INVALID_REQUEST, "The format must be one of " + known + ".");
+  /** A file keeps only a mapping's name, so whoever reads on must be given the mapping again. */
+  @JsonCreator
+  static BodyFormat ofStoredName(String name) {
+    return find(name)
+        .orElseGet(
+            () ->
+                mapped(
+                    name,
+                    () -> {
+                      throw new Refusal(
+                          Code.INVALID_REQUEST,
+                          "This log was read with a mapping. Add --format "
+                              + Ascii.toLowerCase(name)
+                              + ".");
+                    }));
+  }
+
+  /** The name as it is in the hashes of batches and in files. */
+  @JsonValue
+  String storedName() {
+    return Ascii.toUpperCase(name);
+  }
+
+  public Optional<String> mappingText() {
+    return Optional.ofNullable(text).map(Supplier::get);
+  }
+
+  public Optional<Mapping> mapping() {
+    return mapping.get();
+  }
+
+  /** The keys under which an outer object may list this format's records. */
+  public List<String> recordKeys() {
+    return mapping().map(Mapping::recordKeys).orElse(List.of());
+  }
+
+  /** Whether its records are always lines of text, and never JSON. */
+  public boolean isText() {
+    return this == CSV
+        || this == EDGES
+        || mapping().filter(it -> it.input() != Mapping.Input.JSON).isPresent();
+  }
+
+  /** Whether its names are normalized, and get sites, assets and realms. */
+  public boolean isLog() {
+    return this != LINKS && this != CSV && this != EDGES;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof BodyFormat format && format.name.equals(name);
+  }
+
+  @Override
+  public int hashCode() {
+    return name.hashCode();
+  }
+
+  /** The name, as users write it. */
+  @Override
+  public String toString() {
+    return name;
+  }
+
+  private static BodyFormat shipped(String name) {
+    return mapped(
+        name,
+        () -> {
+          try {
+            return Resources.toString(Resources.getResource(Mapping.class, name + ".yaml"), UTF_8);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 }

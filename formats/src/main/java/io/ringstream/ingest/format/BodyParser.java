@@ -10,11 +10,17 @@ import io.ringstream.ingest.format.logs.LogFormat;
 import io.ringstream.ingest.format.logs.OcsfFormat;
 import io.ringstream.ingest.format.logs.SuricataFormat;
 import io.ringstream.ingest.format.logs.ZeekFormat;
+import io.ringstream.ingest.format.mapping.RecordArrayStream;
 import io.ringstream.model.ChunkBuilder;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.PushbackInputStream;
 import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -27,9 +33,21 @@ public final class BodyParser {
   /** Hashes are stored and compared between nodes, so neither this nor the function may change. */
   private static final long HASH_SEED = 0x52696e6773L;
 
+  private static final Map<BodyFormat, LogFormat> JSON_LOGS =
+      Map.of(
+          BodyFormat.ZEEK,
+          new ZeekFormat(),
+          BodyFormat.SURICATA,
+          new SuricataFormat(),
+          BodyFormat.OCSF,
+          new OcsfFormat(),
+          BodyFormat.ECS,
+          new EcsFormat());
+
   private final ChunkBuilder builder = new ChunkBuilder();
   private final byte[] buffer = new byte[RecordBuffer.USUAL_BYTES];
   private final HashStream64 hash = Hashing.komihash5_0(HASH_SEED).hashStream();
+  private OptionalLong refusedHash = OptionalLong.empty();
 
   /**
    * Reads a body to its end, without ever holding it whole.
@@ -57,10 +75,10 @@ public final class BodyParser {
       LongConsumer onPacked,
       Runnable beforeEachRead) {
     beginHash(reading);
+    refusedHash = OptionalLong.empty();
     var packer = new ParsedBodyBuilder(builder, reading, onPacked);
     try (var plain = new DecompressedBody(raw, contentEncoding, hash, beforeEachRead)) {
-      readAll(new RecordBuffer(plain, buffer), reading, packer);
-      return packer.finish(hash.getAsLong());
+      return readAll(plain, reading, packer);
     } catch (IOException e) {
       throw new Refusal(
           Code.INVALID_REQUEST,
@@ -73,16 +91,27 @@ public final class BodyParser {
     }
   }
 
-  private static void readAll(RecordBuffer window, ParseOptions reading, ParsedBodyBuilder packer)
+  /** The hash of the last body, if it was refused for what it holds or for its format. */
+  public OptionalLong hashOfRefusedBody() {
+    return refusedHash;
+  }
+
+  private ParsedBody readAll(InputStream plain, ParseOptions reading, ParsedBodyBuilder packer)
       throws IOException {
     try {
+      var window = new RecordBuffer(unwrapped(plain, reading.format()), buffer);
       window.skipByteOrderMark();
       readRecords(window, reading, packer);
+      return packer.finish(hash.getAsLong());
     } catch (Refusal refusal) {
-      if (refusal.code() == Code.INVALID_LINK) {
+      boolean isByStoredMapping =
+          !BodyFormat.builtIn().contains(reading.format())
+              && (refusal.code() == Code.INVALID_REQUEST || refusal.code() == Code.FORBIDDEN);
+      if (refusal.code() == Code.INVALID_LINK || isByStoredMapping) {
         // A decompression bomb or a failed checksum explains a bad line, and is the better thing to
         // report.
-        window.skipAll();
+        plain.transferTo(OutputStream.nullOutputStream());
+        refusedHash = OptionalLong.of(hash.getAsLong());
       }
       throw refusal;
     }
@@ -91,40 +120,57 @@ public final class BodyParser {
   private static void readRecords(
       RecordBuffer window, ParseOptions reading, ParsedBodyBuilder packer) throws IOException {
     var lines = new LineSplitter(window, packer);
-    var rules = new EventToLinks(packer, reading.extras());
+    BodyFormat format = reading.format();
     try (var objects = new JsonObjectParser()) {
       var json = new JsonRecordSplitter(window, packer, objects);
-      switch (reading.format()) {
-        case LINKS ->
-            json.readAll(
-                new JsonLinksFormat(packer, reading.nowMillis()),
-                new FastLinkParser(packer, reading.nowMillis()));
-        case ZEEK -> {
+      LogFormat log = JSON_LOGS.get(format);
+      if (format == BodyFormat.LINKS) {
+        json.readAll(
+            new JsonLinksFormat(packer, reading.nowMillis()),
+            new FastLinkParser(packer, reading.nowMillis()));
+      } else if (log != null) {
+        var rules = new EventToLinks(packer, reading);
+        if (format == BodyFormat.ZEEK) {
           window.skipSpace();
           var table = new ZeekTsvParser(rules);
           lines.readUntil(() -> table.yieldsToJson(window), table);
-          json.readAll(asLog(new ZeekFormat(), rules));
         }
-        case SURICATA -> json.readAll(asLog(new SuricataFormat(), rules));
-        case OCSF -> json.readAll(asLog(new OcsfFormat(), rules));
-        case ECS -> json.readAll(asLog(new EcsFormat(), rules));
-        case CSV -> new CsvFormat(packer, reading).readAll(lines);
-        case EDGES -> lines.readAll(new EdgeListFormat(packer, reading, window::line));
+        json.readAll(asLog(log, rules));
+      } else if (format == BodyFormat.CSV) {
+        new CsvFormat(packer, reading).readAll(lines);
+      } else if (format == BodyFormat.EDGES) {
+        lines.readAll(new EdgeListFormat(packer, reading, window::line));
+      } else {
+        new MappedFormat(format, packer, reading).readAll(lines, json);
       }
     }
+  }
+
+  /**
+   * Leaves out the object around the records, if the format has one and the body begins with it.
+   */
+  private static InputStream unwrapped(InputStream plain, BodyFormat format) throws IOException {
+    List<String> keys = format.recordKeys();
+    if (keys.isEmpty()) {
+      return plain;
+    }
+    var in = new PushbackInputStream(plain, RecordArrayStream.HEAD_BYTES);
+    byte[] head = in.readNBytes(RecordArrayStream.HEAD_BYTES);
+    in.unread(head);
+    return RecordArrayStream.begins(head, keys) ? new RecordArrayStream(in, keys) : in;
   }
 
   private static JsonObjectParser.Reader asLog(LogFormat log, EventToLinks rules) {
     LogFieldValues values = log.schema().newValues();
     return json -> {
       log.schema().read(json, values);
-      rules.apply(log.event(values.whole()));
+      rules.apply(log, values.whole());
     };
   }
 
   private void beginHash(ParseOptions reading) {
     hash.reset()
-        .putString(reading.format().name())
+        .putString(reading.format().storedName())
         .putBoolean(reading.skipErrors())
         .putBoolean(reading.sensor() != null)
         .putString(Objects.requireNonNullElse(reading.sensor(), reading.defaultSensor()));

@@ -13,7 +13,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** The bytes of a body once decompressed, counted and hashed as they pass. */
-public final class DecompressedBody implements AutoCloseable {
+public final class DecompressedBody extends InputStream {
   static final int MAX_BYTES = 64 << 20;
 
   /** 8 MiB, the most that RFC 9659 lets a sender ask for. It lies outside the heap. */
@@ -35,8 +35,14 @@ public final class DecompressedBody implements AutoCloseable {
     this.beforeEachRead = beforeEachRead;
   }
 
-  /** Reads at least one byte, or returns -1 at the end. */
-  int read(byte[] into, int offset, int length) throws IOException {
+  @Override
+  public int read() throws IOException {
+    byte[] one = new byte[1];
+    return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
+  }
+
+  @Override
+  public int read(byte[] into, int offset, int length) throws IOException {
     beforeEachRead.run();
     int count = plain.read(into, offset, Math.min(length, RecordBuffer.USUAL_BYTES));
     if (count > 0) {

@@ -5,43 +5,47 @@ import static io.ringstream.ingest.format.field.TimestampParser.FIRST_LIKELY_MIL
 import io.ringstream.ingest.format.field.AccountNames;
 import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.field.EntityNameNormalizer;
-import io.ringstream.ingest.format.field.LinkFieldBuffer;
 import io.ringstream.ingest.format.field.LinkKinds;
+import io.ringstream.ingest.format.field.OptionalLinkKind;
+import io.ringstream.ingest.format.field.SkipReason;
 import io.ringstream.ingest.format.field.TimestampParser;
 import io.ringstream.ingest.format.logs.LogEvent;
 import io.ringstream.ingest.format.logs.LogEvent.Ends;
+import io.ringstream.ingest.format.logs.LogFieldValues;
+import io.ringstream.ingest.format.logs.LogFormat;
+import io.ringstream.ingest.format.logs.Outcome;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a log event into links, as the table in docs/formats.md specifies. */
 final class EventToLinks {
-  private static final String EARLY_WARNING =
-      "Some records have no time later than 1973. Their links were saved with those dates, so a cut by age will drop them. Check the sensor's clock.";
-
-  private record Pair(String src, String dst) {}
-
   private interface Normalizer {
     @Nullable String entityOf(String value) throws BadRecordException;
   }
 
   private final ParsedBodyBuilder packer;
-  private final Set<OptionalLinkKind> extras = EnumSet.noneOf(OptionalLinkKind.class);
-  private final LinkFieldBuffer src = LinkFieldBuffer.name("a name");
-  private final LinkFieldBuffer dst = LinkFieldBuffer.name("a name");
-  private final LinkFieldBuffer sensor = LinkFieldBuffer.sensor();
-  private final LinkFieldBuffer kind = LinkFieldBuffer.kind();
-  private final List<Pair> pairs = new ArrayList<>();
+  private final RecordLinks links;
 
-  EventToLinks(ParsedBodyBuilder packer, Set<String> extras) {
+  /** The kind of all links of the current record. */
+  private String kind = "";
+
+  EventToLinks(ParsedBodyBuilder packer, ParseOptions reading) {
     this.packer = packer;
-    extras.forEach(extra -> this.extras.add(OptionalLinkKind.named(extra)));
+    this.links = new RecordLinks(packer, reading, true);
   }
 
-  void apply(LogEvent event) throws BadRecordException {
-    pairs.clear();
+  void apply(LogFormat log, LogFieldValues record) throws BadRecordException {
+    LogEvent event = log.event(record);
+    Outcome outcome =
+        switch (event) {
+          case LogEvent.Logon logon -> logon.succeeded() ? Outcome.SUCCEEDED : Outcome.FAILED_LOGON;
+          case LogEvent.Other() -> Outcome.SUCCEEDED;
+          default -> log.outcome(record);
+        };
+    if (!links.begin(outcome)) {
+      return;
+    }
     switch (event) {
       case LogEvent.Connection(Ends ends, String protocol, String port) ->
           connect(ends, LinkKinds.connection(protocol, port));
@@ -55,28 +59,28 @@ final class EventToLinks {
   }
 
   private void connect(Ends ends, String ofKind) throws BadRecordException {
+    kind = ofKind;
     join(hosts(ends.clients()), hosts(ends.servers()));
-    finish(ends, ofKind, SkipReason.NO_ADDRESS);
+    finish(ends, SkipReason.NO_ADDRESS);
   }
 
   private void question(LogEvent.Question question) throws BadRecordException {
+    kind = LinkKinds.DNS;
     List<String> clients = hosts(question.ends().clients());
     List<String> names = entities(question.names(), EntityNameNormalizer::domain);
     joinToNames(question.ends(), clients, names);
     joinAnswers(question.names(), question.answers());
-    finish(
-        question.ends(),
-        LinkKinds.DNS,
-        clients.isEmpty() ? SkipReason.NO_ADDRESS : SkipReason.NO_NAME);
+    finish(question.ends(), clients.isEmpty() ? SkipReason.NO_ADDRESS : SkipReason.NO_NAME);
   }
 
   private void answer(LogEvent.Answer answer) throws BadRecordException {
+    kind = LinkKinds.DNS;
     joinAnswers(answer.names(), answer.answers());
-    finish(answer.ends(), LinkKinds.DNS, SkipReason.DNS_ANSWER);
+    finish(answer.ends(), SkipReason.DNS_ANSWER);
   }
 
   private void joinAnswers(List<String> names, List<String> answers) throws BadRecordException {
-    if (extras.contains(OptionalLinkKind.NAME_TO_ADDRESS) && !names.isEmpty()) {
+    if (links.wants(OptionalLinkKind.NAME_TO_ADDRESS) && !names.isEmpty()) {
       join(
           entities(names.subList(0, 1), EntityNameNormalizer::domain),
           entities(answers, EntityNameNormalizer::host));
@@ -84,34 +88,24 @@ final class EventToLinks {
   }
 
   private void visit(LogEvent.Visit visit) throws BadRecordException {
+    kind = visit.kind();
     List<String> clients = hosts(visit.ends().clients());
     List<String> name = entities(List.of(visit.serverName()), EntityNameNormalizer::server);
     joinToNames(visit.ends(), clients, name);
     joinToServers(OptionalLinkKind.NAME_TO_ADDRESS, name, visit.ends());
     joinToServers(OptionalLinkKind.CLIENT_TO_SERVER, clients, visit.ends());
-    finish(
-        visit.ends(), visit.kind(), clients.isEmpty() ? SkipReason.NO_ADDRESS : SkipReason.NO_NAME);
+    finish(visit.ends(), clients.isEmpty() ? SkipReason.NO_ADDRESS : SkipReason.NO_NAME);
   }
 
   private void logon(LogEvent.Logon logon) throws BadRecordException {
-    if (!logon.succeeded()) {
-      packer.skip(SkipReason.FAILED_LOGON);
-      return;
-    }
+    kind = LinkKinds.LOGON;
     List<String> clients = hosts(logon.ends().clients());
     String name = AccountNames.of(logon.user(), logon.realm());
-    List<String> account = name == null ? List.of() : List.of(packer.realms().nameOf(name));
+    List<String> account = name == null ? List.of() : List.of(name);
     join(account, clients);
     joinToServers(OptionalLinkKind.ACCOUNT_TO_SERVER, account, logon.ends());
-    boolean isAccountLinked = !pairs.isEmpty();
     joinToServers(OptionalLinkKind.CLIENT_TO_SERVER, clients, logon.ends());
-    finish(
-        logon.ends(),
-        LinkKinds.LOGON,
-        account.isEmpty() ? SkipReason.NO_ACCOUNT : SkipReason.NO_ADDRESS);
-    if (name != null && isAccountLinked) {
-      packer.realms().noteUsed(AccountNames.realmOf(name));
-    }
+    finish(logon.ends(), account.isEmpty() ? SkipReason.NO_ACCOUNT : SkipReason.NO_ADDRESS);
   }
 
   /**
@@ -121,7 +115,9 @@ final class EventToLinks {
   private void joinToNames(Ends ends, List<String> clients, List<String> names)
       throws BadRecordException {
     if (clients.isEmpty() && !ends.clients().isEmpty()) {
-      names.forEach(name -> pairs.add(new Pair(name, name)));
+      for (String name : names) {
+        join(List.of(name), List.of(name));
+      }
     } else {
       join(clients, names);
     }
@@ -129,42 +125,20 @@ final class EventToLinks {
 
   private void joinToServers(OptionalLinkKind extra, List<String> entities, Ends ends)
       throws BadRecordException {
-    if (extras.contains(extra)) {
+    if (links.wants(extra)) {
       join(entities, hosts(ends.servers()));
     }
   }
 
   private void join(List<String> sources, List<String> destinations) throws BadRecordException {
-    if (sources.size() > 1 && destinations.size() > 1) {
-      throw new BadRecordException(
-          "both ends have several values, and the record does not say which belong together");
-    }
-    for (String source : sources) {
-      for (String destination : destinations) {
-        pairs.add(new Pair(source, destination));
-      }
-    }
+    links.join(sources, destinations, kind, List.of());
   }
 
-  /** Gives all of a record's links or none. */
-  private void finish(Ends ends, String ofKind, SkipReason ifNone) throws BadRecordException {
-    if (pairs.isEmpty()) {
+  private void finish(Ends ends, SkipReason ifNone) throws BadRecordException {
+    if (links.isEmpty()) {
       packer.skip(ifNone);
-      return;
-    }
-    long timeMillis = timeOf(ends);
-    // The first pair is checked below, while nothing has been given yet.
-    for (Pair pair : pairs.subList(1, pairs.size())) {
-      src.set(pair.src());
-      dst.set(pair.dst());
-    }
-    LinkFieldBuffer ownSensor = sensorOf(ends);
-    kind.set(ofKind);
-    for (Pair pair : pairs) {
-      packer.link(src.set(pair.src()), dst.set(pair.dst()), timeMillis, ownSensor, List.of(), kind);
-    }
-    if (timeMillis < FIRST_LIKELY_MILLIS) {
-      packer.warn(EARLY_WARNING);
+    } else {
+      links.finish(timeOf(ends), ends.sensor());
     }
   }
 
@@ -180,15 +154,6 @@ final class EventToLinks {
     return latestMillis;
   }
 
-  /** A name that no link could have is passed over, for it should not cost the record its links. */
-  private @Nullable LinkFieldBuffer sensorOf(Ends ends) {
-    try {
-      return EntityNameNormalizer.isBlank(ends.sensor()) ? null : sensor.set(ends.sensor());
-    } catch (BadRecordException _) {
-      return null;
-    }
-  }
-
   /** Returns each host of these addresses once, and leaves out loopback. */
   private List<String> hosts(List<String> addresses) throws BadRecordException {
     List<String> hosts = entities(addresses, EventToLinks::requireHost);
@@ -202,7 +167,7 @@ final class EventToLinks {
     for (String value : values) {
       String entity = normalizer.entityOf(value);
       if (entity != null && !EntityNameNormalizer.isOfEveryMachine(entity)) {
-        entities.add(EntityNameNormalizer.atSite(packer.site(), entity));
+        entities.add(entity);
       }
     }
     return entities;

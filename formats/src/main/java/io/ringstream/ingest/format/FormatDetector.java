@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.base.CharMatcher;
 import io.ringstream.ingest.format.logs.ZeekDefaultColumns;
+import io.ringstream.ingest.format.mapping.CefLines;
 import io.ringstream.ingest.format.table.Columns;
 import io.ringstream.ingest.format.table.CsvTable;
 import java.io.IOException;
@@ -14,10 +15,19 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Detects the format of a file from its first record. */
 final class FormatDetector {
   private static final CharMatcher CSV_MARKS = CharMatcher.anyOf(",;|\"");
+
+  private static final JsonFactory JSON = new JsonFactory();
+  private static final Set<String> RECORD_KEYS = Set.of("Records", "records", "value");
+
+  /** A row in the default layout, or a header with both addresses. */
+  private static final Pattern VPC_FLOW =
+      Pattern.compile(
+          "\\d{1,2} \\w++ eni-|(?=[a-z -]*\\bsrcaddr\\b)(?=[a-z -]*\\bstart\\b)[a-z -]*\\bdstaddr\\b");
 
   private FormatDetector() {}
 
@@ -37,6 +47,10 @@ final class FormatDetector {
       return Optional.empty();
     } else if (rows.getFirst().startsWith("{")) {
       return byKeys(keysOfFirstObject(String.join("\n", rows)));
+    } else if (CefLines.isCef(rows.getFirst())) {
+      return Optional.of(BodyFormat.CEF);
+    } else if (VPC_FLOW.matcher(rows.getFirst()).lookingAt()) {
+      return Optional.of(BodyFormat.VPCFLOW);
     } else if (ZeekDefaultColumns.of(rows.getFirst()) != null) {
       return Optional.of(BodyFormat.ZEEK);
     }
@@ -54,12 +68,32 @@ final class FormatDetector {
       return Optional.of(BodyFormat.OCSF);
     } else if (isSuricata) {
       return Optional.of(BodyFormat.SURICATA);
+    } else if (isWindows(keys)) {
+      return Optional.of(BodyFormat.WINDOWS);
+    } else if (keys.contains("eventType") && keys.contains("published")) {
+      return Optional.of(BodyFormat.OKTA);
+    } else if (keys.contains("eventSource") && keys.contains("eventTime")) {
+      return Optional.of(BodyFormat.CLOUDTRAIL);
+    } else if (isEntra(keys)) {
+      return Optional.of(BodyFormat.ENTRA);
     } else if (keys.contains("ts") && !keys.contains("src")) {
       return Optional.of(BodyFormat.ZEEK);
     } else if (keys.contains("@timestamp")) {
       return Optional.of(BodyFormat.ECS);
     }
     return Optional.empty();
+  }
+
+  private static boolean isWindows(Set<String> keys) {
+    return keys.contains("winlog")
+        || (keys.contains("EventID") && (keys.contains("Hostname") || keys.contains("Computer")))
+        || (keys.contains("event_id") && keys.contains("computer_name"));
+  }
+
+  private static boolean isEntra(Set<String> keys) {
+    return (keys.contains("tenantId") && keys.contains("operationName"))
+        || (keys.contains("createdDateTime") && keys.contains("userPrincipalName"))
+        || (keys.contains("ResultType") && keys.contains("UserPrincipalName"));
   }
 
   private static boolean isBinaryOrHalfOfJson(String row) {
@@ -97,14 +131,19 @@ final class FormatDetector {
 
   private static Set<String> keysOfFirstObject(String text) {
     var keys = new HashSet<String>();
-    try (JsonParser json = new JsonFactory().createParser(text)) {
+    try (JsonParser json = JSON.createParser(text)) {
       if (json.nextToken() == JsonToken.START_ARRAY) {
         json.nextToken();
       }
       for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
         keys.add(key);
-        json.nextToken();
-        json.skipChildren();
+        if (json.nextToken() == JsonToken.START_ARRAY
+            && RECORD_KEYS.contains(key)
+            && keys.stream().filter(it -> !it.startsWith("@odata")).count() == 1) {
+          json.nextToken(); // Goes on with the keys of the first record.
+        } else {
+          json.skipChildren();
+        }
       }
       return keys;
     } catch (IOException _) {

@@ -4,16 +4,23 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Realm;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.SiteNames;
+import io.ringstream.ingest.format.field.Assets;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * What the cluster adds to the names in a log. It can change between two tries of a batch, so it is
  * no part of the hash by which a retry is recognized.
  *
  * @param tokenSite the site of the sender's token, or the empty string
+ * @param assets asked on the parser's thread, since the first call reads the list
  */
-public record Naming(String tokenSite, Realm.Table realms) {
+public record Naming(String tokenSite, Realm.Table realms, Supplier<Assets> assets) {
   public static final Naming NONE = new Naming("", new Realm.Table(Map.of()));
+
+  public Naming(String tokenSite, Realm.Table realms) {
+    this(tokenSite, realms, () -> Assets.NONE);
+  }
 
   /** Returns the body's site or the empty string, and refuses a site that cannot be used. */
   String siteFor(Declarations declared) {

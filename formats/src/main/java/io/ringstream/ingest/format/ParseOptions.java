@@ -6,6 +6,7 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Link;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
+import io.ringstream.ingest.format.field.OptionalLinkKind;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -50,6 +51,7 @@ public record ParseOptions(
     tags.forEach(tag -> requireFits("A tag", tag, Link.MAX_TAG_BYTES));
     extras.forEach(OptionalLinkKind::named);
     naming.siteFor(declared);
+    declared.timeZone();
   }
 
   /** For a body that is only checked or measured, and so needs no sender. */

@@ -9,6 +9,7 @@ import io.ringstream.api.Receipt.Problem;
 import io.ringstream.api.Refusal;
 import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.field.LinkFieldBuffer;
+import io.ringstream.ingest.format.field.SkipReason;
 import io.ringstream.model.Chunk;
 import io.ringstream.model.ChunkBuilder;
 import io.ringstream.model.PackedChunk;
@@ -49,8 +50,6 @@ final class ParsedBodyBuilder {
   private static final String SECONDS_WARNING =
       "Some times look like seconds, but time is in milliseconds: those links were saved with dates in 1970, so a cut by age will drop them.";
 
-  private static final Set<BodyFormat> LOGS =
-      Set.of(BodyFormat.ZEEK, BodyFormat.SURICATA, BodyFormat.OCSF, BodyFormat.ECS);
   private static final String SITE_WARNING =
       "A site applies only to logs, so these names were saved as they are. Write it into them, as in host:oslo/10.0.0.5.";
 
@@ -78,7 +77,7 @@ final class ParsedBodyBuilder {
         Objects.requireNonNullElse(reading.sensor(), reading.defaultSensor()).getBytes(UTF_8);
     this.realms = new RealmNames(reading.naming().realms(), Set.of());
     this.site = reading.naming().siteFor(reading.declared());
-    if (reading.declared().get(Declarations.SITE).isPresent() && !LOGS.contains(reading.format())) {
+    if (reading.declared().get(Declarations.SITE).isPresent() && !reading.format().isLog()) {
       warnings.add(SITE_WARNING);
     }
   }
@@ -237,7 +236,7 @@ final class ParsedBodyBuilder {
     return builder.sensor(requestSensor, 0, requestSensor.length);
   }
 
-  private List<String> withRequestTags(List<String> ownTags) throws BadRecordException {
+  List<String> withRequestTags(List<String> ownTags) throws BadRecordException {
     var tags = new ArrayList<String>();
     for (List<String> some : List.of(ownTags, reading.tags())) {
       for (String tag : some) {

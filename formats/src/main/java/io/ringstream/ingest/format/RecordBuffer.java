@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.ringstream.api.Receipt.Problem;
 import io.ringstream.ingest.format.field.BadRecordException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
@@ -19,14 +20,14 @@ final class RecordBuffer {
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
   private static final int NO_RECORD = -1;
 
-  private final DecompressedBody body;
+  private final InputStream body;
   private byte[] bytes;
   private int position;
   private int limit;
   private int recordStart = NO_RECORD;
   private int line = 1;
 
-  RecordBuffer(DecompressedBody body, byte[] bytes) {
+  RecordBuffer(InputStream body, byte[] bytes) {
     this.body = body;
     this.bytes = bytes;
   }
@@ -92,14 +93,6 @@ final class RecordBuffer {
 
   void skipToLineEnd() throws IOException {
     skipTo('\n', '\n');
-  }
-
-  /** Reads the rest of the body for nothing but its size and checksum. */
-  void skipAll() throws IOException {
-    recordStart = NO_RECORD;
-    do {
-      position = limit;
-    } while (fill());
   }
 
   /**

@@ -6,6 +6,7 @@ import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.field.LinkFieldBuffer;
 import io.ringstream.ingest.format.field.LinkKinds;
 import io.ringstream.ingest.format.field.SharedNames;
+import io.ringstream.ingest.format.field.SkipReason;
 import io.ringstream.ingest.format.table.CellText;
 import io.ringstream.ingest.format.table.Cells;
 import io.ringstream.ingest.format.table.Columns;

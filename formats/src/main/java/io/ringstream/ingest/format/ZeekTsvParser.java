@@ -73,7 +73,7 @@ final class ZeekTsvParser implements LineSplitter.Reader {
       readBareRow(line);
     }
     begun = true;
-    rules.apply(zeek.event(values.whole()));
+    rules.apply(zeek, values.whole());
   }
 
   private void readHeader(String line) throws BadRecordException {

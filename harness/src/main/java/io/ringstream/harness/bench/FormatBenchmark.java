@@ -93,6 +93,34 @@ public final class FormatBenchmark {
               'source':{'ip':'CLIENT','port':50412,'bytes':2766,'packets':17},\
               'destination':{'ip':'SERVER','port':443,'bytes':21411,'packets':21},\
               'network':{'transport':'tcp','protocol':'tls','direction':'outbound'}}"""),
+          new Sample("ecs, Winlogbeat's logons", BodyFormat.ECS, "", winlogbeat()),
+          new Sample("windows, the same", BodyFormat.WINDOWS, "", winlogbeat()),
+          new Sample(
+              "okta",
+              BodyFormat.OKTA,
+              "",
+              """
+              {'actor':{'id':'00uMILLIS','type':'User','alternateId':'uMILLIS@mill.example'},\
+              'client':{'ipAddress':'CLIENT','device':'Computer'},'eventType':'user.session.start',\
+              'outcome':{'result':'SUCCESS'},'published':'DATE','severity':'INFO'}"""),
+          new Sample(
+              "cloudtrail",
+              BodyFormat.CLOUDTRAIL,
+              "",
+              """
+              {'eventVersion':'1.08','userIdentity':{'type':'IAMUser','arn':'arn:aws:iam::1:user/MILLIS'},\
+              'eventTime':'DATE','eventSource':'s3.amazonaws.com','eventName':'ListBuckets',\
+              'awsRegion':'eu-north-1','sourceIPAddress':'CLIENT','readOnly':true}"""),
+          new Sample(
+              "vpcflow",
+              BodyFormat.VPCFLOW,
+              "",
+              "2 123456789010 eni-1235b8ca CLIENT SERVER 50412 443 6 17 2766 SECONDS SECONDS ACCEPT OK"),
+          new Sample(
+              "cef",
+              BodyFormat.CEF,
+              "",
+              "CEF:0|Mill|Wall|1.0|100|Traffic|3|rt=MILLIS src=CLIENT spt=50412 dst=SERVER dpt=443 proto=TCP act=allow in=21411 out=2766 dvchost=s-17"),
           new Sample("csv", BodyFormat.CSV, "src,dst,time\n", "host:CLIENT,host:SERVER,MILLIS"),
           new Sample("edges", BodyFormat.EDGES, "", "CLIENT SERVER SECONDS"));
 
@@ -162,6 +190,14 @@ public final class FormatBenchmark {
         + random.nextInt(256)
         + "."
         + random.nextInt(256);
+  }
+
+  private static String winlogbeat() {
+    return """
+        {'@timestamp':'DATE','host':{'name':'dc1'},'winlog':{'event_id':'4768','channel':'Security',\
+        'provider_name':'Microsoft-Windows-Security-Auditing','computer_name':'dc1.mill.example',\
+        'event_data':{'TargetUserName':'uMILLIS','TargetDomainName':'MILL','Status':'0x0',\
+        'TargetSid':'S-1-5-21-1-2-3-1104','IpAddress':'CLIENT','IpPort':'50412'}}}""";
   }
 
   private static String zeekRow() {

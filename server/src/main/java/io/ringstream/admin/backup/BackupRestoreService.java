@@ -17,6 +17,7 @@ import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
 import io.ringstream.controller.protocol.ControllerMessages.RecordAudit;
 import io.ringstream.job.JobService;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.IngestFile;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.MetadataCache;
@@ -33,6 +34,7 @@ import io.ringstream.shard.protocol.ShardMessages.Exported;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -140,7 +142,11 @@ public record BackupRestoreService(
         mutes,
         StoredHold.predicates(metadata.holds()),
         unfinishedTaggings(metadata, present.watermark()),
-        Maps.transformValues(metadata.realms(), stored -> stored.realm().name()));
+        Maps.transformValues(metadata.realms(), stored -> stored.realm().name()),
+        Maps.transformValues(IngestFile.mappingsIn(metadata.ingestFiles()), IngestFile::get),
+        Optional.ofNullable(metadata.ingestFiles().get(IngestFile.ASSETS))
+            .map(IngestFile::get)
+            .orElse(""));
   }
 
   /** The metadata may be newer than the watermark. */

@@ -139,7 +139,9 @@ public final class NextControllerState {
   }
 
   private void reviseWithin(int bytes, ClusterMetadata next) {
-    if (CborCodec.encode(revision(next)).length + CborCodec.encode(audit.entries()).length
+    // Mappings and assets have a limit of their own, and must not take the room of jobs.
+    if (CborCodec.encode(revision(next.withIngestFiles(Map.of()))).length
+            + CborCodec.encode(audit.entries()).length
         > bytes) {
       throw new Refusal(
           Code.BACKPRESSURE,

@@ -1,6 +1,8 @@
 package io.ringstream.gateway.endpoints;
 
-import io.ringstream.api.Receipt;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.ringstream.gateway.pipeline.CompiledFiles;
 import io.ringstream.gateway.pipeline.IngestPipeline;
 import io.ringstream.gateway.pipeline.Submission;
 import io.ringstream.gateway.request.AdmittedRequest;
@@ -13,6 +15,7 @@ import io.ringstream.ingest.format.ParseOptions;
 import io.ringstream.service.ClusterApi;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -21,36 +24,65 @@ import java.util.stream.Stream;
 public final class IngestEndpoint implements AutoCloseable {
   public static final List<String> PARAMETERS =
       Stream.concat(
-              Stream.of("format", "on_error", "tag", "sensor", "default_sensor", "extra"),
+              Stream.of(
+                  "format", "on_error", "tag", "sensor", "default_sensor", "extra", "dry_run"),
               Declarations.NAMES.stream())
           .toList();
 
   private final ClusterApi cluster;
   private final IngestPipeline pipeline;
+  private final CompiledFiles files;
 
   public IngestEndpoint(ClusterApi cluster, int parserThreads) {
     this.cluster = cluster;
+    this.files = new CompiledFiles(cluster);
     this.pipeline = new IngestPipeline(cluster, parserThreads);
   }
 
-  public CompletableFuture<Receipt> save(AdmittedRequest call) {
+  public CompletableFuture<?> save(AdmittedRequest call) {
+    boolean isDryRun = call.query().isOn("dry_run", "true", "false");
+    return submission(call, Objects.requireNonNullElse(call.query().optional("format"), "links"))
+        .thenCompose(
+            batch ->
+                isDryRun
+                    ? pipeline.preview(batch).thenApply(Object.class::cast)
+                    : pipeline.save(batch).thenApply(Object.class::cast));
+  }
+
+  /** A mapping that this node does not know may be new, so it asks before the batch is refused. */
+  private CompletableFuture<Submission> submission(AdmittedRequest call, String formatName) {
     if (call.isMultipart()) {
       throw StrictDecoding.invalid(
           "Content-Type", "must not be multipart: send the file as the body");
     }
     long sequence = sequence(call);
-    return pipeline.save(
+    Optional<BodyFormat> known = files.format(formatName);
+    // The parser refuses an unknown name, after it has hashed the body to recognize a retry.
+    BodyFormat format =
+        known.orElseGet(
+            () ->
+                BodyFormat.mapped(
+                    formatName,
+                    () ->
+                        files
+                            .format(formatName)
+                            .flatMap(BodyFormat::mappingText)
+                            .orElseThrow(BodyFormat::unknown)));
+    var batch =
         new Submission(
             call.body(),
             call.header("Content-Encoding"),
-            reading(call),
+            reading(call, format),
             call.sender(),
             call.producer(),
             sequence,
             call.deadline(),
             call.attempt(),
             call.isDeferrable(),
-            call.claim()));
+            call.claim());
+    return known.isPresent()
+        ? completedFuture(batch)
+        : cluster.ingestFiles().refresh().thenApply(_ -> batch);
   }
 
   @Override
@@ -58,11 +90,10 @@ public final class IngestEndpoint implements AutoCloseable {
     pipeline.close();
   }
 
-  private ParseOptions reading(AdmittedRequest call) {
+  private ParseOptions reading(AdmittedRequest call, BodyFormat format) {
     QueryParameters query = call.query();
-    String format = query.optional("format");
     return new ParseOptions(
-        format == null ? BodyFormat.LINKS : BodyFormat.named(format),
+        format,
         query.isOn("on_error", "skip", "fail"),
         Objects.requireNonNullElse(
             query.optional("default_sensor"), Objects.requireNonNullElse(call.producer(), "")),
@@ -74,7 +105,7 @@ public final class IngestEndpoint implements AutoCloseable {
         call.limits(),
         Declarations.from(query::optional),
         call.isFromAdmin(),
-        new Naming(call.site(), cluster.realms().known()));
+        new Naming(call.site(), cluster.realms().known(), files::assets));
   }
 
   /**

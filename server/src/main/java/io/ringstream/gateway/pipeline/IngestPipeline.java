@@ -1,8 +1,12 @@
 package io.ringstream.gateway.pipeline;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Queues;
 import io.ringstream.api.Code;
+import io.ringstream.api.Link;
+import io.ringstream.api.Preview;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
 import io.ringstream.gateway.admission.AdaptiveIngestWindow;
@@ -10,17 +14,22 @@ import io.ringstream.gateway.admission.AdmissionControl;
 import io.ringstream.gateway.admission.GatewayLimits;
 import io.ringstream.gateway.request.RawBody;
 import io.ringstream.gateway.request.RequestDeadline;
+import io.ringstream.ingest.format.BodyFormat;
 import io.ringstream.ingest.format.BodyParser;
 import io.ringstream.ingest.format.ParsedBody;
 import io.ringstream.ingest.format.RealmNames;
 import io.ringstream.model.Batch;
+import io.ringstream.model.PackedChunk;
 import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.ClusterApi;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Queues each body for a parser, and saves its batch, whatever protocol brought it. Senders take
@@ -30,6 +39,9 @@ import java.util.concurrent.CompletableFuture;
 public final class IngestPipeline implements AutoCloseable {
   /** The cluster's result must reach the event loop before the request times out there. */
   private static final long REPLY_MARGIN_MILLIS = 500;
+
+  private static final String RECALLED_WARNING =
+      "This batch was saved before its mapping changed, so its links are not counted in this reply.";
 
   private static final ThreadLocal<BodyParser> READER = ThreadLocal.withInitial(BodyParser::new);
 
@@ -46,9 +58,19 @@ public final class IngestPipeline implements AutoCloseable {
   }
 
   public CompletableFuture<Receipt> save(Submission batch) {
-    ParseTask job = new ParseTask(batch);
-    parsers.add(job, batch.deferrable());
-    return job.receipt;
+    return queue(new ParseTask<>(batch, ParseTask::nameAndSave, ParseTask::recall));
+  }
+
+  /** Parses the body in its turn, and changes nothing. */
+  public CompletableFuture<Preview> preview(Submission batch) {
+    return queue(
+        new ParseTask<>(
+            batch, ParseTask::preview, (_, refusal) -> CompletableFuture.failedFuture(refusal)));
+  }
+
+  private <T> CompletableFuture<T> queue(ParseTask<T> task) {
+    parsers.add(task, task.batch.deferrable());
+    return task.result;
   }
 
   @Override
@@ -56,8 +78,15 @@ public final class IngestPipeline implements AutoCloseable {
     parsers.close();
   }
 
-  private final class ParseTask implements ParserPool.Task {
-    private final CompletableFuture<Receipt> receipt = new CompletableFuture<>();
+  /** What a task does with the outcome of its parse. */
+  private interface NextStep<O, T> {
+    CompletableFuture<T> take(ParseTask<T> task, O outcome);
+  }
+
+  private final class ParseTask<T> implements ParserPool.Task {
+    private final CompletableFuture<T> result = new CompletableFuture<>();
+    private final NextStep<ParsedBody, T> ifParsed;
+    private final NextStep<Refusal, T> ifRefused;
     private final Submission batch;
     private final RequestDeadline deadline;
     private final ClientKey sender;
@@ -68,7 +97,9 @@ public final class IngestPipeline implements AutoCloseable {
     private long packedBytes;
     private long cpuMillis;
 
-    ParseTask(Submission batch) {
+    ParseTask(Submission batch, NextStep<ParsedBody, T> ifParsed, NextStep<Refusal, T> ifRefused) {
+      this.ifParsed = ifParsed;
+      this.ifRefused = ifRefused;
       this.batch = batch;
       deadline = batch.deadline();
       sender = batch.sender();
@@ -110,7 +141,7 @@ public final class IngestPipeline implements AutoCloseable {
 
     @Override
     public void turnAway() {
-      receipt.completeExceptionally(
+      result.completeExceptionally(
           new Refusal(
               Code.BACKPRESSURE,
               "Links arrive faster than this node can read them. Send them again."));
@@ -122,11 +153,60 @@ public final class IngestPipeline implements AutoCloseable {
         turnAway();
       } else {
         Futures.relay(
-            CompletableFuture.supplyAsync(this::parse, Runnable::run)
-                .thenCompose(this::nameAndSave),
-            receipt);
+            CompletableFuture.supplyAsync(this::parseAndGoOn, Runnable::run)
+                .thenCompose(next -> next),
+            result);
       }
       return cpuMillis;
+    }
+
+    private CompletableFuture<T> parseAndGoOn() {
+      ParsedBody body;
+      try {
+        body = parse();
+      } catch (Refusal refusal) {
+        return ifRefused.take(this, refusal);
+      }
+      return ifParsed.take(this, body);
+    }
+
+    /**
+     * A saved batch's retry gets its first watermark, even if its mapping has since been removed,
+     * or would now refuse it.
+     */
+    private CompletableFuture<Receipt> recall(Refusal refusal) {
+      OptionalLong hash = READER.get().hashOfRefusedBody();
+      String producer = batch.producer();
+      if (producer == null
+          || hash.isEmpty()
+          || BodyFormat.builtIn().contains(batch.reading().format())) {
+        throw refusal;
+      }
+      var origin = Batch.Origin.of(sender.token(), producer, batch.sequence(), hash.getAsLong());
+      return cluster
+          .links()
+          .findSaved(origin, sender, deadline.leftMillis() - REPLY_MARGIN_MILLIS)
+          .thenApply(saved -> saved.orElseThrow(() -> refusal))
+          .thenApply(
+              watermark ->
+                  new Receipt(watermark, 0, Map.of(), List.of(), List.of(RECALLED_WARNING)));
+    }
+
+    /** New realms get the names that saving the body would give them now. */
+    private CompletableFuture<Preview> preview(ParsedBody parsed) {
+      ParsedBody body =
+          parsed.newRealms().isEmpty()
+              ? parsed
+              : RealmNames.rename(
+                  parsed, cluster.realms().knownWith(parsed.newRealms()), this::countPacked);
+      List<Link> sample =
+          body.chunks().stream()
+              .map(PackedChunk::unpack)
+              .flatMap(chunk -> IntStream.range(0, chunk.size()).mapToObj(chunk::link))
+              .limit(Preview.MAX_SAMPLE)
+              .toList();
+      return completedFuture(
+          new Preview(body.links(), body.skipped(), body.firstProblems(), body.warnings(), sample));
     }
 
     private boolean wasTooSlowBefore() {

@@ -16,6 +16,8 @@ public enum RoutePermission {
   MEASURE(Token.Role.values()),
   /** The cluster's status. */
   WATCH(VIEWER, ANALYST, ADMIN),
+  /** A sender reads a mapping to split its files, and an analyst to understand its links. */
+  READ_MAPPINGS(Token.Role.values()),
   SEND(SENSOR, ADMIN),
   ASK(VIEWER, ANALYST, ADMIN),
   OPERATE(ANALYST, ADMIN),

@@ -35,6 +35,8 @@ class OpenApiTest extends GatewayFixture {
   /** The ids of what the fake cluster lists. It finds everything else under any id. */
   private static final Map<String, String> KNOWN_IDS =
       Map.of(
+          "/v1/mappings/{id}",
+          "vpn",
           "/v1/realms/{id}",
           "corp.example",
           "/v1/holds/{id}",
@@ -165,7 +167,9 @@ class OpenApiTest extends GatewayFixture {
             .filter(header -> header.path("required").asBoolean())
             .map(header -> header.path("name").asText() + ": " + header.path("example").asText())
             .toArray(String[]::new);
-    return wire.call(operation.example(), operation.body().path("example").toString(), headers);
+    JsonNode body = operation.body().path("example");
+    return wire.call(
+        operation.example(), body.isTextual() ? body.asText() : body.toString(), headers);
   }
 
   private static void assertDescribed(Operation operation, Response reply) {

@@ -30,7 +30,7 @@ class RolesTest extends GatewayFixture {
   /** Worked out from the documented rules, and not from the table that is under test. */
   private static Set<Role> entitled(Route route) {
     String path = route.path();
-    if (!path.startsWith("/v1/")) {
+    if (!path.startsWith("/v1/") || (path.startsWith("/v1/mappings") && route.onlyReads())) {
       return ALL;
     } else if (path.equals("/v1/links") && route.takesBody()) {
       return Set.of(Role.SENSOR, Role.ADMIN);

@@ -91,6 +91,11 @@ final class Bodies {
     return body.chunks().stream().flatMap(chunk -> Chunks.linksOf(chunk).stream()).toList();
   }
 
+  /** Each link as its two names and its kind. */
+  static List<String> triples(ParsedBody body) {
+    return links(body).stream().map(it -> it.src() + " " + it.dst() + " " + it.kind()).toList();
+  }
+
   /** Each link as its two names with a space between. */
   static List<String> pairs(ParsedBody body) {
     return links(body).stream().map(link -> link.src() + " " + link.dst()).toList();

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.ringstream.api.Code;
 import io.ringstream.api.Json;
 import io.ringstream.api.Link;
 import io.ringstream.api.Refusal;
+import io.ringstream.ingest.format.field.AssetCsv;
+import io.ringstream.ingest.format.field.Assets;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -66,6 +69,55 @@ class BodyFormatFuzzer {
   @FuzzTest(maxDuration = LIMIT)
   void edges(byte[] body) {
     checkWithExtras(BodyFormat.EDGES, body);
+  }
+
+  @FuzzTest(maxDuration = LIMIT)
+  void windows(byte[] body) {
+    checkWithExtras(BodyFormat.WINDOWS, body);
+  }
+
+  @FuzzTest(maxDuration = LIMIT)
+  void okta(byte[] body) {
+    checkWithExtras(BodyFormat.OKTA, body);
+  }
+
+  @FuzzTest(maxDuration = LIMIT)
+  void entra(byte[] body) {
+    checkWithExtras(BodyFormat.ENTRA, body);
+  }
+
+  @FuzzTest(maxDuration = LIMIT)
+  void cloudtrail(byte[] body) {
+    checkWithExtras(BodyFormat.CLOUDTRAIL, body);
+  }
+
+  @FuzzTest(maxDuration = LIMIT)
+  void vpcflow(byte[] body) {
+    checkWithExtras(BodyFormat.VPCFLOW, body);
+  }
+
+  @FuzzTest(maxDuration = LIMIT)
+  void cef(byte[] body) {
+    checkWithExtras(BodyFormat.CEF, body);
+  }
+
+  @FuzzTest(maxDuration = LIMIT)
+  void mapping(byte[] text) {
+    checkWithExtras(
+        BodyFormat.mapped("own", () -> new String(text, UTF_8)),
+        "{\"a\":\"Ann\",\"b\":[\"10.0.0.1\",7]}".getBytes(UTF_8));
+  }
+
+  @FuzzTest(maxDuration = LIMIT)
+  void assets(byte[] text) {
+    try {
+      Assets assets = AssetCsv.parse(new String(text, UTF_8));
+      assertThat(assets.resolve("host:10.0.0.1", 0, Naming.NONE.realms()))
+          .startsWith("host:")
+          .matches(BodyFormatFuzzer::isName, "is a name");
+    } catch (Refusal refusal) {
+      assertThat(refusal.code()).isEqualTo(Code.INVALID_REQUEST);
+    }
   }
 
   private static void checkWithExtras(BodyFormat format, byte[] body) {

@@ -32,7 +32,7 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class BodyParserTest {
   private static final ParseOptions LINKS = Bodies.as(BodyFormat.LINKS);
@@ -139,7 +139,7 @@ class BodyParserTest {
   }
 
   @ParameterizedTest
-  @EnumSource(BodyFormat.class)
+  @MethodSource("io.ringstream.ingest.format.BodyFormat#builtIn")
   void aBombIsTooLargeEvenThoughItsFirstLineIsBad(BodyFormat format) {
     byte[] mebibyte = Zstd.compress(new byte[1 << 20]);
     byte[] bomb = Bytes.concat(Collections.nCopies(10_000, mebibyte).toArray(byte[][]::new));
@@ -218,7 +218,7 @@ class BodyParserTest {
   }
 
   @ParameterizedTest
-  @EnumSource(BodyFormat.class)
+  @MethodSource("io.ringstream.ingest.format.BodyFormat#builtIn")
   void aBodyWithNothingReadableIsRefused(BodyFormat format) {
     Refusal refusal = refusal(Bodies.as(format), Bodies.json("\n{'hello':1}\n"));
     assertThat(refusal.code()).isEqualTo(Code.INVALID_LINK);
@@ -235,7 +235,7 @@ class BodyParserTest {
             () -> new ParseOptions(BodyFormat.ZEEK, false, "", null, List.of(tooLong), Set.of(), 0),
             () -> new ParseOptions(BodyFormat.ZEEK, false, "", null, seventeen, Set.of(), 0),
             () -> new ParseOptions(BodyFormat.ZEEK, false, "", null, List.of(), Set.of("all"), 0),
-            () -> BodyFormat.named("xml"))
+            () -> BodyFormat.find("xml").orElseThrow(BodyFormat::unknown))
         .forEach(bad -> assertThatThrownBy(bad::run).isInstanceOf(Refusal.class));
   }
 

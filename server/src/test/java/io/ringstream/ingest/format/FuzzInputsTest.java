@@ -32,5 +32,13 @@ class FuzzInputsTest {
     fuzzer.ecs(body);
     fuzzer.csv(body);
     fuzzer.edges(body);
+    fuzzer.windows(body);
+    fuzzer.okta(body);
+    fuzzer.entra(body);
+    fuzzer.cloudtrail(body);
+    fuzzer.vpcflow(body);
+    fuzzer.cef(body);
+    fuzzer.mapping(body);
+    fuzzer.assets(body);
   }
 }

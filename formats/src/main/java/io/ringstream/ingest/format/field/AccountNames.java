@@ -35,8 +35,15 @@ public final class AccountNames {
           "nt-autorität",
           "autorite nt",
           "nt service",
+          "nt virtual machine",
+          "iis apppool",
+          "virtual users",
           "window manager",
           "font driver host");
+
+  /** Some logs write these accounts without their domains. */
+  private static final Pattern BUILT_IN =
+      Pattern.compile("system|(local|network) service|(dwm|umfd)-\\d+");
 
   private static final CharMatcher DOTS = CharMatcher.is('.');
   private static final int MAX_CHARS_FOR_JDK = 128;
@@ -112,7 +119,10 @@ public final class AccountNames {
     String ownRealm = at < 0 ? "" : before('@', user.substring(at + 1));
     String name = lowerCase(before('@', user));
     String realm = lowerCase(DOTS.trimTrailingFrom(isBlank(ownRealm) ? outerRealm : ownRealm));
-    if (isBlank(name) || isNobody(name) || OF_EVERY_MACHINE.contains(realm)) {
+    if (isBlank(name)
+        || isNobody(name)
+        || OF_EVERY_MACHINE.contains(realm)
+        || (isBlank(realm) && BUILT_IN.matcher(name).matches())) {
       return null;
     }
     return "account:"

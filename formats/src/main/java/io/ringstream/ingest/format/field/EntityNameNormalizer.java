@@ -79,7 +79,12 @@ public final class EntityNameNormalizer {
       return entity;
     }
     String address = entity.substring("host:".length());
-    return isPrivate(InetAddresses.forString(address)) ? "host:" + site + "/" + address : entity;
+    boolean isAddress =
+        isCanonicalIpv4(address)
+            || (address.indexOf('%') < 0 && InetAddresses.isInetAddress(address));
+    return isAddress && isPrivate(InetAddresses.forString(address))
+        ? "host:" + site + "/" + address
+        : entity;
   }
 
   /** Whether the address can mean something else at each site. */
@@ -104,6 +109,18 @@ public final class EntityNameNormalizer {
             || (bare.startsWith("*") && WILDCARD.matcher(bare).matches())
         ? null
         : "domain:" + Ascii.toLowerCase(bare);
+  }
+
+  /** A host by its address or its name. A short name stays short. */
+  public static @Nullable String machine(String nameOrAddress) {
+    String host = host(nameOrAddress);
+    if (host != null) {
+      return host;
+    }
+    String domain = domain(nameOrAddress);
+    return domain == null || isOfEveryMachine(domain)
+        ? null
+        : "host:" + domain.substring("domain:".length());
   }
 
   /** What a client called a server: a name or an address, perhaps with a port. */

@@ -1,5 +1,6 @@
 package io.ringstream.ingest.format.logs;
 
+import com.google.common.base.Ascii;
 import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.field.EntityNameNormalizer;
 import io.ringstream.ingest.format.field.LinkKinds;
@@ -7,12 +8,17 @@ import io.ringstream.ingest.format.logs.LogEvent.Ends;
 import io.ringstream.ingest.format.logs.LogSchema.Field;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * Parses events of the Elastic Common Schema, in which no single field gives the type of an event.
  */
 public final class EcsFormat implements LogFormat {
+  /** Many pipelines pass on the device's own word, and do not set the type "denied". */
+  private static final Set<String> BLOCKING =
+      Set.of("block", "blocked", "deny", "denied", "drop", "dropped", "reject", "rejected");
+
   private static final LogSchema SCHEMA = new LogSchema();
   private static final Field TIME = SCHEMA.field("@timestamp");
   private static final Field TIMES = SCHEMA.field("@timestamp", "event.created", "event.ingested");
@@ -23,6 +29,7 @@ public final class EcsFormat implements LogFormat {
   private static final Field KIND = SCHEMA.field("event.kind");
   private static final Field CATEGORY = SCHEMA.field("event.category");
   private static final Field TYPE = SCHEMA.field("event.type");
+  private static final Field ACTION = SCHEMA.field("event.action");
   private static final Field OUTCOME = SCHEMA.field("event.outcome");
   private static final Field PROTOCOL = SCHEMA.field("network.protocol");
   private static final Side CLIENT = Side.of("client");
@@ -96,6 +103,15 @@ public final class EcsFormat implements LogFormat {
         SCHEMA.field(prefix + "email"),
         SCHEMA.field(prefix + "id"),
         SCHEMA.field(prefix + "full_name"));
+  }
+
+  @Override
+  public Outcome outcome(LogFieldValues record) {
+    boolean isBlocked =
+        record.has(TYPE, "denied")
+            || BLOCKING.contains(Ascii.toLowerCase(record.one(ACTION)))
+            || WINDOWS.isBlocked(record);
+    return isBlocked ? Outcome.BLOCKED : Outcome.SUCCEEDED;
   }
 
   @Override

@@ -14,7 +14,7 @@ import java.util.List;
  */
 public final class LogFieldValues {
   /** More than a DNS message of 64 KiB has room for. */
-  static final int MAX_PER_FIELD = 16_384;
+  public static final int MAX_PER_FIELD = 16_384;
 
   private final List<List<String>> slots = new ArrayList<>();
 
@@ -52,7 +52,7 @@ public final class LogFieldValues {
     return this;
   }
 
-  List<String> all(Field field) {
+  public List<String> all(Field field) {
     for (int slot : field.slots()) {
       if (!slots.get(slot).isEmpty()) {
         return slots.get(slot);
@@ -61,8 +61,13 @@ public final class LogFieldValues {
     return List.of();
   }
 
+  /** The length of all values together. */
+  public long chars() {
+    return filled.stream().flatMap(List::stream).mapToLong(String::length).sum();
+  }
+
   /** The first value, or the empty string. */
-  String one(Field field) {
+  public String one(Field field) {
     List<String> values = all(field);
     return values.isEmpty() ? "" : values.getFirst();
   }

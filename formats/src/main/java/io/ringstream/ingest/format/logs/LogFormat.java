@@ -7,4 +7,7 @@ public interface LogFormat {
   LogSchema schema();
 
   LogEvent event(LogFieldValues record) throws BadRecordException;
+
+  /** What became of the record's traffic. A logon states its own outcome. */
+  Outcome outcome(LogFieldValues record);
 }

@@ -18,7 +18,7 @@ public final class LogSchema {
   public static final int UNWANTED = -1;
 
   /** Where the values of one field are kept, the preferred path first. */
-  record Field(int[] slots) {}
+  public record Field(int[] slots) {}
 
   private static final class Step {
     final Map<String, Step> next = new HashMap<>();
@@ -32,7 +32,7 @@ public final class LogSchema {
   private int slots;
 
   /** Declares a field whose values are those of the first path that a record has. */
-  Field field(String... paths) {
+  public Field field(String... paths) {
     return new Field(Arrays.stream(paths).mapToInt(path -> declare(path).slot).toArray());
   }
 

@@ -18,6 +18,10 @@ public final class OcsfFormat implements LogFormat {
   private static final String SSH_ACTIVITY = "4007";
   private static final String FTP_ACTIVITY = "4008";
   private static final String SUCCESS = "1";
+  private static final String REFUSE = "5";
+  private static final Set<String> DENIED = Set.of("2", "Denied");
+  private static final Set<String> BLOCKING =
+      Set.of("2", "Blocked", "6", "Dropped", "25", "Rejected");
 
   /** With no id, or the id of "Unknown" or "Other", the name beside it decides. */
   private static final Set<String> UNSTATED = Set.of("", "0", "99");
@@ -31,6 +35,8 @@ public final class OcsfFormat implements LogFormat {
   private static final Field CLASS = SCHEMA.field("class_uid");
   private static final Field ACTIVITY = SCHEMA.field("activity_id");
   private static final Field ACTIVITY_NAME = SCHEMA.field("activity_name");
+  private static final Field ACTION = SCHEMA.field("action_id", "action");
+  private static final Field DISPOSITION = SCHEMA.field("disposition_id", "disposition");
   private static final Field STATUS = SCHEMA.field("status_id");
   private static final Field STATUS_NAME = SCHEMA.field("status");
   private static final Field START = SCHEMA.field("start_time", "start_time_dt");
@@ -66,6 +72,16 @@ public final class OcsfFormat implements LogFormat {
         SCHEMA.field(prefix + "email_addr"),
         SCHEMA.field(prefix + "uid", prefix + "uid_alt"),
         SCHEMA.field(prefix + "full_name", prefix + "display_name"));
+  }
+
+  @Override
+  public Outcome outcome(LogFieldValues record) {
+    boolean isRefused = record.has(CLASS, NETWORK_ACTIVITY) && record.has(ACTIVITY, REFUSE);
+    return isRefused
+            || DENIED.contains(record.one(ACTION))
+            || BLOCKING.contains(record.one(DISPOSITION))
+        ? Outcome.BLOCKED
+        : Outcome.SUCCEEDED;
   }
 
   @Override

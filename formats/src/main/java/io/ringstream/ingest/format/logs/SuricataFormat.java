@@ -6,6 +6,7 @@ import io.ringstream.ingest.format.logs.LogEvent.Ends;
 import io.ringstream.ingest.format.logs.LogSchema.Field;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Parses Suricata's EVE log, with the DNS layouts from before version 8 and since. */
 public final class SuricataFormat implements LogFormat {
@@ -38,6 +39,14 @@ public final class SuricataFormat implements LogFormat {
   private static final Field NTLM_USER = SCHEMA.field("smb.ntlmssp.user");
   private static final Field REALM = SCHEMA.field("krb5.realm", "smb.ntlmssp.domain");
   private static final Field SMB_STATUS = SCHEMA.field("smb.status");
+
+  private static final Field ACTION = SCHEMA.field("verdict.action", "alert.action", "flow.action");
+  private static final Set<String> BLOCKING = Set.of("blocked", "drop", "reject");
+
+  @Override
+  public Outcome outcome(LogFieldValues record) {
+    return BLOCKING.contains(record.one(ACTION)) ? Outcome.BLOCKED : Outcome.SUCCEEDED;
+  }
 
   @Override
   public LogSchema schema() {

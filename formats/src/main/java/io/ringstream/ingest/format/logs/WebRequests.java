@@ -9,7 +9,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The ways in which logs say that a client visited a server by its name. */
-final class WebRequests {
+public final class WebRequests {
   /** HTTP/2 and HTTP/3 have the second in place of the first. */
   static final Set<String> HOST_HEADERS = Set.of("host", ":authority");
 
@@ -35,7 +35,7 @@ final class WebRequests {
   }
 
   /** Returns the server and port in a whole URL, or else the empty string. */
-  static String serverIn(String url) {
+  public static String serverIn(String url) {
     if (url.isEmpty()) {
       return "";
     }

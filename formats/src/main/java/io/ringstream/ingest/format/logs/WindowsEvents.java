@@ -4,6 +4,7 @@ import io.ringstream.ingest.format.logs.LogEvent.Ends;
 import io.ringstream.ingest.format.logs.LogSchema.Field;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -23,6 +24,7 @@ final class WindowsEvents {
   private static final String FAILED_KERBEROS = "4771";
   private static final String SESSION_RECONNECTED = "4778";
   private static final String PERMITTED_CONNECTION = "5156";
+  private static final Set<String> BLOCKED_TRAFFIC = Set.of("5152", "5157");
 
   private final Field eventId;
   private final Field user;
@@ -51,6 +53,10 @@ final class WindowsEvents {
   private static Field data(LogSchema schema, String... names) {
     return schema.field(
         Stream.of(names).map(name -> "winlog.event_data." + name).toArray(String[]::new));
+  }
+
+  boolean isBlocked(LogFieldValues record) {
+    return BLOCKED_TRAFFIC.contains(record.one(eventId));
   }
 
   boolean isNtlm(LogFieldValues record) {

@@ -11,7 +11,11 @@ import java.util.Set;
 /** Parses Zeek's logs. Its JSON and its TSV have the same fields. */
 public final class ZeekFormat implements LogFormat {
   private static final Set<String> KINDS =
-      Set.of("conn", "dns", "ssl", "quic", "http", "kerberos", "ntlm");
+      Set.of("conn", "dns", "ssl", "quic", "http", "kerberos", "ntlm", "rdp", "ssh", "smb", "dce");
+
+  /** Any other result says why the server refused the session. */
+  private static final Set<String> RDP_ACCEPTED = Set.of("", "Success", "encrypted");
+
   private static final CharMatcher NOT_A_LETTER = CharMatcher.inRange('a', 'z').negate();
 
   private static final LogSchema SCHEMA = new LogSchema();
@@ -31,6 +35,8 @@ public final class ZeekFormat implements LogFormat {
   private static final Field USER = SCHEMA.field("username");
   private static final Field REALM = SCHEMA.field("domainname");
   private static final Field SUCCESS = SCHEMA.field("success");
+  private static final Field SSH_SUCCESS = SCHEMA.field("auth_success");
+  private static final Field RDP_RESULT = SCHEMA.field("result");
 
   // Fields that give away the kind of a record which does not state it.
   private static final Field OF_CONN = SCHEMA.field("conn_state", "orig_pkts");
@@ -40,6 +46,21 @@ public final class ZeekFormat implements LogFormat {
   private static final Field OF_HTTP = SCHEMA.field("uri", "status_code");
   private static final Field OF_KERBEROS = SCHEMA.field("request_type");
   private static final Field OF_NTLM = SCHEMA.field("domainname", "server_nb_computer_name");
+  private static final Field OF_SSH = SCHEMA.field("auth_attempts", "auth_success", "host_key_alg");
+  private static final Field OF_RDP = SCHEMA.field("security_protocol", "cert_count");
+  private static final Field OF_SMB =
+      SCHEMA.field("share_type", "times.modified", "times_modified");
+  private static final Field OF_DCE_RPC = SCHEMA.field("named_pipe");
+
+  @Override
+  public Outcome outcome(LogFieldValues record) {
+    String rdpResult = record.has(OF_RDP) ? record.one(RDP_RESULT) : "";
+    boolean hasFailed =
+        record.has(SSH_SUCCESS, "false")
+            || record.has(SSH_SUCCESS, "F")
+            || !RDP_ACCEPTED.contains(rdpResult);
+    return hasFailed ? Outcome.FAILED_LOGON : Outcome.SUCCEEDED;
+  }
 
   @Override
   public LogSchema schema() {
@@ -56,7 +77,8 @@ public final class ZeekFormat implements LogFormat {
         new Ends(
             record.oneOfEach(TIMES), record.all(CLIENT), record.all(SERVER), record.one(SENSOR));
     boolean succeeded = record.has(SUCCESS, "true") || record.has(SUCCESS, "T");
-    return switch (kindOf(record)) {
+    String kind = kindOf(record);
+    return switch (kind) {
       case "conn" -> new LogEvent.Connection(ends, record.one(PROTOCOL), record.one(SERVER_PORT));
       case "dns" -> new LogEvent.Question(ends, record.all(QUERY), record.all(ANSWERS));
       case "ssl", "quic" -> new LogEvent.Visit(ends, LinkKinds.TLS, record.one(TLS_NAME));
@@ -64,6 +86,8 @@ public final class ZeekFormat implements LogFormat {
       case "kerberos" -> new LogEvent.Logon(ends, record.one(PRINCIPAL), "", succeeded);
       case "ntlm" ->
           new LogEvent.Logon(ends, record.one(USER), record.one(REALM), succeeded).byNtlm();
+      case "rdp", "ssh", "smb" -> new LogEvent.Connection(ends, kind, "");
+      case "dce" -> new LogEvent.Connection(ends, "dce-rpc", "");
       default -> new LogEvent.Other();
     };
   }
@@ -97,6 +121,14 @@ public final class ZeekFormat implements LogFormat {
       return "kerberos";
     } else if (record.has(OF_NTLM) || (record.has(USER) && record.has(SUCCESS))) {
       return "ntlm";
+    } else if (record.has(OF_SSH)) {
+      return "ssh";
+    } else if (record.has(OF_RDP)) {
+      return "rdp";
+    } else if (record.has(OF_SMB)) {
+      return "smb";
+    } else if (record.has(OF_DCE_RPC)) {
+      return "dce";
     }
     return "";
   }

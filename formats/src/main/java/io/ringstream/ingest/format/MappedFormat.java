@@ -1,0 +1,118 @@
+package io.ringstream.ingest.format;
+
+import io.ringstream.ingest.format.field.BadRecordException;
+import io.ringstream.ingest.format.field.DeviceTimeParser;
+import io.ringstream.ingest.format.field.OptionalLinkKind;
+import io.ringstream.ingest.format.field.SkipReason;
+import io.ringstream.ingest.format.logs.Outcome;
+import io.ringstream.ingest.format.mapping.CefLines;
+import io.ringstream.ingest.format.mapping.Expression;
+import io.ringstream.ingest.format.mapping.Mapping;
+import io.ringstream.ingest.format.mapping.Scope;
+import io.ringstream.ingest.format.mapping.WordRows;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads a body by a mapping. The first rule whose condition holds gives a record's links. */
+final class MappedFormat {
+  private final Mapping mapping;
+  private final ParsedBodyBuilder packer;
+  private final RecordLinks links;
+  private final Scope scope;
+  private final DeviceTimeParser times;
+  private final String notOfFormat;
+
+  MappedFormat(BodyFormat format, ParsedBodyBuilder packer, ParseOptions reading) {
+    this.mapping = format.mapping().orElseThrow();
+    this.packer = packer;
+    this.links = new RecordLinks(packer, reading, false);
+    this.scope = mapping.newScope();
+    this.times = new DeviceTimeParser(reading.declared().timeZone(), reading.nowMillis());
+    this.notOfFormat = "the record lacks what the mapping " + format + " requires";
+  }
+
+  void readAll(LineSplitter lines, JsonRecordSplitter objects) throws IOException {
+    switch (mapping.input()) {
+      case JSON ->
+          objects.readAll(
+              json -> {
+                mapping.schema().read(json, scope.record());
+                applyRules();
+              });
+      case WORDS -> {
+        var rows = new WordRows(mapping);
+        lines.readAll(
+            line -> {
+              if (rows.read(line, scope.record())) {
+                applyRules();
+              }
+            });
+      }
+      case CEF -> {
+        var cef = new CefLines(mapping.schema());
+        lines.readAll(
+            line -> {
+              cef.read(line, scope.record());
+              applyRules();
+            });
+      }
+    }
+  }
+
+  private void applyRules() throws BadRecordException {
+    scope.record().whole();
+    scope.reset();
+    if (!mapping.require().in(scope)) {
+      throw new BadRecordException(notOfFormat);
+    }
+    for (Mapping.Rule rule : mapping.rules()) {
+      if (rule.when().in(scope)) {
+        apply(rule);
+        return;
+      }
+    }
+    packer.skip(SkipReason.OTHER_KIND);
+  }
+
+  private void apply(Mapping.Rule rule) throws BadRecordException {
+    if (!links.begin(outcomeOf(rule))) {
+      return;
+    }
+    for (Mapping.LinkRule link : rule.links()) {
+      OptionalLinkKind extra = link.extra();
+      if ((extra == null || links.wants(extra)) && link.when().in(scope)) {
+        links.join(
+            link.src().in(scope),
+            link.dst().in(scope),
+            link.kind().in(scope),
+            present(link.tags()));
+      }
+    }
+    if (links.isEmpty()) {
+      packer.skip(rule.skip());
+    } else {
+      var stated = mapping.times();
+      links.finish(
+          stated == null ? times.nowMillis() : times.firstOf(present(stated)),
+          mapping.sensor().in(scope));
+    }
+  }
+
+  private Outcome outcomeOf(Mapping.Rule rule) throws BadRecordException {
+    if (rule.blocked().in(scope)) {
+      return Outcome.BLOCKED;
+    }
+    return rule.failed().in(scope) ? Outcome.FAILED_LOGON : Outcome.SUCCEEDED;
+  }
+
+  private List<String> present(Expression<List<String>> list) throws BadRecordException {
+    List<String> values = list.in(scope);
+    if (!values.contains("")) {
+      return values;
+    }
+    var present = new ArrayList<>(values);
+    present.removeIf(String::isEmpty);
+    return present;
+  }
+}

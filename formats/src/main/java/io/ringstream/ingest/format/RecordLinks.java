@@ -1,0 +1,170 @@
+package io.ringstream.ingest.format;
+
+import static io.ringstream.ingest.format.field.TimestampParser.FIRST_LIKELY_MILLIS;
+
+import io.ringstream.api.Realm;
+import io.ringstream.ingest.format.field.AccountNames;
+import io.ringstream.ingest.format.field.Assets;
+import io.ringstream.ingest.format.field.BadRecordException;
+import io.ringstream.ingest.format.field.EntityNameNormalizer;
+import io.ringstream.ingest.format.field.LinkFieldBuffer;
+import io.ringstream.ingest.format.field.OptionalLinkKind;
+import io.ringstream.ingest.format.field.SkipReason;
+import io.ringstream.ingest.format.logs.LogFieldValues;
+import io.ringstream.ingest.format.logs.Outcome;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the links of one record of a log, and gives all of them or none. It completes their
+ * names with what the cluster knows: the site, the assets and the realms.
+ */
+final class RecordLinks {
+  private static final String EARLY_WARNING =
+      "Some records have no time later than 1973. Their links were saved with those dates, so a cut by age will drop them. Check the sensor's clock.";
+  private static final int MAX_LINKS = 4 * LogFieldValues.MAX_PER_FIELD;
+
+  private record Draft(String src, String dst, String kind, List<String> tags) {}
+
+  private final ParsedBodyBuilder packer;
+  private final boolean keepsSelfLinks;
+  private final Assets assets;
+  private final Realm.Table realms;
+  private final Set<OptionalLinkKind> extras = EnumSet.noneOf(OptionalLinkKind.class);
+  private final LinkFieldBuffer src = LinkFieldBuffer.name("a name");
+  private final LinkFieldBuffer dst = LinkFieldBuffer.name("a name");
+  private final LinkFieldBuffer sensor = LinkFieldBuffer.sensor();
+  private final LinkFieldBuffer kind = LinkFieldBuffer.kind();
+  private final LinkFieldBuffer tag = LinkFieldBuffer.tag();
+  private final List<Draft> drafts = new ArrayList<>();
+  private String kindPrefix = "";
+
+  RecordLinks(ParsedBodyBuilder packer, ParseOptions reading, boolean keepsSelfLinks) {
+    this.packer = packer;
+    this.keepsSelfLinks = keepsSelfLinks;
+    this.assets = reading.naming().assets().get();
+    this.realms = reading.naming().realms();
+    reading.extras().forEach(extra -> extras.add(OptionalLinkKind.named(extra)));
+  }
+
+  boolean wants(OptionalLinkKind extra) {
+    return extras.contains(extra);
+  }
+
+  /** Begins the next record. Returns false if its outcome has made it a skipped one. */
+  boolean begin(Outcome outcome) {
+    drafts.clear();
+    kindPrefix = "";
+    return switch (outcome) {
+      case SUCCEEDED -> true;
+      case FAILED_LOGON ->
+          beginAttempt(OptionalLinkKind.FAILED_LOGONS, "failed:", SkipReason.FAILED_LOGON);
+      case BLOCKED -> beginAttempt(OptionalLinkKind.BLOCKED, "blocked:", SkipReason.BLOCKED);
+    };
+  }
+
+  private boolean beginAttempt(OptionalLinkKind extra, String prefix, SkipReason reason) {
+    kindPrefix = prefix;
+    if (!wants(extra)) {
+      packer.skip(reason);
+    }
+    return wants(extra);
+  }
+
+  /** Links each source to each destination. An empty name is none. */
+  void join(List<String> sources, List<String> destinations, String ofKind, List<String> tags)
+      throws BadRecordException {
+    if (sources.size() > 1 && destinations.size() > 1) {
+      throw new BadRecordException(
+          "both ends have several values, and the record does not say which belong together");
+    }
+    String wholeKind = kindPrefix.isEmpty() ? ofKind : kindPrefix + ofKind;
+    for (String source : sources) {
+      for (String destination : destinations) {
+        if (!source.isEmpty() && !destination.isEmpty()) {
+          drafts.add(new Draft(source, destination, wholeKind, tags));
+        }
+      }
+    }
+    if (drafts.size() > MAX_LINKS) {
+      throw new BadRecordException("a record may give " + MAX_LINKS + " links");
+    }
+  }
+
+  boolean isEmpty() {
+    return drafts.isEmpty();
+  }
+
+  void finish(long timeMillis, String sensorName) throws BadRecordException {
+    if (assets.rows() > 0 || !packer.site().isEmpty()) {
+      drafts.replaceAll(
+          it ->
+              new Draft(
+                  locate(it.src(), timeMillis),
+                  locate(it.dst(), timeMillis),
+                  it.kind(),
+                  it.tags()));
+    }
+    if (!keepsSelfLinks && drafts.removeIf(it -> it.src().equals(it.dst())) && drafts.isEmpty()) {
+      packer.skip(SkipReason.SAME_ENTITY);
+      return;
+    }
+    // The first link is checked below, while nothing has been given yet.
+    for (int at = 1; at < drafts.size(); at++) {
+      load(drafts.get(at));
+    }
+    LinkFieldBuffer ownSensor = sensorOf(sensorName);
+    for (Draft draft : drafts) {
+      load(draft);
+      packer.link(src, dst, timeMillis, ownSensor, draft.tags(), kind);
+      noteRealm(draft.src());
+      noteRealm(draft.dst());
+    }
+    if (timeMillis < FIRST_LIKELY_MILLIS) {
+      packer.warn(EARLY_WARNING);
+    }
+  }
+
+  private String locate(String entity, long timeMillis) {
+    return assets.resolve(EntityNameNormalizer.atSite(packer.site(), entity), timeMillis, realms);
+  }
+
+  /** Fills the buffers, which check each field against its limits. */
+  private void load(Draft draft) throws BadRecordException {
+    src.set(withRealmName(draft.src()));
+    dst.set(withRealmName(draft.dst()));
+    kind.set(draft.kind());
+    if (!draft.tags().isEmpty()) {
+      packer.requireFewTags(draft.tags(), false);
+      for (String text : packer.withRequestTags(draft.tags())) {
+        tag.set(text);
+      }
+    }
+  }
+
+  private String withRealmName(String entity) {
+    return isAccount(entity) ? packer.realms().nameOf(entity) : entity;
+  }
+
+  private void noteRealm(String entity) {
+    if (isAccount(entity)) {
+      packer.realms().noteUsed(AccountNames.realmOf(entity));
+    }
+  }
+
+  private static boolean isAccount(String entity) {
+    return entity.startsWith("account:");
+  }
+
+  /** A name that no link could have is passed over, for it should not cost the record its links. */
+  private @Nullable LinkFieldBuffer sensorOf(String name) {
+    try {
+      return EntityNameNormalizer.isBlank(name) ? null : sensor.set(name);
+    } catch (BadRecordException _) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package io.ringstream.ingest.format.field;
+
+import io.ringstream.api.Realm;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says which machine an address, a DNS name or a machine's account stands for. Nothing changes it
+ * once {@link AssetCsv} has returned it, so any thread may ask.
+ */
+public final class Assets {
+  public static final Assets NONE = new Assets();
+  private static final String HOST = "host:";
+  private static final String DOMAIN = "domain:";
+  private static final String ACCOUNT = "account:";
+  private static final String AMBIGUOUS = "";
+
+  /** The entity of each machine, by its whole name and by its first label. */
+  private final Map<String, String> byName = new HashMap<>();
+
+  /** For each address's entity, its leases by their starts. They never overlap. */
+  private final Map<String, TreeMap<Long, Lease>> byAddress = new HashMap<>();
+
+  private int rows;
+
+  /** A machine had an address from one time on, and no longer at another. */
+  record Lease(String machine, long fromMillis, long untilMillis) {}
+
+  Assets() {}
+
+  public int rows() {
+    return rows;
+  }
+
+  /** Returns the machine that the entity was at that time, or else the entity itself. */
+  public String resolve(String entity, long timeMillis, Realm.Table realms) {
+    if (rows == 0) {
+      return entity;
+    }
+    String machine = machineOf(entity, timeMillis, realms);
+    return machine == null || machine.equals(AMBIGUOUS) ? entity : machine;
+  }
+
+  private @Nullable String machineOf(String entity, long timeMillis, Realm.Table realms) {
+    var leases = byAddress.get(entity);
+    if (leases != null) {
+      var latest = leases.floorEntry(timeMillis);
+      return latest != null && timeMillis < latest.getValue().untilMillis()
+          ? latest.getValue().machine()
+          : null;
+    } else if (entity.startsWith(HOST) || entity.startsWith(DOMAIN)) {
+      return byName.get(entity.substring(entity.indexOf(':') + 1));
+    }
+    int dollar = entity.startsWith(ACCOUNT) ? entity.indexOf("$@") : -1;
+    return dollar < 0
+        ? null
+        : ownerOfAccount(
+            entity.substring(ACCOUNT.length(), dollar), AccountNames.realmOf(entity), realms);
+  }
+
+  /** A short realm is the one that the table gives that name, as for any other account. */
+  private @Nullable String ownerOfAccount(String label, String realm, Realm.Table realms) {
+    if (realm.contains(".")) {
+      return byName.get(label + "." + realm);
+    }
+    for (var known : realms.realms().entrySet()) {
+      if (known.getValue().name().equals(realm)) {
+        return byName.get(label + "." + known.getKey());
+      }
+    }
+    String machine = byName.getOrDefault(label, AMBIGUOUS);
+    return machine.startsWith(HOST + label + "." + realm + ".") ? machine : null;
+  }
+
+  void addName(String machine) {
+    rows++;
+    String name = machine.substring(HOST.length());
+    for (String key : List.of(name, EntityNameNormalizer.before('.', name))) {
+      byName.merge(key, machine, (one, other) -> one.equals(other) ? one : AMBIGUOUS);
+    }
+  }
+
+  /** Merges the lease with those of the same machine that it overlaps. */
+  void addAddress(String host, Lease lease) throws BadRecordException {
+    var leases = byAddress.computeIfAbsent(host, _ -> new TreeMap<>());
+    long fromMillis = lease.fromMillis();
+    long untilMillis = lease.untilMillis();
+    for (var entry = leases.lowerEntry(untilMillis);
+        entry != null && entry.getValue().untilMillis() > fromMillis;
+        entry = leases.lowerEntry(untilMillis)) {
+      Lease other = entry.getValue();
+      if (!other.machine().equals(lease.machine())) {
+        throw new BadRecordException(
+            "%s and %s have this address at the same time, so give them from and until, or sites"
+                .formatted(other.machine(), lease.machine()));
+      }
+      fromMillis = Math.min(fromMillis, other.fromMillis());
+      untilMillis = Math.max(untilMillis, other.untilMillis());
+      leases.remove(entry.getKey());
+    }
+    leases.put(fromMillis, new Lease(lease.machine(), fromMillis, untilMillis));
+  }
+}

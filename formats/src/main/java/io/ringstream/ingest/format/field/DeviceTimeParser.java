@@ -1,0 +1,99 @@
+package io.ringstream.ingest.format.field;
+
+import com.google.common.base.CharMatcher;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses the times that devices write, which may lack a zone or, as in syslog, a year.
+ *
+ * @param statedZone the zone that the sender has stated for times without one
+ */
+public record DeviceTimeParser(@Nullable ZoneId statedZone, long nowMillis) {
+  private static final List<String> MONTHS =
+      List.of("Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sep", "Oct", "Nov", "Dec");
+  private static final Pattern WITH_MONTH_NAME =
+      Pattern.compile(
+          "([A-Z][a-z]{2}) {1,2}(\\d\\d?)(?: (\\d{4}))? (\\d\\d:\\d\\d:\\d\\d(?:\\.\\d{1,9})?)(?: ?([A-Z+-]\\S{0,40}))?");
+  private static final CharMatcher OF_FRACTION = CharMatcher.anyOf(".0123456789");
+  private static final int LOCAL_CHARS = "2026-01-01 00:00:00".length();
+  private static final int FIRST_COLON = "2026-01-01 00".length();
+
+  /** Returns the first of these times whose zone is known. */
+  public long firstOf(List<String> times) throws BadRecordException {
+    for (String time : times) {
+      Long millis = parse(time);
+      if (millis != null) {
+        return TimestampParser.inRange(millis);
+      }
+    }
+    throw new BadRecordException(
+        times.isEmpty()
+            ? "time is missing"
+            : "time has no sure zone, so state one with --time-zone or time_zone=, such as UTC");
+  }
+
+  private @Nullable Long parse(String time) throws BadRecordException {
+    if (Character.isLetter(time.charAt(0))) {
+      Matcher parts = WITH_MONTH_NAME.matcher(time);
+      if (parts.matches() && MONTHS.contains(parts.group(1))) {
+        return withMonthName(parts);
+      }
+    }
+    boolean isLocal =
+        time.length() >= LOCAL_CHARS
+            && time.charAt(FIRST_COLON) == ':'
+            && OF_FRACTION.matchesAllOf(time.substring(LOCAL_CHARS));
+    if (isLocal) {
+      return inZone(time, statedZone);
+    }
+    return TimestampParser.ofLog(time);
+  }
+
+  private @Nullable Long withMonthName(Matcher parts) throws BadRecordException {
+    int month = MONTHS.indexOf(parts.group(1)) + 1;
+    int day = Integer.parseInt(parts.group(2));
+    int year = parts.group(3) == null ? latestYearOf(month, day) : Integer.parseInt(parts.group(3));
+    try {
+      return inZone(
+          LocalDate.of(year, month, day) + "T" + parts.group(4), zoneNamed(parts.group(5)));
+    } catch (DateTimeException e) {
+      throw new BadRecordException("time has a date that does not exist");
+    }
+  }
+
+  /** A device's date can be ahead of the cluster's, by its zone and its clock. */
+  private int latestYearOf(int month, int day) {
+    LocalDate last =
+        LocalDate.ofInstant(Instant.ofEpochMilli(nowMillis), ZoneOffset.UTC).plusDays(2);
+    boolean isAhead =
+        month > last.getMonthValue()
+            || (month == last.getMonthValue() && day > last.getDayOfMonth());
+    return last.getYear() - (isAhead ? 1 : 0);
+  }
+
+  /** An abbreviation such as CST means several zones, so the JDK knows none by it. */
+  private @Nullable ZoneId zoneNamed(@Nullable String name) {
+    try {
+      return name == null ? statedZone : ZoneId.of(name);
+    } catch (DateTimeException unknown) {
+      return statedZone;
+    }
+  }
+
+  private static @Nullable Long inZone(String local, @Nullable ZoneId zone)
+      throws BadRecordException {
+    if (zone == null) {
+      return null;
+    }
+    Instant asIfUtc = Instant.ofEpochMilli(TimestampParser.rfc3339(local + "Z"));
+    return asIfUtc.atZone(ZoneOffset.UTC).withZoneSameLocal(zone).toInstant().toEpochMilli();
+  }
+}

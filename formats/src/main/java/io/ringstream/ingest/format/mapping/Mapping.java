@@ -1,0 +1,58 @@
+package io.ringstream.ingest.format.mapping;
+
+import io.ringstream.ingest.format.field.OptionalLinkKind;
+import io.ringstream.ingest.format.field.SkipReason;
+import io.ringstream.ingest.format.logs.LogSchema;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A compiled mapping. docs/mappings.md describes its parts.
+ *
+ * @param recordKeys the keys under which an outer object may list the records
+ * @param columns those of rows of words that follow no header
+ * @param times null if links get the time of their arrival
+ */
+public record Mapping(
+    Input input,
+    List<String> recordKeys,
+    List<String> columns,
+    LogSchema schema,
+    int variableCount,
+    Expression<Boolean> require,
+    @Nullable Expression<List<String>> times,
+    Expression<String> sensor,
+    List<Rule> rules) {
+  public static final int MAX_BYTES = 32 << 10;
+
+  public enum Input {
+    JSON,
+    WORDS,
+    CEF
+  }
+
+  /** {@code skip} is the reason to give if the rule applies and gives no link. */
+  public record Rule(
+      Expression<Boolean> when,
+      Expression<Boolean> failed,
+      Expression<Boolean> blocked,
+      SkipReason skip,
+      List<LinkRule> links) {}
+
+  public record LinkRule(
+      Expression<Boolean> when,
+      @Nullable OptionalLinkKind extra,
+      Expression<List<String>> src,
+      Expression<List<String>> dst,
+      Expression<String> kind,
+      Expression<List<String>> tags) {}
+
+  /** Throws a refusal that says which part of the YAML or JSON is at fault. */
+  public static Mapping compile(String text) {
+    return MappingCompiler.compile(text);
+  }
+
+  public Scope newScope() {
+    return new Scope(schema.newValues(), variableCount);
+  }
+}

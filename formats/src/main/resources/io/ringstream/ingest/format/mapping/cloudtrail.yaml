@@ -1,0 +1,35 @@
+# AWS CloudTrail, as its files in S3, as single events, or from EventBridge.
+records: [Records]
+prefixes: [detail]
+let:
+  # A user's name alone is the same in many AWS accounts, unless an identity provider gave it.
+  caller: >-
+    account(first(r.userIdentity.arn,
+      r.userIdentity.type == "SAMLUser" && r.userIdentity.userName.contains("@") ? r.userIdentity.userName : ""))
+  # AWS's own services have a name here, which gives no link.
+  client: address(r.sourceIPAddress)
+  signIn: r.eventName == "ConsoleLogin"
+  assumesRole: r.eventName.startsWith("AssumeRole")
+require: has(r.eventName)
+time: r.eventTime
+rules:
+  - when: signIn || assumesRole
+    failed: has(r.errorCode) || signIn && r.responseElements.ConsoleLogin != "Success"
+    skip: no_address
+    links:
+      - src: first(caller, account(r.responseElements.assumedRoleUser.arn))
+        dst: client
+        kind: '"logon"'
+      - src: caller
+        dst: account(r.responseElements.assumedRoleUser.arn)
+        kind: '"assume-role"'
+
+  # The other steps of a sign-in, such as CheckMfa, come before the password is checked.
+  - when: r.eventSource != "signin.amazonaws.com"
+    blocked: r.errorCode.contains("Denied") || r.errorCode.contains("Unauthorized") || r.errorCode.contains("Forbidden")
+    failed: has(r.errorCode) && r.errorCode.matches("AuthFailure|ExpiredToken|InvalidClientToken|InvalidAccessKey|Signature")
+    skip: no_address
+    links:
+      - src: caller
+        dst: client
+        kind: '"api-call"'

@@ -1,0 +1,116 @@
+package io.ringstream.admin;
+
+import io.ringstream.api.Refusal;
+import io.ringstream.controller.client.ControllerClient;
+import io.ringstream.controller.protocol.IngestFileMessages.AwaitMetadata;
+import io.ringstream.controller.protocol.IngestFileMessages.MetadataVersion;
+import io.ringstream.controller.protocol.IngestFileMessages.ReadMetadataVersion;
+import io.ringstream.controller.protocol.IngestFileMessages.SetIngestFile;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.IngestFile;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.service.Author;
+import io.ringstream.service.ClusterApi;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Knows the mappings and assets, and sends changes of them to the controller. Any thread may call.
+ */
+public final class IngestFileService implements ClusterApi.IngestFiles {
+  private static final long TIMEOUT_MILLIS = 2_500;
+  private static final long SPREAD_MILLIS = 1_500;
+  private static final long LOOK_AGAIN_MILLIS = 10;
+
+  private final LoopRpc endpoint;
+  private final MetadataCache metadataCache;
+  private final ControllerClient controller;
+
+  public IngestFileService(
+      LoopRpc endpoint, MetadataCache metadataCache, ControllerClient controller) {
+    this.endpoint = endpoint;
+    this.metadataCache = metadataCache;
+    this.controller = controller;
+    endpoint.serve(AwaitMetadata.class, ask -> await(ask.version()));
+  }
+
+  @Override
+  public Optional<Supplier<String>> mapping(String name) {
+    return Optional.ofNullable(name.equals(IngestFile.ASSETS) ? null : files().get(name));
+  }
+
+  @Override
+  public List<String> mappingNames() {
+    return List.copyOf(IngestFile.mappingsIn(files()).keySet());
+  }
+
+  @Override
+  public Optional<Supplier<String>> assets() {
+    return Optional.ofNullable(files().get(IngestFile.ASSETS));
+  }
+
+  @Override
+  public CompletableFuture<?> refresh() {
+    return controller
+        .call(new ReadMetadataVersion(), TIMEOUT_MILLIS)
+        .thenCompose(newest -> endpoint.loop().submit(() -> await(newest.version())));
+  }
+
+  @Override
+  public CompletableFuture<?> setMapping(String name, @Nullable String text, Author author) {
+    return set(name, text, author);
+  }
+
+  @Override
+  public CompletableFuture<?> setAssets(@Nullable String csv, Author author) {
+    return set(IngestFile.ASSETS, csv, author);
+  }
+
+  private CompletableFuture<?> set(String key, @Nullable String text, Author author) {
+    var change = new SetIngestFile(key, text == null ? null : IngestFile.of(text), author);
+    return controller
+        .call(change, TIMEOUT_MILLIS)
+        .thenCompose(made -> endpoint.loop().submit(() -> spread(made.version())));
+  }
+
+  /**
+   * A link keeps the names that it was saved with, so the admin's next batch must meet the change
+   * at any node. A node that does not reply gets it with its next heartbeat.
+   */
+  private CompletableFuture<MetadataVersion> spread(long version) {
+    CompletableFuture<MetadataVersion> here = await(version);
+    CompletableFuture<?>[] everywhere =
+        metadataCache.ready().stream()
+            .sorted()
+            .map(node -> endpoint.call(node, new AwaitMetadata(version), SPREAD_MILLIS))
+            .toArray(CompletableFuture<?>[]::new);
+    return CompletableFuture.allOf(everywhere).handle((_, _) -> here).thenCompose(same -> same);
+  }
+
+  private CompletableFuture<MetadataVersion> await(long version) {
+    var reached = new CompletableFuture<MetadataVersion>();
+    poll(version, endpoint.loop().nowMillis() + SPREAD_MILLIS, reached);
+    return reached;
+  }
+
+  private void poll(long version, long deadlineMillis, CompletableFuture<MetadataVersion> reached) {
+    ClusterMetadata known = metadataCache.latest();
+    if (known != null && known.version() >= version) {
+      reached.complete(new MetadataVersion(known.version()));
+    } else if (endpoint.loop().nowMillis() > deadlineMillis) {
+      reached.completeExceptionally(
+          Refusal.unavailable("This node has yet to hear from the controller. Send it again."));
+    } else {
+      endpoint.loop().after(LOOK_AGAIN_MILLIS, () -> poll(version, deadlineMillis, reached));
+    }
+  }
+
+  private Map<String, IngestFile> files() {
+    return metadataCache.metadata().ingestFiles();
+  }
+}

@@ -1,0 +1,57 @@
+package io.ringstream.controller;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.MappingFile;
+import io.ringstream.api.Refusal;
+import io.ringstream.controller.protocol.IngestFileMessages.ReadMetadataVersion;
+import io.ringstream.controller.protocol.IngestFileMessages.SetIngestFile;
+import io.ringstream.controller.state.AuditEntryBuilder;
+import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.metadata.IngestFile;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.service.Author;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** Commits and audits the changes of mappings and assets. */
+record IngestFileUpdater(Supplier<ActiveController> controller) {
+  void serve(LoopRpc endpoint) {
+    endpoint.serve(
+        ReadMetadataVersion.class,
+        _ -> controller.get().versionAfter(Author.cluster(AuditEntryBuilder.CLUSTER), _ -> {}));
+    endpoint.serve(
+        SetIngestFile.class,
+        ask ->
+            controller.get().versionAfter(ask.author(), pendingState -> apply(pendingState, ask)));
+  }
+
+  private static void apply(NextControllerState pendingState, SetIngestFile ask) {
+    Map<String, IngestFile> before = pendingState.metadata().ingestFiles();
+    var after = new TreeMap<>(before);
+    after.compute(ask.key(), (_, _) -> ask.file());
+    if (after.equals(before)) {
+      return;
+    }
+    requireRoom(after);
+    pendingState.revise(pendingState.metadata().withIngestFiles(after));
+    boolean isAssets = ask.key().equals(IngestFile.ASSETS);
+    String action = (isAssets ? "assets" : "mapping") + (ask.file() == null ? ".removed" : ".set");
+    pendingState.audit().record(ask.author().name(), action, isAssets ? "assets" : ask.key(), "");
+  }
+
+  private static void requireRoom(Map<String, IngestFile> files) {
+    if (IngestFile.mappingsIn(files).size() > MappingFile.MAX_COUNT) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "A cluster may have " + MappingFile.MAX_COUNT + " mappings. Remove one first.");
+    }
+    long bytes = files.values().stream().mapToLong(file -> file.zstd().length).sum();
+    if (bytes > IngestFile.MAX_TOTAL_BYTES) {
+      throw new Refusal(
+          Code.TOO_LARGE,
+          "The assets and mappings may take %d KiB once compressed, and would take %d. Leave out the assets' oldest rows."
+              .formatted(IngestFile.MAX_TOTAL_BYTES >> 10, Math.ceilDiv(bytes, 1024)));
+    }
+  }
+}

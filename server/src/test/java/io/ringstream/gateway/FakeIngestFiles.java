@@ -1,0 +1,42 @@
+package io.ringstream.gateway;
+
+import io.ringstream.service.Author;
+import io.ringstream.service.ClusterApi;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Has one mapping, called "vpn", and one asset. It answers as {@code answer} allows. */
+record FakeIngestFiles(Supplier<CompletableFuture<?>> answer) implements ClusterApi.IngestFiles {
+  @Override
+  public Optional<Supplier<String>> mapping(String name) {
+    return Optional.ofNullable(
+        name.equals("vpn") ? () -> "rules: [{links: [{src: r.a, dst: r.b}]}]" : null);
+  }
+
+  @Override
+  public List<String> mappingNames() {
+    return List.of("vpn");
+  }
+
+  @Override
+  public Optional<Supplier<String>> assets() {
+    return Optional.of(() -> "name\npc1.corp.example\n");
+  }
+
+  @Override
+  public CompletableFuture<?> refresh() {
+    return answer.get();
+  }
+
+  @Override
+  public CompletableFuture<?> setMapping(String name, String text, Author author) {
+    return answer.get();
+  }
+
+  @Override
+  public CompletableFuture<?> setAssets(String csv, Author author) {
+    return answer.get();
+  }
+}
