@@ -9,8 +9,10 @@ import io.ringstream.directory.DirectoryMessages.LookedUp;
 import io.ringstream.directory.DirectoryMessages.Pages;
 import io.ringstream.directory.DirectoryMessages.ReadPages;
 import io.ringstream.forest.ForestMemoryLimits;
+import io.ringstream.forest.LabelLookupResults;
 import io.ringstream.forest.NameLookupResults;
 import io.ringstream.forest.RetiredStageFile;
+import io.ringstream.forest.StageLookupRange;
 import io.ringstream.forest.file.CorruptPageException;
 import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.forest.file.PagedFile;
@@ -142,6 +144,11 @@ public final class DirectoryServer {
    */
   public NameLookupResults lookUpNames(long generation, long[] fingerprints, int endEra) {
     return currentStore(generation).lookUpNames(fingerprints, endEra);
+  }
+
+  /** The same for the labels of sets, in retired stages. */
+  public LabelLookupResults lookUpSets(long generation, long[] labels, StageLookupRange stages) {
+    return currentStore(generation).lookUp(labels, stages);
   }
 
   /**

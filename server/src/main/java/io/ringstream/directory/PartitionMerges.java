@@ -54,6 +54,8 @@ final class PartitionMerges {
   /** A narrow merge may run beside a wide one, during which new runs would otherwise pile up. */
   void startNext() {
     if (running.stream().allMatch(merge -> LocalPartitions.isWide(merge.file()))) {
+      boolean isStandby = !getsLookups.getAsBoolean();
+      store.change(partition, files -> files.setStandby(isStandby));
       store.beginMerge(partition).ifPresent(this::start);
     }
   }

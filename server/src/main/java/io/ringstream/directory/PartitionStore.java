@@ -51,6 +51,7 @@ final class PartitionStore {
   private Retired retired = new Retired(0, 0);
   private long ringEpoch;
   private int stagesEverHeld;
+  private boolean isStandby;
 
   /** At least this many stages are complete. */
   private int knownComplete;
@@ -222,9 +223,15 @@ final class PartitionStore {
     }
   }
 
+  /** A standby gets no lookups, so it merges less. */
+  void setStandby(boolean standby) {
+    isStandby = standby;
+  }
+
   /** The narrowest allowed run that several of the present ones make up. */
   Optional<Merge> nextMerge(Predicate<ForestFileId> isAllowed) {
-    return Stream.concat(nameRuns.mergeable(), runs.mergeable())
+    boolean sparingly = isStandby && layout.hasEras();
+    return Stream.concat(nameRuns.mergeable(sparingly), runs.mergeable(sparingly))
         .filter(isAllowed)
         .min(Comparator.comparingInt(ForestFileId::stages))
         .map(merged -> new Merge(merged, seriesOf(merged).orElseThrow().within(merged)));

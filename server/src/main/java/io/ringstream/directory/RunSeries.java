@@ -67,14 +67,19 @@ final class RunSeries<R extends SortedRun> {
     return runs.headMap(stage, false).sequencedValues();
   }
 
-  /** The runs that several of the present ones make up. One may come several times. */
-  Stream<ForestFileId> mergeable() {
+  /**
+   * The runs that several of the present ones make up. One may come several times.
+   *
+   * @param sparingly leaves out every other size, which halves the work and leaves more runs
+   */
+  Stream<ForestFileId> mergeable(boolean sparingly) {
     int end = firstMissing();
     return before(end).stream()
         .map(SortedRun::id)
         .map(
             run -> {
-              int width = MERGE_WIDTH * run.stages();
+              boolean skips = sparingly && Integer.numberOfTrailingZeros(run.stages()) % 4 == 0;
+              int width = (skips ? MERGE_WIDTH : 1) * MERGE_WIDTH * run.stages();
               int from = firstStage + (run.from() - firstStage) / width * width;
               return new ForestFileId(
                   run.generation(), run.partition(), run.kind(), from, from + width);

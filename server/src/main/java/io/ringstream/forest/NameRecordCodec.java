@@ -37,6 +37,11 @@ final class NameRecordCodec {
   private long setHigh;
   private long setLow;
 
+  // Where the record that was skimmed last has the fields between its key and its set.
+  private byte[] skimmed = {};
+  private int bodyFrom;
+  private int bodyTo;
+
   /** A run's table of sets. */
   interface SetRows {
     int WORDS = 3;
@@ -75,6 +80,57 @@ final class NameRecordCodec {
     }
   }
 
+  /**
+   * Writes the record that the other codec has {@linkplain #skim skimmed}. With {@link #NO_ROW}, it
+   * must have resolved the set, or have one that is no row.
+   */
+  void writeCopy(ByteBuffer out, boolean opensBucket, NameRecordCodec other, int row) {
+    Varints.put(out, opensBucket ? 2 * other.key + 1 : 2 * (other.key - key));
+    key = other.key;
+    out.put(other.skimmed, other.bodyFrom, other.bodyTo - other.bodyFrom);
+    long setField = row == NO_ROW ? other.set : 2L * row + 1;
+    Varints.put(out, setField);
+    if (hasLabel(setField)) {
+      out.putLong(other.setHigh).putLong(other.setLow);
+    }
+  }
+
+  /**
+   * Like {@link #read}, but it leaves the era and the address in the buffer, which must go on for a
+   * word after the record.
+   */
+  void skim(ByteBuffer in) {
+    int at = in.position();
+    long word = wordAt(in, at);
+    stepKey(varintOf(word));
+    skimmed = in.array();
+    bodyFrom = at + varintBytes(word);
+    packed = in.getInt(bodyFrom);
+    high = in.getLong(bodyFrom + Integer.BYTES);
+    at = bodyFrom + Integer.BYTES + Long.BYTES;
+    for (int field = 1; field < VARINTS_AFTER_FINGERPRINT; field++) {
+      at += varintBytes(wordAt(in, at));
+    }
+    bodyTo = at;
+    word = wordAt(in, at);
+    set = varintOf(word);
+    in.position(at + varintBytes(word));
+    if (hasLabel(set)) {
+      setHigh = in.getLong();
+      setLow = in.getLong();
+    }
+  }
+
+  /** The row of the record's set, or {@link #NO_ROW}, until the set is resolved. */
+  int row() {
+    return (set & 1) == 1 ? (int) (set / 2) : NO_ROW;
+  }
+
+  /** The row that the output gives to the record's set, once that is resolved. */
+  int rowIn(NameRunWriter output) {
+    return output.rowOf(setHigh, setLow, set / 4);
+  }
+
   /** Reads the next record. Its set is known only after {@link #resolveSet}. */
   void read(ByteBuffer in) {
     stepKey(Varints.get(in));
@@ -105,7 +161,7 @@ final class NameRecordCodec {
         }
         at = in.position();
       } else {
-        stepKey(Long.compress(word, ~VARINT_FLAGS >>> (Long.SIZE - Byte.SIZE * varintBytes(word))));
+        stepKey(varintOf(word));
         at = highAt + Long.BYTES;
         for (int field = 0; field < VARINTS_AFTER_FINGERPRINT; field++) {
           word = wordAt(in, at);
@@ -146,8 +202,12 @@ final class NameRecordCodec {
     found.put(place, era, address(), depth(), setHigh, setLow, set / 4);
   }
 
-  void copyTo(NameRunWriter output) {
-    output.add(high, low(), era, address(), depth(), setHigh, setLow, set / 4);
+  long high() {
+    return high;
+  }
+
+  long low() {
+    return (key << REST_BITS) | (packed >>> FLAG_BITS);
   }
 
   private void stepKey(long field) {
@@ -163,6 +223,10 @@ final class NameRecordCodec {
     return Long.reverseBytes(in.getLong(at));
   }
 
+  private static long varintOf(long word) {
+    return Long.compress(word, ~VARINT_FLAGS >>> (Long.SIZE - Byte.SIZE * varintBytes(word)));
+  }
+
   private static int varintBytes(long word) {
     return (Long.numberOfTrailingZeros(~word & VARINT_FLAGS) >>> 3) + 1;
   }
@@ -173,9 +237,5 @@ final class NameRecordCodec {
 
   private int depth() {
     return (packed >>> 1) & NameRecord.MAX_DEPTH;
-  }
-
-  private long low() {
-    return (key << REST_BITS) | (packed >>> FLAG_BITS);
   }
 }

@@ -4,20 +4,32 @@ import io.ringstream.forest.NameRecordCodec.SetRows;
 import io.ringstream.forest.file.PagedFile;
 import io.ringstream.forest.file.PagedFileWriter;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 
 /** Merges {@link NameRun}s of consecutive eras. No name is in two of them. */
 public final class NameRunMerger implements RunMerger {
   private static final int BUFFER_BYTES = 48 * 1024;
   private static final int STEP_RECORDS = 8_192;
+  private static final int INPUT_BITS = Long.SIZE - 1 - DirectoryPartitioner.KEY_BITS;
+  private static final long ENDED = Long.MAX_VALUE;
+  private static final int UNMAPPED = NameRecordCodec.NO_ROW - 1;
 
   private final List<Input> inputs;
+
+  /**
+   * A tournament, in which each node has the lesser of its two children. A leaf is the key of an
+   * input's record, and that input's number.
+   */
+  private final long[] least;
+
   private final PagedFileWriter file;
   private final NameRunWriter output;
   private boolean started;
 
   public NameRunMerger(List<PagedFile> runs, PagedFileWriter file) {
     this.inputs = runs.stream().map(Input::new).toList();
+    this.least = new long[2 * runs.size()];
     this.file = file;
     this.output =
         new NameRunWriter(
@@ -29,20 +41,21 @@ public final class NameRunMerger implements RunMerger {
   @Override
   public boolean step() {
     if (!started) {
-      inputs.forEach(Input::start);
+      Arrays.fill(least, ENDED);
+      for (int input = 0; input < inputs.size(); input++) {
+        inputs.get(input).start();
+        advance(input);
+      }
       started = true;
     }
-    for (int records = 0; records < STEP_RECORDS; records++) {
-      Input next = inputs.getFirst();
-      for (int i = 1; i < inputs.size(); i++) {
-        next = inputs.get(i).key < next.key ? inputs.get(i) : next;
-      }
-      if (next.key == Long.MAX_VALUE) {
-        output.commit();
-        return true;
-      }
-      next.record.copyTo(output);
-      next.advance();
+    for (int records = 0; records < STEP_RECORDS && least[1] != ENDED; records++) {
+      int input = (int) least[1] & ((1 << INPUT_BITS) - 1);
+      inputs.get(input).copyTo(output);
+      advance(input);
+    }
+    if (least[1] == ENDED) {
+      output.commit();
+      return true;
     }
     return false;
   }
@@ -53,24 +66,39 @@ public final class NameRunMerger implements RunMerger {
     file.close();
   }
 
+  private void advance(int input) {
+    Input source = inputs.get(input);
+    long winner = source.advance() ? source.record.key() << INPUT_BITS | input : ENDED;
+    int node = inputs.size() + input;
+    for (; node > 1; node /= 2) {
+      least[node] = winner;
+      winner = Math.min(winner, least[node ^ 1]);
+    }
+    least[node] = winner;
+  }
+
   private static final class Input implements SetRows {
     final PagedFile file;
     final NameRecordCodec record = new NameRecordCodec();
-    final ByteBuffer rows;
-    final ByteBuffer buffer;
-    final long endOffset;
-    long bufferOffset;
+    private final ByteBuffer rows;
 
-    /** The key of {@link #record}, or the largest long after the last record. */
-    long key;
+    /** For each of its rows, the output's. */
+    private final int[] outputRows;
+
+    private final ByteBuffer buffer;
+    private final long endOffset;
+    private long bufferOffset;
+    private int buffered;
 
     Input(PagedFile file) {
       this.file = file;
-      this.rows = ByteBuffer.allocate((int) file.field(NameRun.ROWS_FIELD) * WORDS * Long.BYTES);
+      this.outputRows = new int[(int) file.field(NameRun.ROWS_FIELD)];
+      this.rows = ByteBuffer.allocate(outputRows.length * WORDS * Long.BYTES);
       this.endOffset = file.field(NameRun.RECORDS_END_FIELD);
       this.bufferOffset = BucketedRun.recordsOffset(file.field(1));
       this.buffer =
-          ByteBuffer.allocate((int) Math.min(BUFFER_BYTES, endOffset - bufferOffset)).limit(0);
+          ByteBuffer.allocate((int) Math.min(BUFFER_BYTES, endOffset - bufferOffset) + Long.BYTES);
+      Arrays.fill(outputRows, UNMAPPED);
     }
 
     @Override
@@ -80,23 +108,34 @@ public final class NameRunMerger implements RunMerger {
 
     void start() {
       file.read(PagedFileWriter.align(endOffset), rows.array(), rows.capacity());
-      advance();
     }
 
-    void advance() {
-      if (buffer.remaining() < NameRecordCodec.MAX_BYTES
-          && bufferOffset + buffer.limit() < endOffset) {
-        bufferOffset += buffer.position();
-        buffer.position(0).limit((int) Math.min(BUFFER_BYTES, endOffset - bufferOffset));
-        file.read(bufferOffset, buffer.array(), buffer.limit());
+    /** Returns false after the last record. */
+    boolean advance() {
+      if (buffered - buffer.position() < NameRecordCodec.MAX_BYTES && !refill()) {
+        return false;
       }
-      if (buffer.hasRemaining()) {
-        record.read(buffer);
+      record.skim(buffer);
+      return true;
+    }
+
+    void copyTo(NameRunWriter output) {
+      int row = record.row();
+      if (row != NameRecordCodec.NO_ROW && outputRows[row] < 0) {
         record.resolveSet(this);
-        key = record.key();
-      } else {
-        key = Long.MAX_VALUE;
+        outputRows[row] = outputRows[row] == UNMAPPED ? record.rowIn(output) : outputRows[row];
       }
+      output.addCopy(record, row == NameRecordCodec.NO_ROW ? row : outputRows[row]);
+    }
+
+    private boolean refill() {
+      if (bufferOffset + buffered < endOffset) {
+        bufferOffset += buffer.position();
+        buffered = (int) Math.min(BUFFER_BYTES, endOffset - bufferOffset);
+        file.read(bufferOffset, buffer.array(), buffered);
+        buffer.position(0);
+      }
+      return buffer.position() < buffered;
     }
   }
 }

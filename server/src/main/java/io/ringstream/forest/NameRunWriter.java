@@ -71,6 +71,12 @@ public final class NameRunWriter {
     run.add(high, low, record.array(), 0, record.position());
   }
 
+  /** Adds a record of another run, whose set has that row here. */
+  void addCopy(NameRecordCodec other, int row) {
+    codec.writeCopy(record.clear(), run.opensBucket(other.low()), other, row);
+    run.add(other.high(), other.low(), record.array(), 0, record.position());
+  }
+
   public void commit() {
     long recordsEnd = run.endOffset();
     PagedFileWriter.Section table = file.section(PagedFileWriter.align(recordsEnd));
@@ -82,7 +88,7 @@ public final class NameRunWriter {
   }
 
   /** A row pays only for a set that is likely to have several names in this partition. */
-  private int rowOf(long high, long low, long size) {
+  int rowOf(long high, long low, long size) {
     if (size > 0 && size <= partitions) {
       return NameRecordCodec.NO_ROW;
     }

@@ -26,6 +26,7 @@ public final class WindowBundleBuilder {
   private final int[] piecesByBucket = new int[Integer.SIZE];
   private long[] ids = new long[64];
   private int setCount;
+  private int growthCount;
   private int namesInPieces;
   private int largestPiece;
 
@@ -62,6 +63,7 @@ public final class WindowBundleBuilder {
       growths.put(set).put(2L * (to - from));
     }
     growths.putAddress(addresses[from]).put(growthLists.position());
+    growthCount++;
     growthLists.stepFrom(addresses[from]);
     for (int name = from + 1; name < to; name++) {
       growthLists.putAddress(addresses[name]);
@@ -96,6 +98,11 @@ public final class WindowBundleBuilder {
     joins.put(srcSet).put(dstSet).putAddress(LinkAddress.linkOf(link));
   }
 
+  /** The most blocks that a builder needs for what has been added. */
+  public int blocks() {
+    return setCount + growthCount;
+  }
+
   public boolean isEmpty() {
     return growths.position() + joins.position() + pieces.position() == 0;
   }
@@ -118,6 +125,7 @@ public final class WindowBundleBuilder {
     sections.forEach(section -> section.drainTo(out));
     Arrays.fill(piecesByBucket, 0);
     setCount = 0;
+    growthCount = 0;
     namesInPieces = 0;
     largestPiece = 0;
     zoneOffset = 0;

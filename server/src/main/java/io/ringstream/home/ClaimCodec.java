@@ -11,7 +11,7 @@ import java.util.Arrays;
  * <pre>
  * claim = fingerprint (16 bytes) | the state that other windows see if this one wins, u8
  * state = a depth, u8 | era, varint | set
- *         or WON, PENDING or PENDING_LEAF, u8 | the name's entry in the era's memtable, varint
+ *         or WON, PENDING or PENDING_LEAF, u8 | the name's entry, counted from the era's first, varint
  * bind  = entry i32 | address i64 | depth and flags, u8 | set, unless it has the flag SAME_SET
  * set   = label (16 bytes) | the size of the piece with that label, or 0 if a sealed stage has the set, varint
  * </pre>
@@ -19,6 +19,7 @@ import java.util.Arrays;
 final class ClaimCodec {
   static final int CLAIM_BYTES = 17;
   static final int MAX_STATE_BYTES = 28;
+  static final int MAX_WON_BYTES = 6;
   static final int MAX_BIND_BYTES = 35;
 
   /** The name is new, and this window must bind it. */

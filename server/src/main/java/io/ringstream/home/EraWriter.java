@@ -15,17 +15,18 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the memtable of an era that has ended as one name run for each of the home's partitions,
- * and hands the runs to this node's replicas. It works in short steps on the directory's loop.
+ * Writes the names of an era that has ended as one name run for each of the home's partitions, and
+ * hands the runs to this node's replicas. It works in short steps on the directory's loop.
  */
 final class EraWriter {
   private static final int STEP_NAMES = 16_384;
+  private static final int PREFETCH_NAMES = 128;
 
   private final EventLoop loop;
   private final DirectoryServer directory;
   private final Path folder;
   private final ForestGeneration generation;
-  private final Memtable memtable;
+  private final Memtable.Era era;
   private final CompletableFuture<Done> finished = new CompletableFuture<>();
   private @Nullable PagedFileWriter file;
   private int[][] entriesByPartition = {};
@@ -35,12 +36,12 @@ final class EraWriter {
       DirectoryServer directory,
       Path folder,
       ForestGeneration generation,
-      Memtable memtable) {
+      Memtable.Era era) {
     this.loop = loop;
     this.directory = directory;
     this.folder = folder;
     this.generation = generation;
-    this.memtable = memtable;
+    this.era = era;
   }
 
   /** Any thread may call. */
@@ -48,13 +49,13 @@ final class EraWriter {
     loop.execute(
         () -> {
           entriesByPartition =
-              generation.directory().partitioning().sortedPlaces(memtable.fingerprints());
+              generation.directory().partitioning().sortedPlaces(era.fingerprints());
           writeNext(partitions.iterator());
         });
     return finished;
   }
 
-  /** Any thread may call. Later tasks of the loop may close the memtable. */
+  /** Any thread may call. Later tasks of the loop may release the era. */
   void cancel() {
     loop.execute(this::finish);
   }
@@ -75,7 +76,7 @@ final class EraWriter {
     }
     var id =
         ForestFileId.ofStage(
-            generation.id(), partitions.next(), ForestFileId.Kind.NAMES, memtable.era());
+            generation.id(), partitions.next(), ForestFileId.Kind.NAMES, era.number);
     Path path =
         folder.resolve(generation.id() + "-" + generation.ringEpoch() + "-" + id.exportName());
     int[] entries = entriesByPartition[id.partition()];
@@ -103,7 +104,10 @@ final class EraWriter {
     }
     int to = Math.min(entries.length, from + STEP_NAMES);
     for (int i = from; i < to; i++) {
-      memtable.copyTo(run, entries[i]);
+      if (i % PREFETCH_NAMES == 0) {
+        era.prefetch(entries, i, Math.min(to, i + PREFETCH_NAMES));
+      }
+      era.copyTo(run, entries[i]);
     }
     if (to < entries.length) {
       loop.execute(() -> write(run, entries, to, whenWritten));

@@ -9,89 +9,80 @@ import java.util.function.LongPredicate;
  * A cache outside the heap that maps a fingerprint to a label and a number.
  *
  * <pre>
- * bucket = 2 slots
+ * memory = all slots | all buckets
  * slot   = key (16 bytes) | label (16) | number (8)
+ * bucket = for each of 4 slots: was used again (1 bit) | a tag from the key, or 0 if it is empty (15)
  * </pre>
  *
- * A new entry takes the second slot and a hit moves it to the first, so keys that are seen only
- * once evict only each other.
+ * The buckets are small enough for the processor's cache, and an absent key reads nothing else. A
+ * new entry replaces one that was never used again, so keys that are seen only once evict only each
+ * other.
  */
 final class FingerprintCache implements AutoCloseable {
-  static final long NONE = -1;
+  static final int NONE = -1;
   private static final int SLOT_BYTES = 40;
-  private static final int BUCKET_BYTES = 2 * SLOT_BYTES;
+  private static final int WAYS = 4;
+  private static final int TAG = 0x7fff;
+  private static final long EACH_WAY = 0x0001_0001_0001_0001L;
+  private static final long USED = 0x8000_8000_8000_8000L;
+  private static final int PREFETCH_KEYS = 128;
 
-  private final long buckets;
+  private final int buckets;
   private final OffHeapMemory memory;
-  private final MemorySegment slots;
+  private final MemorySegment bytes;
 
   // This field only keeps the compiler from removing the reads that prefetch.
   @SuppressWarnings("UnusedVariable")
   private long prefetched;
 
-  FingerprintCache(long bytes) {
-    this.buckets = Math.max(1, bytes / BUCKET_BYTES);
-    this.memory = new OffHeapMemory(buckets * BUCKET_BYTES);
-    this.slots = memory.segment();
+  FingerprintCache(long maxBytes) {
+    int bucketBytes = WAYS * SLOT_BYTES + Long.BYTES;
+    this.buckets = Math.clamp(maxBytes / bucketBytes, 1, Integer.MAX_VALUE / WAYS);
+    this.memory = new OffHeapMemory((long) buckets * bucketBytes);
+    this.bytes = memory.segment();
   }
 
-  /** Starts to fetch the buckets of some keys, so that the processor waits for many at once. */
-  void prefetch(long[] keys, int from, int to) {
-    long sum = 0;
-    for (int key = from; key < to; key++) {
-      long bucket = bucket(keys[2 * key + 1]);
-      sum += word(bucket) + word(bucket + BUCKET_BYTES - Long.BYTES);
+  /** Returns the key's slot, which is valid until the next {@link #put}. */
+  int find(long high, long low) {
+    return confirm(tagged(high, low), high, low);
+  }
+
+  /** Like {@link #find}, in short loops, so that the processor waits for many reads at once. */
+  int[] findAll(long[] keys, int count) {
+    int[] slots = new int[count];
+    for (int from = 0; from < count; from += PREFETCH_KEYS) {
+      findSome(keys, slots, from, Math.min(count, from + PREFETCH_KEYS));
     }
-    prefetched = sum;
+    return slots;
   }
 
-  /**
-   * Returns the key's slot, which is valid until the next call of this method or of {@link #put}.
-   */
-  long find(long high, long low) {
-    long first = bucket(low);
-    if (holds(first, high, low)) {
-      return first;
-    }
-    if (!holds(first + SLOT_BYTES, high, low)) {
-      return NONE;
-    }
-    for (long at = first; at < first + SLOT_BYTES; at += Long.BYTES) {
-      long demoted = word(at);
-      setWord(at, word(at + SLOT_BYTES));
-      setWord(at + SLOT_BYTES, demoted);
-    }
-    return first;
+  long labelHigh(int slot) {
+    return word(slotAt(slot) + 16);
   }
 
-  long labelHigh(long slot) {
-    return word(slot + 16);
+  long labelLow(int slot) {
+    return word(slotAt(slot) + 24);
   }
 
-  long labelLow(long slot) {
-    return word(slot + 24);
-  }
-
-  long number(long slot) {
-    return word(slot + 32);
+  long number(int slot) {
+    return word(slotAt(slot) + 32);
   }
 
   void put(long high, long low, long labelHigh, long labelLow, long number) {
-    long first = bucket(low);
-    boolean takesFirst =
-        holds(first, high, low) || (holds(first, 0, 0) && !holds(first + SLOT_BYTES, high, low));
-    long slot = takesFirst ? first : first + SLOT_BYTES;
-    setWord(slot, high);
-    setWord(slot + 8, low);
-    setWord(slot + 16, labelHigh);
-    setWord(slot + 24, labelLow);
-    setWord(slot + 32, number);
+    int slot = tagged(high, low);
+    long at = slotAt(slot == NONE ? replace(high, low) : slot);
+    setWord(at, high);
+    setWord(at + 8, low);
+    setWord(at + 16, labelHigh);
+    setWord(at + 24, labelLow);
+    setWord(at + 32, number);
   }
 
   void removeIf(LongPredicate number) {
-    for (long slot = 0; slot < buckets * BUCKET_BYTES; slot += SLOT_BYTES) {
-      if (!holds(slot, 0, 0) && number.test(number(slot))) {
-        slots.asSlice(slot, SLOT_BYTES).fill((byte) 0);
+    for (int slot = 0; slot < buckets * WAYS; slot++) {
+      long at = bucketAt(slot / WAYS);
+      if ((word(at) & bitsOf(slot)) != 0 && number.test(number(slot))) {
+        setWord(at, word(at) & ~bitsOf(slot));
       }
     }
   }
@@ -101,19 +92,85 @@ final class FingerprintCache implements AutoCloseable {
     memory.close();
   }
 
-  private long bucket(long low) {
-    return Math.unsignedMultiplyHigh(low, buckets) * BUCKET_BYTES;
+  private void findSome(long[] keys, int[] slots, int from, int to) {
+    long sum = 0;
+    for (int key = from; key < to; key++) {
+      sum += word(bucketAt(bucketOf(keys[2 * key + 1])));
+    }
+    for (int key = from; key < to; key++) {
+      slots[key] = tagged(keys[2 * key], keys[2 * key + 1]);
+    }
+    for (int key = from; key < to; key++) {
+      long at = slotAt(Math.max(0, slots[key]));
+      sum += word(at) + word(at + SLOT_BYTES - Long.BYTES);
+    }
+    prefetched = sum;
+    for (int key = from; key < to; key++) {
+      slots[key] = confirm(slots[key], keys[2 * key], keys[2 * key + 1]);
+    }
   }
 
-  private boolean holds(long slot, long high, long low) {
-    return word(slot) == high && word(slot + 8) == low;
+  /** The one slot that has the key's tag. */
+  private int tagged(long high, long low) {
+    int bucket = bucketOf(low);
+    long ways = waysWith(word(bucketAt(bucket)), tagOf(high));
+    return ways == 0 ? NONE : bucket * WAYS + Long.numberOfTrailingZeros(ways) / Short.SIZE;
+  }
+
+  /** A bucket always keeps a slot that does not count as used. */
+  private int confirm(int slot, long high, long low) {
+    if (slot == NONE || word(slotAt(slot)) != high || word(slotAt(slot) + 8) != low) {
+      return NONE;
+    }
+    long at = bucketAt(slot / WAYS);
+    long used = bitsOf(slot) & USED;
+    long tags = word(at) | used;
+    setWord(at, (tags & USED) == USED ? (tags & ~USED) | used : tags);
+    return slot;
+  }
+
+  /** Gives the key's tag to an empty slot, or else to a random one that was not used again. */
+  private int replace(long high, long low) {
+    int bucket = bucketOf(low);
+    long tags = word(bucketAt(bucket));
+    long empty = waysWith(tags, 0);
+    int first = (int) low & (WAYS - 1);
+    long ways = Long.rotateRight(empty == 0 ? ~tags & USED : empty, first * Short.SIZE);
+    int slot = bucket * WAYS + (first + Long.numberOfTrailingZeros(ways) / Short.SIZE) % WAYS;
+    setWord(bucketAt(bucket), (tags & ~bitsOf(slot)) | ((tagOf(high) * EACH_WAY) & bitsOf(slot)));
+    return slot;
+  }
+
+  /** The top bit of each part of the bucket that has that tag. */
+  private static long waysWith(long tags, int tag) {
+    return ~(((tags ^ (tag * EACH_WAY)) & ~USED) + ~USED) & USED;
+  }
+
+  private static int tagOf(long high) {
+    return Math.max(1, (int) high & TAG);
+  }
+
+  private static long bitsOf(int slot) {
+    return 0xffffL << ((slot & (WAYS - 1)) * Short.SIZE);
+  }
+
+  private int bucketOf(long low) {
+    return (int) (((low >>> Integer.SIZE) * buckets) >>> Integer.SIZE);
+  }
+
+  private long bucketAt(int bucket) {
+    return slotAt(buckets * WAYS) + (long) bucket * Long.BYTES;
+  }
+
+  private static long slotAt(int slot) {
+    return (long) slot * SLOT_BYTES;
   }
 
   private long word(long at) {
-    return slots.get(ValueLayout.JAVA_LONG_UNALIGNED, at);
+    return bytes.get(ValueLayout.JAVA_LONG_UNALIGNED, at);
   }
 
   private void setWord(long at, long value) {
-    slots.set(ValueLayout.JAVA_LONG_UNALIGNED, at, value);
+    bytes.set(ValueLayout.JAVA_LONG_UNALIGNED, at, value);
   }
 }

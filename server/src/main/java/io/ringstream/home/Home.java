@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which window brought each name of this node's partitions, during one ring epoch. The
@@ -21,24 +20,19 @@ import org.jspecify.annotations.Nullable;
  * only after the last one is complete.
  */
 final class Home {
-  private static final int PREFETCH_NAMES = 64;
-
+  final Memtable memtable;
   private final NameRuns runs;
-
-  /** One for each era from {@link #erasOnDisk} on. */
-  private final List<Memtable> memtables = new ArrayList<>();
-
   private final List<Waiter> waiters = new ArrayList<>();
   private int erasOnDisk;
-  private int lastEraNames;
 
   /** This node's runs. It declines if it lacks one. */
   interface NameRuns {
     NameLookupResults lookUp(long[] fingerprints, int endEra);
   }
 
-  Home(int firstEra, NameRuns runs) {
+  Home(int firstEra, int memtableNames, NameRuns runs) {
     this.erasOnDisk = firstEra;
+    this.memtable = new Memtable(firstEra, memtableNames);
     this.runs = runs;
   }
 
@@ -57,37 +51,35 @@ final class Home {
       fingerprints[2 * name + 1] = in.getLong();
       pendingStates[name] = in.get();
     }
-    Memtable newest = memtable(request.era());
-    var search = new Search(fingerprints, erasOnDisk);
-    NameLookupResults onDisk = search.onDisk;
-    if (onDisk.foundCount() < search.notInMemory) {
-      newest.advanceTo(request.watermark());
+    long eraStart = memtable.begin(request.era());
+    memtable.makeRoom(names);
+    var search = new Search(fingerprints, memtable.firstEra());
+    int unknown = search.notInMemory - search.onDisk.foundCount();
+    if (unknown > 0) {
+      memtable.advanceTo(request.watermark());
     }
-    var out = ByteBuffer.allocate(names * ClaimCodec.MAX_STATE_BYTES);
+    var out =
+        ByteBuffer.allocate(
+            (names - unknown) * ClaimCodec.MAX_STATE_BYTES + unknown * ClaimCodec.MAX_WON_BYTES);
     for (int name = 0; name < names; name++) {
-      Memtable table = search.tables[name];
-      int at = search.places[name];
-      if (table != null) {
-        table.putState(out, at);
-      } else if (onDisk.isFound(at)) {
-        ClaimCodec.putState(out, onDisk.depth(at), onDisk.era(at));
-        ClaimCodec.putSet(out, onDisk.setHigh(at), onDisk.setLow(at), onDisk.setSize(at));
-      } else {
-        int entry =
-            newest.reserve(fingerprints[2 * name], fingerprints[2 * name + 1], pendingStates[name]);
-        ClaimCodec.putState(out, ClaimCodec.WON, entry);
+      if (!search.putState(out, name)) {
+        long entry =
+            memtable.reserve(
+                fingerprints[2 * name], fingerprints[2 * name + 1], pendingStates[name]);
+        ClaimCodec.putState(out, ClaimCodec.WON, (int) (entry - eraStart));
       }
     }
     return new NameStates(ClaimCodec.written(out));
   }
 
-  CompletableFuture<NameStates> bind(BindNames request) {
-    Memtable table = memtable(request.era());
+  /** Returns the states of the awaited names. */
+  CompletableFuture<byte[]> bind(BindNames request) {
+    long eraStart = memtable.begin(request.era());
     long setHigh = 0;
     long setLow = 0;
     long setSize = 0;
     for (var in = ByteBuffer.wrap(request.binds()); in.hasRemaining(); ) {
-      int entry = in.getInt();
+      long entry = eraStart + in.getInt();
       long address = in.getLong();
       byte flags = in.get();
       if ((flags & ClaimCodec.SAME_SET) == 0) {
@@ -95,7 +87,7 @@ final class Home {
         setLow = in.getLong();
         setSize = Varints.get(in);
       }
-      table.bind(
+      memtable.bind(
           entry,
           address,
           flags & NameRecord.MAX_DEPTH,
@@ -104,21 +96,21 @@ final class Home {
           setLow,
           setSize);
     }
-    var waiter = new Waiter(table, request.awaited());
+    var waiter = new Waiter(eraStart, request.awaited());
     waiters.add(waiter);
     waiters.removeIf(Waiter::replyIfBound);
     return waiter.reply;
   }
 
   NameLookupResults find(LookUpAtHome request) {
-    var search =
-        new Search(request.fingerprints(), request.fromEra() < erasOnDisk ? erasOnDisk : 0);
+    int endEra = memtable.firstEra();
+    var search = new Search(request.fingerprints(), request.fromEra() < endEra ? endEra : 0);
     NameLookupResults onDisk = search.onDisk;
     var found = new NameLookupResults(search.places.length);
     for (int name = 0; name < search.places.length; name++) {
-      Memtable table = search.tables[name];
+      long entry = search.entries[name];
       int at = search.places[name];
-      if (table == null && onDisk.isFound(at)) {
+      if (entry == Memtable.NONE && onDisk.isFound(at)) {
         found.put(
             name,
             onDisk.era(at),
@@ -127,96 +119,89 @@ final class Home {
             onDisk.setHigh(at),
             onDisk.setLow(at),
             onDisk.setSize(at));
-      } else if (table != null && table.isBound(at) && at < table.countAt(request.watermark())) {
-        table.copyTo(found, name, at);
+      } else if (entry != Memtable.NONE
+          && memtable.isBound(entry)
+          && (memtable.eraOf(entry) < erasOnDisk
+              || memtable.existsAt(entry, request.watermark()))) {
+        memtable.copyTo(found, name, entry);
       }
     }
     return found;
   }
 
-  Memtable memtable(int era) {
-    while (erasOnDisk + memtables.size() <= era) {
-      int expected = memtables.isEmpty() ? lastEraNames : memtables.getLast().count();
-      memtables.add(new Memtable(erasOnDisk + memtables.size(), expected));
-    }
-    return memtables.get(era - erasOnDisk);
+  /** Notes that the runs have one more era, and returns its number. */
+  int retireOldest() {
+    memtable.begin(erasOnDisk + 1);
+    return erasOnDisk++;
   }
 
-  /** Searches the runs for one more era. Returns its memtable, for the caller to close. */
-  Memtable retireOldest() {
-    Memtable oldest = memtable(erasOnDisk);
-    memtables.removeFirst();
-    erasOnDisk++;
-    lastEraNames = oldest.count();
-    return oldest;
-  }
-
-  /** Returns the memtables, for the caller to close. */
-  List<Memtable> close() {
+  /** It leaves the memtable for the caller to close. */
+  void close() {
     waiters.forEach(
         waiter ->
             waiter.reply.completeExceptionally(RpcException.unknown("the ring epoch has ended")));
-    return memtables;
   }
 
   /**
-   * Where each of some names is: at an entry of a memtable, or else at a place of the lookup on
+   * Where each of some names is: at an entry of the memtable, or else at a place of the lookup on
    * disk.
    */
   private final class Search {
-    final @Nullable Memtable[] tables;
+    final long[] entries;
     final int[] places;
     final NameLookupResults onDisk;
     int notInMemory;
 
     Search(long[] fingerprints, int endEra) {
-      this.tables = new Memtable[fingerprints.length / 2];
-      this.places = new int[tables.length];
-      for (Memtable table : memtables) {
-        for (int from = 0; from < tables.length; from += PREFETCH_NAMES) {
-          findIn(table, fingerprints, from, Math.min(tables.length, from + PREFETCH_NAMES));
-        }
-      }
-      long[] rest = new long[fingerprints.length];
-      for (int name = 0; name < tables.length; name++) {
-        if (tables[name] == null) {
-          rest[2 * notInMemory] = fingerprints[2 * name];
-          rest[2 * notInMemory + 1] = fingerprints[2 * name + 1];
-          places[name] = notInMemory++;
-        }
-      }
+      this.entries = memtable.findAll(fingerprints);
+      this.places = new int[entries.length];
+      long[] rest = gatherRest(fingerprints);
       this.onDisk =
-          endEra == 0
+          endEra == 0 || notInMemory == 0
               ? new NameLookupResults(notInMemory)
-              : runs.lookUp(Arrays.copyOf(rest, 2 * notInMemory), endEra);
+              : runs.lookUp(rest, endEra);
     }
 
-    private void findIn(Memtable table, long[] fingerprints, int from, int to) {
-      table.prefetch(fingerprints, from, to);
-      for (int name = from; name < to; name++) {
-        int entry = table.find(fingerprints[2 * name], fingerprints[2 * name + 1]);
-        if (entry != Memtable.NONE) {
-          tables[name] = table;
-          places[name] = entry;
-        }
+    /** Returns false if the name is new. */
+    boolean putState(ByteBuffer out, int name) {
+      int at = places[name];
+      if (entries[name] != Memtable.NONE) {
+        memtable.putState(out, entries[name]);
+      } else if (onDisk.isFound(at)) {
+        ClaimCodec.putState(out, onDisk.depth(at), onDisk.era(at));
+        ClaimCodec.putSet(out, onDisk.setHigh(at), onDisk.setLow(at), onDisk.setSize(at));
+      } else {
+        return false;
       }
+      return true;
+    }
+
+    private long[] gatherRest(long[] fingerprints) {
+      long[] rest = new long[fingerprints.length];
+      for (int name = 0; name < entries.length; name++) {
+        rest[2 * notInMemory] = fingerprints[2 * name];
+        rest[2 * notInMemory + 1] = fingerprints[2 * name + 1];
+        places[name] = notInMemory;
+        notInMemory += entries[name] == Memtable.NONE ? 1 : 0;
+      }
+      return Arrays.copyOf(rest, 2 * notInMemory);
     }
   }
 
   /** A window that waits for the names which others have won. */
-  private static final class Waiter {
-    final CompletableFuture<NameStates> reply = new CompletableFuture<>();
-    private final Memtable table;
+  private final class Waiter {
+    final CompletableFuture<byte[]> reply = new CompletableFuture<>();
+    private final long eraStart;
     private final int[] entries;
     private int bound;
 
-    Waiter(Memtable table, int[] entries) {
-      this.table = table;
+    Waiter(long eraStart, int[] entries) {
+      this.eraStart = eraStart;
       this.entries = entries;
     }
 
     boolean replyIfBound() {
-      while (bound < entries.length && table.isBound(entries[bound])) {
+      while (bound < entries.length && memtable.isBound(eraStart + entries[bound])) {
         bound++;
       }
       if (bound < entries.length) {
@@ -224,9 +209,9 @@ final class Home {
       }
       var out = ByteBuffer.allocate(entries.length * ClaimCodec.MAX_STATE_BYTES);
       for (int entry : entries) {
-        table.putState(out, entry);
+        memtable.putState(out, eraStart + entry);
       }
-      reply.complete(new NameStates(ClaimCodec.written(out)));
+      reply.complete(ClaimCodec.written(out));
       return true;
     }
   }

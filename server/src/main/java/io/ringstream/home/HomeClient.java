@@ -7,7 +7,6 @@ import io.ringstream.home.HomeMessages.LookUpAtHome;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.platform.loop.LoopRpc;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -41,8 +40,7 @@ public record HomeClient(LoopRpc endpoint) {
     for (int home = 0; home < byHome.length; home++) {
       int[] places = byHome[home];
       if (places.length > 0) {
-        long[] some = new long[2 * places.length];
-        Arrays.setAll(some, i -> fingerprints[2 * places[i / 2] + i % 2]);
+        long[] some = HomeRouter.select(fingerprints, places);
         var request = new LookUpAtHome(generation.ringEpochId(), some, fromEra, watermark);
         replies.add(
             endpoint

@@ -2,6 +2,7 @@ package io.ringstream.home;
 
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.rpc.RpcRequest;
+import org.jspecify.annotations.Nullable;
 
 /** The requests that a home serves. {@code ClaimCodec} has the layouts of their bytes. */
 public final class HomeMessages {
@@ -23,9 +24,12 @@ public final class HomeMessages {
    *
    * @param awaited entries that other windows have reserved. The reply waits until they are bound,
    *     and has their states.
+   * @param sets labels to look up on the way, two longs each
+   * @param retired the stages through which to look
    */
-  public record BindNames(RingEpochId ringEpoch, int era, byte[] binds, int[] awaited)
-      implements RpcRequest<NameStates> {
+  public record BindNames(
+      RingEpochId ringEpoch, int era, byte[] binds, int[] awaited, long[] sets, int retired)
+      implements RpcRequest<Bound> {
     @Override
     public boolean bulk() {
       return binds.length > BULK_BYTES;
@@ -33,6 +37,14 @@ public final class HomeMessages {
   }
 
   public record NameStates(byte[] states) {}
+
+  /**
+   * The reply to a bind.
+   *
+   * @param sets the encoded {@link io.ringstream.forest.LabelLookupResults}, or null if the home
+   *     was asked for none or lacks a stage
+   */
+  public record Bound(byte[] states, byte @Nullable [] sets) {}
 
   /**
    * Asks for the records of the names that a link up to {@code watermark} has. The reply is

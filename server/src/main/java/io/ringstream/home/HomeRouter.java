@@ -46,6 +46,13 @@ final class HomeRouter {
     return byHome;
   }
 
+  /** The fingerprints at those places, two longs each. */
+  static long[] select(long[] fingerprints, int[] places) {
+    long[] some = new long[2 * places.length];
+    Arrays.setAll(some, i -> fingerprints[2 * places[i / 2] + i % 2]);
+    return some;
+  }
+
   private int homeOf(long low) {
     return homeOfPartition[partitioning.ofLabel(low)];
   }

@@ -5,7 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.directory.DirectoryServer;
 import io.ringstream.directory.ForestFolders;
+import io.ringstream.forest.StageLookupRange;
 import io.ringstream.home.HomeMessages.BindNames;
+import io.ringstream.home.HomeMessages.Bound;
 import io.ringstream.home.HomeMessages.ClaimNames;
 import io.ringstream.home.HomeMessages.LookUpAtHome;
 import io.ringstream.home.HomeMessages.NameRecords;
@@ -29,6 +31,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the homes that the metadata assigns to this node, writes their eras to disk, and serves
@@ -78,7 +81,7 @@ public final class HomeServer {
     endpoint.serve(
         ClaimNames.class,
         ask -> withHome(ask.ringEpoch(), AWAIT_TRIES, home -> completedFuture(home.claim(ask))));
-    endpoint.serve(BindNames.class, ask -> withHome(ask.ringEpoch(), 0, home -> home.bind(ask)));
+    endpoint.serve(BindNames.class, ask -> withHome(ask.ringEpoch(), 0, home -> bind(home, ask)));
     endpoint.serve(
         LookUpAtHome.class,
         ask ->
@@ -87,6 +90,25 @@ public final class HomeServer {
                 AWAIT_TRIES,
                 home -> completedFuture(new NameRecords(home.find(ask).encode()))));
     metadataCache.watch(endpoint.loop(), this::arrange);
+  }
+
+  private CompletableFuture<Bound> bind(Home home, BindNames request) {
+    CompletableFuture<byte[]> awaited = home.bind(request);
+    byte[] sets = lookUpSets(request);
+    return awaited.thenApply(states -> new Bound(states, sets));
+  }
+
+  private byte @Nullable [] lookUpSets(BindNames request) {
+    if (request.sets().length == 0) {
+      return null;
+    }
+    ForestGeneration generation = requireNonNull(homes.get(request.ringEpoch())).generation;
+    StageLookupRange stages = WindowSets.stages(generation, request.retired());
+    try {
+      return directory.lookUpSets(generation.id(), request.sets(), stages).encode();
+    } catch (RpcException behind) {
+      return null;
+    }
   }
 
   private <R> CompletableFuture<R> withHome(
@@ -154,6 +176,7 @@ public final class HomeServer {
       this.home =
           new Home(
               first.base().firstStage(),
+              requireNonNull(first.ring().homes()).memtableNames(partitions.size()),
               (names, endEra) -> directory.lookUpNames(first.id(), names, endEra));
       ForestFolders.create(folder);
       partitions.forEach(partition -> directory.loadFilters(first.id(), partition));
@@ -175,7 +198,9 @@ public final class HomeServer {
 
     void close() {
       closed = true;
-      home.close().forEach(this::release);
+      home.close();
+      writers.values().forEach(EraWriter::cancel);
+      directoryLoop.execute(home.memtable::close);
     }
 
     private void tick() {
@@ -197,7 +222,8 @@ public final class HomeServer {
     }
 
     private EraWriter write(int era) {
-      var writer = new EraWriter(directoryLoop, directory, folder, generation, home.memtable(era));
+      var writer =
+          new EraWriter(directoryLoop, directory, folder, generation, home.memtable.end(era));
       endpoint
           .loop()
           .when(
@@ -207,9 +233,16 @@ public final class HomeServer {
       return writer;
     }
 
-    private void release(Memtable memtable) {
-      Optional.ofNullable(writers.remove(memtable.era())).ifPresent(EraWriter::cancel);
-      directoryLoop.execute(memtable::close);
+    /** The era's room is free only once its writer has stopped. */
+    private void release(int era) {
+      Optional.ofNullable(writers.remove(era)).ifPresent(EraWriter::cancel);
+      Runnable free =
+          () -> {
+            if (!closed) {
+              home.memtable.releaseBefore(era + 1);
+            }
+          };
+      directoryLoop.execute(() -> endpoint.loop().execute(free));
     }
   }
 }

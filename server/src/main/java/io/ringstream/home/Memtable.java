@@ -1,241 +1,377 @@
 package io.ringstream.home;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
 import io.ringstream.api.Refusal;
 import io.ringstream.forest.NameLookupResults;
 import io.ringstream.forest.NameRunWriter;
 import io.ringstream.forest.OffHeapMemory;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
 /**
- * The names that one era brought to a home, outside the heap. An entry is first reserved, then
- * bound, and never changes again. Once the era has ended, any thread may read the table.
+ * The names that the latest eras brought to a home, outside the heap. Entries are numbered in the
+ * order of their arrival, and lie in a circular buffer. An entry is first reserved, then bound, and
+ * never changes again. An era that is on disk stays until its room is needed, because other nodes
+ * soon ask for a new name too.
  *
  * <pre>
- * slot  = some bits of the fingerprint (6) | entry + 1 (26); at most half of the slots are taken
- * entry = fingerprint (2 words) | set's label (2 words) | address | set's size (55 bits), grown (1), state (8)
+ * bucket = its newest entry (40 bits) | a filter, in which each of its names sets two bits (24)
+ * entry  = fingerprint (2 words) | set's label (2 words) | address | set's size (55 bits), grown (1), state (8)
+ *          | how far back the bucket's previous entry is, i32
  * </pre>
+ *
+ * A bucket's chain ends at the first entry that is too old, so dropping an era costs nothing.
  */
 final class Memtable implements AutoCloseable {
-  static final int NONE = -1;
-  private static final int ENTRY_BITS = 26;
-  private static final int ENTRY_MASK = (1 << ENTRY_BITS) - 1;
-  private static final int ENTRY_BYTES = 6 * Long.BYTES;
+  static final long NONE = 0;
+  private static final int FILTER_BITS = 24;
+  private static final int ENTRY_BYTES = 6 * Long.BYTES + Integer.BYTES;
+  private static final int LOW = 8;
+  private static final int SET_HIGH = 16;
+  private static final int SET_LOW = 24;
+  private static final int ADDRESS = 32;
+  private static final int STATE = 40;
+  private static final int BACK = 48;
   private static final int GROWN = 1 << Byte.SIZE;
   private static final int SIZE_SHIFT = Byte.SIZE + 1;
-  private static final int MIN_CAPACITY = 64;
+  private static final int MAX_ERAS = 64;
 
   /** More than the head has messages in the ring. */
   private static final int MAX_WATERMARKS = 1024;
 
-  private final int era;
+  private final int budget;
 
   /** For each watermark towards which windows were fed, the first entry that they could add. */
-  private final TreeMap<Long, Integer> firstEntries = new TreeMap<>();
+  private final TreeMap<Long, Long> firstEntries = new TreeMap<>();
 
+  private final Deque<Outgrown> outgrown = new ArrayDeque<>();
+  private Map.Entry<Long, Long> lastForgotten = Map.entry(Long.MIN_VALUE, NONE);
   private OffHeapMemory memory;
-  private MemorySegment slots;
-  private MemorySegment entries;
-  private int capacity;
-  private int count;
-  private long forgottenWatermark;
+  private MemorySegment bytes;
+  private int capacity = 1;
+
+  /** The first entry of each era from {@link #firstEra} on. */
+  private long[] eraStarts = {1};
+
+  private int firstEra;
+  private int releasedEras;
+  private long next = 1;
+
+  /** The latest entry to lie at the start of the buffer. */
+  private long lapStart = 1;
 
   // This field only keeps the compiler from removing the reads that prefetch.
   @SuppressWarnings("UnusedVariable")
-  private int prefetched;
+  private long prefetched;
 
-  Memtable(int era, int expectedNames) {
-    this.era = era;
-    this.capacity = 2 * Integer.highestOneBit(Math.max(MIN_CAPACITY, expectedNames));
-    this.memory = new OffHeapMemory(slotBytes() + (long) capacity * ENTRY_BYTES);
-    this.slots = memory.segment().asSlice(0, slotBytes());
-    this.entries = memory.segment().asSlice(slotBytes());
+  /** A smaller buffer, which the writers of the eras before that one may still be reading. */
+  private record Outgrown(OffHeapMemory memory, int endEra) {}
+
+  /** It grows to {@code budget} entries, and further only if the unreleased eras need more. */
+  Memtable(int firstEra, int budget) {
+    this.firstEra = firstEra;
+    this.releasedEras = firstEra;
+    this.budget = budget;
+    this.memory = new OffHeapMemory(ENTRY_BYTES + Long.BYTES);
+    this.bytes = memory.segment();
   }
 
-  int era() {
-    return era;
+  /** The table has every name of this era and all later ones. */
+  int firstEra() {
+    return firstEra;
   }
 
-  int count() {
-    return count;
+  int capacity() {
+    return capacity;
   }
 
-  /** Starts to fetch the slots of some names, so that the processor waits for many at once. */
-  void prefetch(long[] fingerprints, int from, int to) {
-    int sum = 0;
-    for (int name = from; name < to; name++) {
-      sum += slot(firstSlot(fingerprints[2 * name + 1]));
+  /** Returns that era's first entry. All earlier eras have ended. */
+  long begin(int era) {
+    while (firstEra + eraStarts.length <= era) {
+      eraStarts = Arrays.copyOf(eraStarts, eraStarts.length + 1);
+      eraStarts[eraStarts.length - 1] = next;
+    }
+    return eraStarts[era - firstEra];
+  }
+
+  /** Ends an era. Any thread may read the result, until the era is released. */
+  Era end(int era) {
+    return new Era(era, begin(era), begin(era + 1));
+  }
+
+  /** Lets the table drop the eras before that one. */
+  void releaseBefore(int era) {
+    releasedEras = era;
+    while (!outgrown.isEmpty() && outgrown.element().endEra() <= era) {
+      outgrown.remove().memory().close();
+    }
+  }
+
+  /** Makes room to reserve that many names. It may drop released eras. */
+  void makeRoom(int names) {
+    while (firstEra < releasedEras
+        && (next + names - eraStarts[0] > budget || eraStarts.length > MAX_ERAS)) {
+      eraStarts = Arrays.copyOfRange(eraStarts, 1, eraStarts.length);
+      firstEra++;
+    }
+    long needed = next + names - eraStarts[0];
+    if (needed > capacity) {
+      grow(Math.toIntExact(needed > budget ? needed * 5 / 4 : stepTowardsBudget(needed)));
+    }
+  }
+
+  /**
+   * Returns each name's entry, or {@link #NONE}. The first two loops are short, so that the
+   * processor waits for many reads at once.
+   */
+  long[] findAll(long[] fingerprints) {
+    long[] found = new long[fingerprints.length / 2];
+    for (int name = 0; name < found.length; name++) {
+      found[name] = word(bucketOf(fingerprints[2 * name + 1]));
+    }
+    long oldest = eraStarts[0];
+    long sum = 0;
+    for (int name = 0; name < found.length; name++) {
+      long passes = ((~found[name] & filterBits(fingerprints[2 * name])) - 1) >> 63;
+      found[name] = (found[name] >>> FILTER_BITS) & passes;
+      sum += word(offsetOf(Math.max(found[name], oldest)));
     }
     prefetched = sum;
-  }
-
-  int find(long high, long low) {
-    for (int at = firstSlot(low); slot(at) != 0; at = nextSlot(at)) {
-      int entry = (slot(at) & ENTRY_MASK) - 1;
-      if ((slot(at) & ~ENTRY_MASK) == tag(high) && high(entry) == high && low(entry) == low) {
-        return entry;
-      }
+    for (int name = 0; name < found.length; name++) {
+      found[name] = follow(found[name], fingerprints[2 * name], fingerprints[2 * name + 1]);
     }
-    return NONE;
+    return found;
   }
 
   /** The names that are reserved from now on are absent at all earlier watermarks. */
   void advanceTo(long watermark) {
-    firstEntries.putIfAbsent(watermark, count);
+    firstEntries.putIfAbsent(watermark, next);
     if (firstEntries.size() > MAX_WATERMARKS) {
-      forgottenWatermark = firstEntries.pollFirstEntry().getKey();
+      lastForgotten = firstEntries.pollFirstEntry();
     }
   }
 
-  /** How many of the entries are for links up to that watermark. */
-  int countAt(long watermark) {
-    if (watermark < forgottenWatermark) {
+  /** Whether the entry is for a link up to that watermark. */
+  boolean existsAt(long entry, long watermark) {
+    if (watermark >= lastForgotten.getKey()) {
+      Map.Entry<Long, Long> later = firstEntries.higherEntry(watermark);
+      return later == null || entry < later.getValue();
+    }
+    if (entry < lastForgotten.getValue()) {
       throw Refusal.unavailable("The forest has moved on too far. Ask again.");
     }
-    Map.Entry<Long, Integer> later = firstEntries.higherEntry(watermark);
-    return later == null ? count : later.getValue();
+    return false;
   }
 
-  /** Adds a name that the table lacks, and returns its entry. */
-  int reserve(long high, long low, byte pendingState) {
-    if (count == capacity) {
-      grow();
-    }
-    put(count, 0, high);
-    put(count, 1, low);
-    put(count, 5, pendingState);
-    enter(count);
-    return count++;
+  /** Adds a name that the table lacks to the newest era, and returns its entry. */
+  long reserve(long high, long low, byte pendingState) {
+    lapStart = next - lapStart == capacity ? next : lapStart;
+    long at = offsetOf(next);
+    put(at, high);
+    put(at + LOW, low);
+    put(at + STATE, pendingState);
+    enter(next, at, high, low);
+    return next++;
   }
 
   void bind(
-      int entry, long address, int depth, boolean grown, long setHigh, long setLow, long setSize) {
-    put(Objects.checkIndex(entry, count), 2, setHigh);
-    put(entry, 3, setLow);
-    put(entry, 4, address);
-    put(entry, 5, setSize << SIZE_SHIFT | (grown ? GROWN : 0) | depth);
+      long entry, long address, int depth, boolean grown, long setHigh, long setLow, long setSize) {
+    long at = offsetOf(Objects.checkIndex(entry, next));
+    put(at + SET_HIGH, setHigh);
+    put(at + SET_LOW, setLow);
+    put(at + ADDRESS, address);
+    put(at + STATE, setSize << SIZE_SHIFT | (grown ? GROWN : 0) | depth);
   }
 
-  boolean isBound(int entry) {
-    return ClaimCodec.isDepth(state(entry));
+  boolean isBound(long entry) {
+    return ClaimCodec.isDepth((byte) word(offsetOf(entry) + STATE));
+  }
+
+  int eraOf(long entry) {
+    int index = 0;
+    for (int step = Integer.highestOneBit(eraStarts.length); step > 0; step /= 2) {
+      int further = Math.min(index + step, eraStarts.length - 1);
+      index = eraStarts[further] <= entry ? further : index;
+    }
+    return firstEra + index;
   }
 
   /**
    * A growth keeps its piece's size here, because another window's bundle may reach the builder
    * before its own.
    */
-  void putState(ByteBuffer out, int entry) {
-    ClaimCodec.putState(out, state(entry), isBound(entry) ? era : entry);
-    if (isBound(entry)) {
-      ClaimCodec.putSet(out, word(entry, 2), word(entry, 3), word(entry, 5) >>> SIZE_SHIFT);
+  void putState(ByteBuffer out, long entry) {
+    long at = offsetOf(entry);
+    long state = word(at + STATE);
+    if (ClaimCodec.isDepth((byte) state)) {
+      ClaimCodec.putState(out, (byte) state, eraOf(entry));
+      ClaimCodec.putSet(out, word(at + SET_HIGH), word(at + SET_LOW), state >>> SIZE_SHIFT);
+    } else {
+      ClaimCodec.putState(out, (byte) state, (int) (entry - eraStarts[eraStarts.length - 1]));
     }
   }
 
-  void copyTo(NameLookupResults found, int place, int entry) {
+  void copyTo(NameLookupResults found, int place, long entry) {
+    long at = offsetOf(entry);
+    long state = word(at + STATE);
     found.put(
         place,
-        era,
-        word(entry, 4),
-        state(entry),
-        word(entry, 2),
-        word(entry, 3),
-        firstSetSize(entry));
-  }
-
-  void copyTo(NameRunWriter run, int entry) {
-    run.add(
-        high(entry),
-        low(entry),
-        era,
-        word(entry, 4),
-        state(entry),
-        word(entry, 2),
-        word(entry, 3),
-        firstSetSize(entry));
-  }
-
-  /** Two longs for each entry. */
-  long[] fingerprints() {
-    long[] all = new long[2 * count];
-    Arrays.setAll(all, i -> word(i / 2, i % 2));
-    return all;
+        eraOf(entry),
+        word(at + ADDRESS),
+        (byte) state,
+        word(at + SET_HIGH),
+        word(at + SET_LOW),
+        firstSetSize(state));
   }
 
   @Override
   public void close() {
+    releaseBefore(Integer.MAX_VALUE);
     memory.close();
   }
 
-  private long firstSetSize(int entry) {
-    return (word(entry, 5) & GROWN) == 0 ? word(entry, 5) >>> SIZE_SHIFT : 0;
-  }
-
-  private void grow() {
-    try (OffHeapMemory _ = memory) {
-      capacity = Objects.checkIndex(2 * capacity, ENTRY_MASK);
-      memory = new OffHeapMemory(slotBytes() + (long) capacity * ENTRY_BYTES);
-      slots = memory.segment().asSlice(0, slotBytes());
-      entries = memory.segment().asSlice(slotBytes()).copyFrom(entries);
+  private long follow(long newest, long high, long low) {
+    for (long entry = newest; entry >= eraStarts[0]; ) {
+      long at = offsetOf(entry);
+      if (word(at) == high && word(at + LOW) == low) {
+        return entry;
+      }
+      entry -= bytes.get(JAVA_INT_UNALIGNED, at + BACK);
     }
-    for (int entry = 0; entry < count; entry++) {
-      enter(entry);
+    return NONE;
+  }
+
+  /** Steps of eight keep the copying, and the memory for it, to a seventh. */
+  private int stepTowardsBudget(long needed) {
+    int entries = budget;
+    while (entries / 8 >= needed) {
+      entries /= 8;
+    }
+    return entries;
+  }
+
+  private void grow(int entries) {
+    long oldest = eraStarts[0];
+    long lastLapBytes = Math.max(0, lapStart - oldest) * ENTRY_BYTES;
+    long thisLapBytes = (next - oldest) * ENTRY_BYTES - lastLapBytes;
+    var larger = new OffHeapMemory((long) entries * (ENTRY_BYTES + Long.BYTES));
+    MemorySegment.copy(
+        bytes, (long) capacity * ENTRY_BYTES - lastLapBytes, larger.segment(), 0, lastLapBytes);
+    MemorySegment.copy(
+        bytes, offsetOf(next) - thisLapBytes, larger.segment(), lastLapBytes, thisLapBytes);
+    outgrown.add(new Outgrown(memory, firstEra + eraStarts.length - 1));
+    releaseBefore(releasedEras);
+    memory = larger;
+    bytes = larger.segment();
+    capacity = entries;
+    lapStart = oldest;
+    for (long entry = oldest; entry < next; entry++) {
+      long at = offsetOf(entry);
+      enter(entry, at, word(at), word(at + LOW));
     }
   }
 
-  private void enter(int entry) {
-    int at = firstSlot(low(entry));
-    while (slot(at) != 0) {
-      at = nextSlot(at);
+  private void enter(long entry, long at, long high, long low) {
+    long bucketAt = bucketOf(low);
+    long bucket = word(bucketAt);
+    long previous = Math.max(bucket >>> FILTER_BITS, eraStarts[0] - 1);
+    long filter = previous < eraStarts[0] ? 0 : bucket & ((1 << FILTER_BITS) - 1);
+    bytes.set(JAVA_INT_UNALIGNED, at + BACK, (int) (entry - previous));
+    put(bucketAt, entry << FILTER_BITS | filter | filterBits(high));
+  }
+
+  private static long filterBits(long high) {
+    return (1L << (((high & 0xff) * FILTER_BITS) >>> 8))
+        | (1L << (((high & 0xff00) * FILTER_BITS) >>> 16));
+  }
+
+  private static long firstSetSize(long state) {
+    return (state & GROWN) == 0 ? state >>> SIZE_SHIFT : 0;
+  }
+
+  /** The buckets follow the entries. The top of the low half has chosen the partition. */
+  private long bucketOf(long low) {
+    return (long) capacity * ENTRY_BYTES + (((low & 0xffffffffL) * capacity) >>> 32) * Long.BYTES;
+  }
+
+  private long offsetOf(long entry) {
+    long place = entry - lapStart;
+    return (place + ((place >> 63) & capacity)) * ENTRY_BYTES;
+  }
+
+  private long word(long at) {
+    return bytes.get(JAVA_LONG_UNALIGNED, at);
+  }
+
+  private void put(long at, long value) {
+    bytes.set(JAVA_LONG_UNALIGNED, at, value);
+  }
+
+  /** The names of an era that has ended, numbered from 0. */
+  final class Era {
+    final int number;
+    private final MemorySegment buffer = bytes.asSlice(0, (long) capacity * ENTRY_BYTES);
+    private final long start;
+    private final int names;
+
+    @SuppressWarnings("UnusedVariable") // See the table's.
+    private long fetched;
+
+    private Era(int number, long first, long end) {
+      this.number = number;
+      this.start = offsetOf(first);
+      this.names = (int) (end - first);
     }
-    slots.setAtIndex(ValueLayout.JAVA_INT_UNALIGNED, at, tag(high(entry)) | (entry + 1));
-  }
 
-  private static int tag(long high) {
-    return (int) high << ENTRY_BITS;
-  }
+    /** Two longs for each name. */
+    long[] fingerprints() {
+      long[] all = new long[2 * names];
+      for (int name = 0; name < names; name++) {
+        all[2 * name] = field(locate(name));
+        all[2 * name + 1] = field(locate(name) + LOW);
+      }
+      return all;
+    }
 
-  private long slotBytes() {
-    return 2L * capacity * Integer.BYTES;
-  }
+    /** Starts to fetch some entries, so that the processor waits for many at once. */
+    void prefetch(int[] order, int from, int to) {
+      long sum = 0;
+      for (int i = from; i < to; i++) {
+        long at = locate(order[i]);
+        sum += field(at) + field(at + STATE);
+      }
+      fetched = sum;
+    }
 
-  private int firstSlot(long low) {
-    return (int) low & (2 * capacity - 1);
-  }
+    void copyTo(NameRunWriter run, int name) {
+      long at = locate(name);
+      long state = field(at + STATE);
+      run.add(
+          field(at),
+          field(at + LOW),
+          number,
+          field(at + ADDRESS),
+          (byte) state,
+          field(at + SET_HIGH),
+          field(at + SET_LOW),
+          firstSetSize(state));
+    }
 
-  private int nextSlot(int at) {
-    return (at + 1) & (2 * capacity - 1);
-  }
+    private long locate(int name) {
+      long at = start + (long) name * ENTRY_BYTES - buffer.byteSize();
+      return at + ((at >> 63) & buffer.byteSize());
+    }
 
-  private int slot(int at) {
-    return slots.getAtIndex(ValueLayout.JAVA_INT_UNALIGNED, at);
-  }
-
-  private byte state(int entry) {
-    return (byte) word(entry, 5);
-  }
-
-  private long high(int entry) {
-    return word(entry, 0);
-  }
-
-  private long low(int entry) {
-    return word(entry, 1);
-  }
-
-  private long word(int entry, int index) {
-    return entries.get(
-        ValueLayout.JAVA_LONG_UNALIGNED, (long) entry * ENTRY_BYTES + (long) index * Long.BYTES);
-  }
-
-  private void put(int entry, int index, long value) {
-    entries.set(
-        ValueLayout.JAVA_LONG_UNALIGNED,
-        (long) entry * ENTRY_BYTES + (long) index * Long.BYTES,
-        value);
+    private long field(long at) {
+      return buffer.get(JAVA_LONG_UNALIGNED, at);
+    }
   }
 }

@@ -132,7 +132,7 @@ final class Window {
     return all;
   }
 
-  /** The sets whose roots the bundle needs. Every name must have a set. */
+  /** The sets whose roots the bundle needs, as far as the names have sets yet. */
   BitSet neededSets() {
     var needed = new BitSet();
     for (int name = grown.nextSetBit(0); name >= 0; name = grown.nextSetBit(name + 1)) {
@@ -141,6 +141,10 @@ final class Window {
     for (int link = settled.nextClearBit(0);
         link < links.links();
         link = settled.nextClearBit(link + 1)) {
+      if (!ClaimCodec.isDepth(states[links.end(2 * link)])
+          || !ClaimCodec.isDepth(states[links.end(2 * link + 1)])) {
+        continue;
+      }
       int src = setOf[links.end(2 * link)];
       int dst = setOf[links.end(2 * link + 1)];
       if (src == dst) {

@@ -4,15 +4,12 @@ import io.ringstream.home.HomeMessages.NameStates;
 import io.ringstream.model.Varints;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * Writes a window's requests to the homes, and reads their replies into it. Homes go by their
  * places in the {@link HomeRouter}.
  */
 final class WindowClaims {
-  private static final int PREFETCH_NAMES = 64;
-
   private final Window window;
   private final FingerprintCache cache;
 
@@ -34,22 +31,12 @@ final class WindowClaims {
     this.unbound = new boolean[names];
     int[] missed = new int[names];
     int misses = 0;
-    for (int from = 0; from < names; from += PREFETCH_NAMES) {
-      int to = Math.min(names, from + PREFETCH_NAMES);
-      cache.prefetch(window.links.labelWords(), from, to);
-      for (int name = from; name < to; name++) {
-        long slot = cache.find(window.high(name), window.low(name));
-        if (slot == FingerprintCache.NONE) {
-          missed[misses++] = name;
-        } else {
-          long number = cache.number(slot);
-          learn(
-              name,
-              FeederCache.depthOf(number),
-              cache.labelHigh(slot),
-              cache.labelLow(slot),
-              FeederCache.sizeOf(number));
-        }
+    int[] slots = cache.findAll(window.links.labelWords(), names);
+    for (int name = 0; name < names; name++) {
+      if (slots[name] == FingerprintCache.NONE) {
+        missed[misses++] = name;
+      } else {
+        learnCached(name, slots[name]);
       }
     }
     this.claimed = router.byHome(window.links.labelWords(), Arrays.copyOf(missed, misses));
@@ -65,7 +52,7 @@ final class WindowClaims {
   }
 
   void acceptClaimed(int home, NameStates reply) {
-    accept(claimed[home], reply);
+    accept(claimed[home], reply.states());
   }
 
   /** The records of the names that have been placed since the last call. */
@@ -108,11 +95,13 @@ final class WindowClaims {
   }
 
   int[] entriesOf(int[] names) {
-    return IntStream.of(names).map(name -> entries[name]).toArray();
+    int[] some = new int[names.length];
+    Arrays.setAll(some, i -> entries[names[i]]);
+    return some;
   }
 
-  void accept(int[] names, NameStates reply) {
-    var in = ByteBuffer.wrap(reply.states());
+  void accept(int[] names, byte[] states) {
+    var in = ByteBuffer.wrap(states);
     for (int name : names) {
       byte state = in.get();
       int eraOrEntry = (int) Varints.get(in);
@@ -135,6 +124,16 @@ final class WindowClaims {
             FeederCache.pack(eraOrEntry, size, state));
       }
     }
+  }
+
+  private void learnCached(int name, int slot) {
+    long number = cache.number(slot);
+    learn(
+        name,
+        FeederCache.depthOf(number),
+        cache.labelHigh(slot),
+        cache.labelLow(slot),
+        FeederCache.sizeOf(number));
   }
 
   private void learn(int name, byte depth, long setHigh, long setLow, long size) {

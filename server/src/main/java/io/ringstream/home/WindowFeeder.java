@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.ringstream.directory.LabelLookupClient;
 import io.ringstream.forest.Bundle;
+import io.ringstream.forest.LabelLookupResults;
 import io.ringstream.forest.StageLookupRange;
 import io.ringstream.forest.WindowBundleBuilder;
 import io.ringstream.home.HomeMessages.BindNames;
 import io.ringstream.home.HomeMessages.ClaimNames;
-import io.ringstream.home.HomeMessages.NameStates;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.MetadataCache;
@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes windows through their steps: it claims their names, binds those that it won, resolves the
@@ -98,23 +99,19 @@ public final class WindowFeeder {
     /** The replies that the next step needs. */
     private int awaited;
 
-    /** The binds that have yet to be acknowledged. Sets are resolved meanwhile. */
-    private int binding;
-
-    private boolean isResolved;
     private int requests;
     private int lastHome = RpcException.NOBODY;
     private long lastReplyMillis;
     private long lateMillis;
+    private final long beganMillis = endpoint.loop().nowMillis();
+    private long claimedMillis;
+    private long boundMillis;
 
     Exchange(Context context, ForestGeneration generation, FeederCache cache, Bundle contracted) {
       this.context = context;
       this.cache = cache;
       this.router = new HomeRouter(requireNonNull(generation.ring().homes()));
-      // The name's own record has all that the base knows of its set.
-      this.stages =
-          StageLookupRange.newestIn(
-              generation.directory().layout().firstLiveStage(), context.retired());
+      this.stages = WindowSets.stages(generation, context.retired());
       this.window = new Window(contracted, new WindowSets(cache.sets, context.retired()));
       this.claims = new WindowClaims(window, cache.names, router);
     }
@@ -147,33 +144,53 @@ public final class WindowFeeder {
           });
     }
 
+    /** The sets that are known so far are looked up with the binds, at no further request. */
     private void bind(boolean leavesWait) {
+      claimedMillis = leavesWait ? endpoint.loop().nowMillis() : claimedMillis;
       boolean isLast = window.place(leavesWait);
-      Runnable next = isLast ? () -> resolve(window.neededSets()) : () -> bind(false);
-      IntStream.range(0, router.homes()).forEach(home -> bindAt(home, isLast, next));
+      var lookup =
+          new SetLookup(
+              stages.isEmpty() ? new long[0] : window.sets.nextLookup(window.neededSets()));
+      Runnable next =
+          () -> {
+            lookup.finish();
+            if (isLast) {
+              boundMillis = endpoint.loop().nowMillis();
+              resolve(window.neededSets());
+            } else {
+              bind(false);
+            }
+          };
+      for (int home = 0; home < router.homes(); home++) {
+        bindAt(home, isLast, lookup, next);
+      }
       if (awaited == 0) {
         next.run();
       }
     }
 
-    private void bindAt(int home, boolean isLast, Runnable next) {
+    private void bindAt(int home, boolean isLast, SetLookup lookup, Runnable next) {
       byte[] binds = claims.takeBinds(home);
       int[] pending = claims.pending(home, isLast);
-      if (binds.length == 0 && pending.length == 0) {
+      long[] sets = HomeRouter.select(lookup.labels, lookup.byHome[home]);
+      if (binds.length + pending.length + sets.length == 0) {
         return;
       }
-      binding++;
-      awaited += pending.length > 0 ? 1 : 0;
+      awaited++;
       call(
           home,
-          new BindNames(context.ringEpoch(), context.era(), binds, claims.entriesOf(pending)),
+          new BindNames(
+              context.ringEpoch(),
+              context.era(),
+              binds,
+              claims.entriesOf(pending),
+              sets,
+              context.retired()),
           reply -> {
-            binding--;
-            claims.accept(pending, reply);
-            if (pending.length > 0 && --awaited == 0) {
+            claims.accept(pending, reply.states());
+            lookup.accept(home, reply.sets());
+            if (--awaited == 0) {
               next.run();
-            } else {
-              finishIfDone();
             }
           });
     }
@@ -182,8 +199,7 @@ public final class WindowFeeder {
     private void resolve(BitSet needed) {
       long[] labels = window.sets.nextLookup(needed);
       if (labels.length == 0 || stages.isEmpty()) {
-        isResolved = true;
-        finishIfDone();
+        finish();
         return;
       }
       endpoint
@@ -199,18 +215,30 @@ public final class WindowFeeder {
               _ -> endpoint.loop().after(RETRY_MILLIS, () -> goOn(() -> resolve(needed))));
     }
 
-    private void finishIfDone() {
-      if (isResolved && binding == 0) {
-        var bundle = new WindowBundleBuilder();
-        int joins = window.addTo(bundle);
-        byte[] bytes = bundle.isEmpty() ? new byte[0] : bundle.finish();
-        outcome.complete(
-            new WindowOutcome(
-                false, bytes, window.placedCount(), joins, requests, lastHome, lateMillis));
-      }
+    private void finish() {
+      var bundle = new WindowBundleBuilder();
+      int joins = window.addTo(bundle);
+      int blocks = bundle.blocks();
+      byte[] bytes = bundle.isEmpty() ? new byte[0] : bundle.finish();
+      var steps =
+          new WindowOutcome.StepMillis(
+              claimedMillis - beganMillis,
+              boundMillis - claimedMillis,
+              endpoint.loop().nowMillis() - boundMillis);
+      outcome.complete(
+          new WindowOutcome(
+              false,
+              bytes,
+              window.placedCount(),
+              blocks,
+              joins,
+              requests,
+              lastHome,
+              lateMillis,
+              steps));
     }
 
-    private void call(int home, RpcRequest<NameStates> request, Consumer<NameStates> replied) {
+    private <R> void call(int home, RpcRequest<R> request, Consumer<R> replied) {
       requests++;
       endpoint
           .loop()
@@ -225,6 +253,34 @@ public final class WindowFeeder {
         outcome.complete(WindowOutcome.failedAt(RpcException.NOBODY));
       } else if (!outcome.isDone()) {
         step.run();
+      }
+    }
+
+    /** Labels that go along with binds. If a home cannot answer, they are all looked up later. */
+    private final class SetLookup {
+      final long[] labels;
+      final int[][] byHome;
+      private final LabelLookupResults found;
+      private boolean isComplete = true;
+
+      SetLookup(long[] labels) {
+        this.labels = labels;
+        this.byHome = router.byHome(labels, IntStream.range(0, labels.length / 2).toArray());
+        this.found = new LabelLookupResults(labels.length / 2);
+      }
+
+      void accept(int home, byte @Nullable [] entries) {
+        if (entries != null) {
+          found.merge(entries, byHome[home], stages);
+        } else if (byHome[home].length > 0) {
+          isComplete = false;
+        }
+      }
+
+      void finish() {
+        if (isComplete && labels.length > 0) {
+          window.sets.accept(found);
+        }
       }
     }
   }

@@ -5,6 +5,7 @@ package io.ringstream.home;
  *
  * @param failed some of its names may stay reserved for good, so the ring epoch must end
  * @param bundle for the ring; empty if the window changes nothing
+ * @param blocks the most that the bundle adds to the builder
  * @param requests how many it sent to homes
  * @param lastHome the node whose reply failed, or else the one that was last to answer the claims;
  *     or {@code NOBODY}
@@ -14,11 +15,16 @@ public record WindowOutcome(
     boolean failed,
     byte[] bundle,
     int newNames,
+    int blocks,
     int joins,
     int requests,
     int lastHome,
-    long lateMillis) {
+    long lateMillis,
+    StepMillis steps) {
+  /** How long a window took to claim its names, to bind them, and to resolve the remaining sets. */
+  public record StepMillis(long claim, long bind, long resolve) {}
+
   static WindowOutcome failedAt(int node) {
-    return new WindowOutcome(true, new byte[0], 0, 0, 0, node, 0);
+    return new WindowOutcome(true, new byte[0], 0, 0, 0, 0, node, 0, new StepMillis(0, 0, 0));
   }
 }

@@ -2,7 +2,9 @@ package io.ringstream.home;
 
 import io.ringstream.forest.LabelLookupResults;
 import io.ringstream.forest.LabelSet;
+import io.ringstream.forest.StageLookupRange;
 import io.ringstream.forest.WindowBundleBuilder;
+import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.model.Label;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -30,6 +32,11 @@ final class WindowSets {
   WindowSets(FingerprintCache cache, int retired) {
     this.cache = cache;
     this.retired = retired;
+  }
+
+  /** Where sets are looked up. A name's own record has all that the base knows of its set. */
+  static StageLookupRange stages(ForestGeneration generation, int retired) {
+    return StageLookupRange.newestIn(generation.directory().layout().firstLiveStage(), retired);
   }
 
   int count() {
@@ -79,7 +86,9 @@ final class WindowSets {
    */
   long[] nextLookup(BitSet needed) {
     var open = new BitSet();
-    needed.stream().forEach(set -> open.set(latest(set)));
+    for (int set = needed.nextSetBit(0); set >= 0; set = needed.nextSetBit(set + 1)) {
+      open.set(latest(set));
+    }
     open.andNot(roots);
     asked = open.stream().toArray();
     long[] lookup = new long[2 * asked.length];
@@ -122,7 +131,7 @@ final class WindowSets {
   }
 
   private void readCache(int set) {
-    long slot = cache.find(labels.high(set), labels.low(set));
+    int slot = cache.find(labels.high(set), labels.low(set));
     if (slot == FingerprintCache.NONE) {
       return;
     }

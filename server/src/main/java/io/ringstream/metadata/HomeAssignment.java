@@ -20,11 +20,11 @@ public record HomeAssignment(List<Host> hosts, List<Integer> avoided, int stageC
   private static final int MIN_ROUND_LINKS = 64;
   private static final int MIN_ERA_NAMES = 8;
 
-  /** A node replays this many links in about half a second. */
-  private static final long ERA_LINKS_PER_NODE = 262_144;
+  /** A node replays this many links of known names in under half a second. */
+  private static final long ERA_LINKS_PER_NODE = 524_288;
 
   /**
-   * With 2 GB of memory, a node's share of an era is then 256,000 names, or a memtable of 15 MB.
+   * With 2 GB of memory, a node's share of an era is then 256,000 names, or 15 MB of its memtable.
    */
   private static final int BLOCKS_PER_ERA_NAME = 8;
 
@@ -62,6 +62,19 @@ public record HomeAssignment(List<Host> hosts, List<Integer> avoided, int stageC
   /** An era should also end after this many new names, which bounds the memtables. */
   public long eraNames() {
     return Math.max(MIN_ERA_NAMES, (long) nodeCount() * stageCapacity / BLOCKS_PER_ERA_NAME);
+  }
+
+  /** No round begins while the unretired eras have this many names. */
+  public long unretiredNames() {
+    return (MAX_STAGES - 1) * eraNames();
+  }
+
+  /**
+   * The room in the memtable of a home of that many partitions: their unretired names, and an era
+   * for the last round and for a home that lags. For an even share, that is one stage's memory.
+   */
+  public int memtableNames(int partitions) {
+    return (int) (MAX_STAGES * eraNames() * partitions / hosts.size());
   }
 
   /** The most links that one round may have. */

@@ -64,9 +64,11 @@ class NamesInDirectoryTest {
 
     for (int node = 0; node < DirectoryCluster.NODES; node++) {
       assertHasExactlyTheRetiredNames(node);
+      String runs = node == 0 ? "0-1 1-17 17-21 21-22" : "0-1 1-17 17-18 18-19 19-20 20-21 21-22";
       assertThat(files(node))
           .filteredOn(name -> name.endsWith(".names"))
-          .containsExactlyInAnyOrder("0-1.names", "1-17.names", "17-21.names", "21-22.names");
+          .map(name -> name.replace(".names", ""))
+          .containsExactlyInAnyOrder(runs.split(" "));
     }
     NameLookupResults early =
         cluster.await(cluster.client(1).lookUpNames(generation(), fingerprints(retired), 3));
@@ -149,13 +151,13 @@ class NamesInDirectoryTest {
 
   @Test
   void aWipedReplicaAndADamagedOneAreRepaired() throws IOException {
-    for (int stage = 0; stage < 6; stage++) {
+    for (int stage = 0; stage < 18; stage++) {
       retire(seal(0));
     }
     cluster.kill(0);
     DurableFiles.deleteTree(cluster.data(0));
     cluster.start(0);
-    for (String name : List.of("0-1.names", "1-5.names")) {
+    for (String name : List.of("0-1.names", "1-17.names")) {
       byte[] bytes = Files.readAllBytes(folder(1).resolve(name));
       bytes[bytes.length / 2] ^= 1;
       Files.write(folder(1).resolve(name), bytes);
@@ -165,7 +167,7 @@ class NamesInDirectoryTest {
 
     assertHasExactlyTheRetiredNames(0);
     assertHasExactlyTheRetiredNames(1);
-    assertThat(stagesReportedBy(0)).isEqualTo(6);
+    assertThat(stagesReportedBy(0)).isEqualTo(18);
   }
 
   /** That node hands over all files of the next stage, and the others get time to copy them. */

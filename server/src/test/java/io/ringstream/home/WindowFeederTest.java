@@ -7,6 +7,7 @@ import io.ringstream.forest.BundleBuilder;
 import io.ringstream.forest.NameLookupResults;
 import io.ringstream.forest.NameRecord;
 import io.ringstream.home.HomeMessages.BindNames;
+import io.ringstream.home.HomeMessages.Bound;
 import io.ringstream.home.HomeMessages.ClaimNames;
 import io.ringstream.home.HomeMessages.LookUpAtHome;
 import io.ringstream.metadata.ClusterMetadata;
@@ -140,7 +141,7 @@ class WindowFeederTest {
   }
 
   private void beginEpoch(long ringEpoch, int retired) {
-    home = new Home(retired, (names, _) -> new NameLookupResults(names.length / 2));
+    home = new Home(retired, 1_000, (names, _) -> new NameLookupResults(names.length / 2));
     adopt(ringEpoch, retired);
   }
 
@@ -192,7 +193,9 @@ class WindowFeederTest {
     loop.runFor(0);
     for (int exchange = 0; exchange < 2; exchange++) {
       for (BindNames bind : network.waiting(BindNames.class).reversed()) {
-        home.bind(bind).thenAccept(states -> network.reply(BindNames.class, bind::equals, states));
+        home.bind(bind)
+            .thenAccept(
+                states -> network.reply(BindNames.class, bind::equals, new Bound(states, null)));
       }
       loop.runFor(0);
     }

@@ -3,6 +3,7 @@ package io.ringstream.ring.head;
 import io.ringstream.forest.Stage;
 import io.ringstream.home.WindowOutcome;
 import io.ringstream.metadata.HomeAssignment;
+import java.util.TreeMap;
 
 /**
  * Counts what the present era has taken of its links, of the homes' memory, and of the builder's.
@@ -13,28 +14,49 @@ final class EraFill {
 
   private final double fullLinks;
   private final double fullNames;
+  private final double fullBlocks;
   private final double fullBytes;
+  private final long maxBlocks;
+  private final long maxUnretiredNames;
+
+  /** The names of each era that has ended, until it is retired. */
+  private final TreeMap<Integer, Long> ended = new TreeMap<>();
+
+  private long unretiredNames;
   private long links;
   private long names;
+  private long blocks;
   private long bundleBytes;
 
   EraFill(HomeAssignment homes) {
     this.fullLinks = (double) homes.eraLinks();
     this.fullNames = (double) homes.eraNames();
-    // A set takes more bytes in a bundle than in a stage.
-    this.fullBytes = Stage.bytesOf(homes.stageCapacity()) / LIMIT;
+    this.fullBlocks = homes.stageCapacity();
+    this.fullBytes = (double) Stage.bytesOf(homes.stageCapacity());
+    this.maxBlocks = homes.stageBlocks();
+    this.maxUnretiredNames = homes.unretiredNames();
   }
 
   void add(long windowLinks, WindowOutcome outcome) {
     links += windowLinks;
     names += outcome.newNames();
+    unretiredNames += outcome.newNames();
+    blocks += outcome.blocks();
     bundleBytes += outcome.bundle().length;
   }
 
-  void clear() {
+  void end(int era) {
+    ended.put(era, names);
     links = 0;
     names = 0;
+    blocks = 0;
     bundleBytes = 0;
+  }
+
+  void retireBefore(int era) {
+    while (!ended.isEmpty() && ended.firstKey() < era) {
+      unretiredNames -= ended.pollFirstEntry().getValue();
+    }
   }
 
   boolean isEmpty() {
@@ -45,11 +67,16 @@ final class EraFill {
     return fill() >= 1;
   }
 
-  boolean isAtLimit() {
-    return fill() >= LIMIT;
+  /** The most links that the next round may have. Each could add two blocks to the builder. */
+  long room() {
+    return fill() >= LIMIT || unretiredNames >= maxUnretiredNames
+        ? 0
+        : Math.max(0, (maxBlocks - blocks) / 2 - 1);
   }
 
   private double fill() {
-    return Math.max(links / fullLinks, Math.max(names / fullNames, bundleBytes / fullBytes));
+    return Math.max(
+        Math.max(blocks / fullBlocks, bundleBytes / fullBytes),
+        Math.max(links / fullLinks, names / fullNames));
   }
 }

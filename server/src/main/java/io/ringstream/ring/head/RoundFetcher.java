@@ -79,6 +79,10 @@ final class RoundFetcher implements LinkFetcher {
   private long heldBytes;
 
   private int era;
+  private RoundLog log;
+  private long lastPullMillis;
+  private boolean awaitsEra;
+  private boolean awaitsRing;
 
   private boolean hasAskedForStage;
 
@@ -109,6 +113,7 @@ final class RoundFetcher implements LinkFetcher {
     this.eraFill = new EraFill(homes);
     this.reached =
         point(RingCheckpoint.BETWEEN_WATERMARKS, base.positions(), base.links(), base.counts());
+    this.log = new RoundLog(generation.id(), startMillis);
     this.era = base.firstStage();
 
     this.needsCheckpoint = !isServing;
@@ -166,11 +171,16 @@ final class RoundFetcher implements LinkFetcher {
   @Override
   public void pull(long freeBytes, boolean serving, int retired) {
 
-    if (target != null
-        && round == null
-        && heldBytes < freeBytes
-        && !eraFill.isAtLimit()
-        && context.loop().nowMillis() >= nextRoundMillis) {
+    long now = context.loop().nowMillis();
+    log.waited(awaitsEra || awaitsRing ? now - lastPullMillis : 0, awaitsEra);
+    lastPullMillis = now;
+    eraFill.retireBefore(retired);
+    if (target == null || round != null) {
+      return;
+    }
+    awaitsEra = eraFill.room() == 0;
+    awaitsRing = heldBytes >= freeBytes;
+    if (!awaitsEra && !awaitsRing && now >= nextRoundMillis) {
       round = new RoundUnderway(target, serving, retired);
       round.start();
     }
@@ -183,8 +193,7 @@ final class RoundFetcher implements LinkFetcher {
     heldRetired = IDLE;
     heldBytes = 0;
     if (load.sealsBefore() > 0) {
-      era++;
-      eraFill.clear();
+      eraFill.end(era++);
       hasAskedForStage = false;
       needsCheckpoint &= !hasCaughtUp;
     }
@@ -253,8 +262,8 @@ final class RoundFetcher implements LinkFetcher {
      * Cuts a long way into equal rounds, in which every shard gets the same fraction of its way.
      */
     void start() {
-      long rounds = Math.ceilDiv(LongStream.of(goal.positions()).sum() - reached.fed(), roundLinks);
-      long room = roundLinks;
+      long room = Math.min(roundLinks, eraFill.room());
+      long rounds = Math.ceilDiv(LongStream.of(goal.positions()).sum() - reached.fed(), room);
       for (int shard = 0; shard < ends.length; shard++) {
         long share = Math.min(room, Math.ceilDiv(goal.positions()[shard] - ends[shard], rounds));
         room -= share;
@@ -348,6 +357,7 @@ final class RoundFetcher implements LinkFetcher {
       counts = counts.plus(reply.counts());
       requests += outcome.requests();
       eraFill.add(reply.reached() - range.from(), outcome);
+      log.windowEnded(reply.reached() - range.from(), outcome);
       slowHomes.windowEnded(outcome.lastHome(), outcome.lateMillis());
       context.counters().add(Metric.LINKS_ENTERED_TOTAL, outcome.joins());
       if (outcome.bundle().length > 0) {
@@ -359,6 +369,7 @@ final class RoundFetcher implements LinkFetcher {
         feedUnlessClosed(
             new Range(range.shard(), reply.reached(), range.to(), range.turn()), refusals);
       } else if (--windows == 0) {
+        log = log.roundEnded(beganMillis, context.loop().nowMillis(), era, outcome.steps());
         finish();
       }
       proceed();

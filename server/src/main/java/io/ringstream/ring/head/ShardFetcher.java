@@ -27,6 +27,7 @@ final class ShardFetcher implements LinkFetcher {
   private static final long RETRY_MILLIS = 20;
   private static final int BYTES_PER_LINK = 40;
   private static final int BYTES_PER_LABEL = 24;
+  private static final int MAX_LABELS = 32_768;
 
   private final RingContext context;
   private final RingEpochId ringEpoch;
@@ -166,7 +167,7 @@ final class ShardFetcher implements LinkFetcher {
             source.to(),
             ringEpoch,
             retired,
-            (int) (windowBytes / positions.length / BYTES_PER_LABEL),
+            (int) Math.min(MAX_LABELS, windowBytes / positions.length / BYTES_PER_LABEL),
             live));
   }
 

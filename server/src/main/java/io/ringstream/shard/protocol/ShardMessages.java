@@ -109,7 +109,8 @@ public final class ShardMessages {
       int maxLabels,
       boolean live)
       implements RpcRequest<FeedResponse> {
-    public static final int MAX_LINKS = 16_384;
+    /** With one more chunk, the names of this many links just fit a bundle. */
+    public static final int MAX_LINKS = 28_672;
 
     public Feed startingAt(long position) {
       return new Feed(shard, epoch, position, to, ringEpoch, retired, maxLabels, live);

@@ -1,0 +1,55 @@
+package io.ringstream.home;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class FingerprintCacheTest {
+  private static final int KEYS = 50;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final long[] keys = random.longs(2 * KEYS).toArray();
+
+  @Test
+  void keysThatAreSeenOnceDoNotEvictThoseInUse() {
+    try (FingerprintCache cache = filled()) {
+      assertThat(cache.findAll(keys, KEYS)).doesNotContain(FingerprintCache.NONE);
+
+      for (int i = 0; i < 5_000; i++) {
+        cache.put(random.nextLong(), random.nextLong(), 0, 0, -1);
+      }
+
+      for (int key = 0; key < KEYS; key++) {
+        assertThat(cache.number(cache.find(keys[2 * key], keys[2 * key + 1]))).isEqualTo(key);
+      }
+    }
+  }
+
+  @Test
+  void itForgetsOnlyWhatIsRemoved() {
+    try (FingerprintCache cache = filled()) {
+      cache.removeIf(number -> number % 2 == 1);
+
+      int[] slots = cache.findAll(keys, KEYS);
+      for (int key = 0; key < KEYS; key++) {
+        assertThat(slots[key] == FingerprintCache.NONE).isEqualTo(key % 2 == 1);
+      }
+    }
+  }
+
+  @Test
+  void aKeyWithTheSameTagIsAnotherKey() {
+    try (FingerprintCache cache = filled()) {
+      assertThat(cache.find(keys[0] ^ Long.MIN_VALUE, keys[1])).isEqualTo(FingerprintCache.NONE);
+    }
+  }
+
+  private FingerprintCache filled() {
+    var cache = new FingerprintCache(64 * 1024);
+    for (int key = 0; key < KEYS; key++) {
+      cache.put(keys[2 * key], keys[2 * key + 1], 0, 0, key);
+    }
+    return cache;
+  }
+}

@@ -1,0 +1,71 @@
+package io.ringstream.home;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class MemtableTest {
+  private static final int BUDGET = 2_000;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final List<long[]> eras = new ArrayList<>();
+
+  @Test
+  void itKeepsTheLatestErasWithinItsBudget() {
+    try (var table = new Memtable(0, BUDGET)) {
+      for (int era = 0; era < 50; era++) {
+        fill(table, random.nextInt(BUDGET / 4));
+        table.releaseBefore(Math.max(0, era - 2));
+
+        assertThat(table.firstEra()).isLessThanOrEqualTo(Math.max(0, era - 3));
+        assertHasExactlyItsEras(table);
+      }
+      assertThat(table.capacity()).isEqualTo(BUDGET);
+    }
+  }
+
+  @Test
+  void itOutgrowsItsBudgetRatherThanDropAnEraThatIsBeingWritten() {
+    try (var table = new Memtable(0, BUDGET)) {
+      for (int era = 0; era < 3; era++) {
+        table.begin(era);
+        table.releaseBefore(era);
+        fill(table, 700);
+      }
+      Memtable.Era wrapped = table.end(2);
+
+      fill(table, 3 * BUDGET);
+
+      assertThat(table.firstEra()).isEqualTo(2);
+      assertThat(wrapped.fingerprints()).isEqualTo(eras.get(2));
+      assertHasExactlyItsEras(table);
+    }
+  }
+
+  private void fill(Memtable table, int names) {
+    long[] fingerprints = random.longs(2L * names).toArray();
+    table.begin(eras.size());
+    table.makeRoom(names);
+    for (int name = 0; name < names; name++) {
+      table.reserve(fingerprints[2 * name], fingerprints[2 * name + 1], ClaimCodec.PENDING);
+    }
+    eras.add(fingerprints);
+  }
+
+  private void assertHasExactlyItsEras(Memtable table) {
+    for (int era = 0; era < eras.size(); era++) {
+      int expected = era < table.firstEra() ? -1 : era;
+      assertThat(
+              LongStream.of(table.findAll(eras.get(era)))
+                  .map(entry -> entry == Memtable.NONE ? -1 : table.eraOf(entry)))
+          .allMatch(found -> found == expected);
+      if (expected >= 0) {
+        assertThat(table.end(era).fingerprints()).isEqualTo(eras.get(era));
+      }
+    }
+  }
+}
