@@ -1,6 +1,7 @@
 package io.ringstream.shard.index;
 
 import io.ringstream.model.Chunk;
+import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.PositionRange;
 import io.ringstream.shard.store.StoredChunk;
 import java.util.Arrays;
@@ -9,11 +10,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells a chunk's late rows from the others. It unpacks the chunk only if it must. */
 final class LayerRows {
+  private static final int READ_LINKS = 32_768;
+
   private final StoredChunk stored;
   private final long[] positions;
   private final BitSet main = new BitSet();
   private final BitSet late = new BitSet();
   private @Nullable Chunk chunk;
+
+  /** Takes some rows of the chunk that has that span, and returns whether to go on. */
+  interface Visitor {
+    boolean visit(PositionRange span, Chunk chunk, BitSet rows);
+  }
 
   /** Only the rows in {@code span} count. */
   LayerRows(StoredChunk stored, PositionRange span, long lateBeforeMillis) {
@@ -31,6 +39,28 @@ final class LayerRows {
     }
     main.set(first, end);
     main.andNot(late);
+  }
+
+  /** Visits one layer's rows in a span. Returns false if the visitor has stopped it. */
+  static boolean scan(
+      LinkStore store,
+      PositionRange span,
+      long lateBeforeMillis,
+      IndexLayer layer,
+      Visitor visitor) {
+    for (long at = span.from(); at < span.to(); ) {
+      for (StoredChunk stored : store.read(new PositionRange(at, span.to()), READ_LINKS)) {
+        var own = new PositionRange(at, Math.min(stored.to(), span.to()));
+        for (StoredChunk part : stored.parts()) {
+          var rows = new LayerRows(part, own, lateBeforeMillis);
+          if (!rows.of(layer).isEmpty() && !visitor.visit(own, rows.chunk(), rows.of(layer))) {
+            return false;
+          }
+        }
+        at = stored.to();
+      }
+    }
+    return true;
   }
 
   BitSet of(IndexLayer layer) {

@@ -1,6 +1,5 @@
 package io.ringstream.shard.index;
 
-import io.ringstream.model.StringDictionary;
 import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.disk.DiskLedger.Priority;
 import io.ringstream.platform.disk.DiskLedger.Reservation;
@@ -8,31 +7,26 @@ import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.MissingLinksException;
 import io.ringstream.shard.store.PositionRange;
-import io.ringstream.shard.store.StoredChunk;
 import java.io.IOException;
-import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes the files that one replica's {@link PairCounts} lack. Each window takes one step of the
- * index loop, so it can use the memory that building an index run takes in other steps.
+ * Writes the files that one replica's {@link PairCounts} lack. Each pass over a window takes one
+ * step of the index loop, so it can use the memory that building an index run takes in other steps.
  *
  * <p>A name is busy if it is in enough chunks of a sample. That threshold follows the traffic, so
- * that a window's pairs just fit in memory. It also bounds the disk that they take.
+ * that a window's pairs just fit the allowance of a {@link WindowCount}.
  */
 public final class PairCounter {
   private static final Logger LOG = LoggerFactory.getLogger(PairCounter.class);
 
   private static final long IDLE_MILLIS = 1_000;
   private static final long RETRY_MILLIS = 30_000;
-  private static final int READ_LINKS = 8192;
-  private static final int SAMPLE_ONE_IN = 4;
 
   private final EventLoop loop;
   private final LinkStore store;
@@ -44,6 +38,7 @@ public final class PairCounter {
   private final long windowLinks;
   private final int lowestThreshold;
   private int threshold;
+  private @Nullable WindowCount underWay;
 
   /** Works on {@code loop}, whenever {@code mayWork} is true, until the counts are closed. */
   public PairCounter(
@@ -68,11 +63,16 @@ public final class PairCounter {
   }
 
   private void step() {
-    if (counts.main.isClosed()) {
-      return;
-    }
     long pauseMillis = IDLE_MILLIS;
     try {
+      // A purge waits for an obsolete window's temporary file.
+      if (underWay != null && underWay.isObsolete()) {
+        endWindow();
+      }
+      if (counts.main.isClosed()) {
+        endWindow();
+        return;
+      }
       // The links of a gap may be given up as lost, and must not be counted then.
       store.gaps().forEach(counts::deleteIn);
       if (mayWork.getAsBoolean() && writeNext()) {
@@ -94,7 +94,7 @@ public final class PairCounter {
     Optional<PairCounts.Window> lacksLate =
         counts.windows().stream().filter(window -> window.late() == null).findFirst();
     Optional<PositionRange> next = nextWindow();
-    if (lacksLate.isEmpty() && next.isEmpty()) {
+    if (underWay == null && lacksLate.isEmpty() && next.isEmpty()) {
       return false;
     }
     Optional<Reservation> room = ledger.tryReserve(Priority.BACKGROUND, 2 * heapBytes);
@@ -102,10 +102,12 @@ public final class PairCounter {
       return false;
     }
     try (var _ = room.get()) {
-      if (lacksLate.isPresent()) {
+      if (underWay != null) {
+        advance(underWay);
+      } else if (lacksLate.isPresent()) {
         writeLateFile(lacksLate.get().main(), purgedThrough);
       } else {
-        writeWindow(next.orElseThrow(), purgedThrough);
+        underWay = start(next.orElseThrow(), purgedThrough);
       }
     }
     return true;
@@ -120,84 +122,57 @@ public final class PairCounter {
         .findFirst();
   }
 
-  private void writeWindow(PositionRange span, int purgedThrough) throws IOException {
-    NameHashSet busy = busyNames(span);
-    var main = new PairTable(seed, busy);
-    var late = new PairTable(seed, busy);
-    long lateBeforeMillis = IndexRunBuilder.lateBeforeMillis(store.read(span, READ_LINKS));
-    if (!count(span, lateBeforeMillis, Map.of(IndexLayer.MAIN, main, IndexLayer.LATE, late))) {
-      threshold += 1 + threshold / 2;
-      return;
-    }
+  private WindowCount start(PositionRange span, int purgedThrough) throws IOException {
+    var busy = new BusyNames(store, span, seed, heapBytes, threshold);
     // A late file that is left from before counts other names.
     counts.deleteIn(span);
-    main.publish(counts.main, span, purgedThrough);
-    late.publish(counts.late, span, purgedThrough);
-    if (main.heapBytes() + late.heapBytes() < heapBytes * 2 / 3) {
+    var file = new PairFileWriter(counts.main, span, purgedThrough, busy.times);
+    return new WindowCount(store, busy, file, seed, heapBytes);
+  }
+
+  private void advance(WindowCount current) throws IOException {
+    boolean hasEnded = true;
+    try {
+      hasEnded = current.step();
+    } finally {
+      if (hasEnded) {
+        endWindow();
+      }
+    }
+    if (current.usedShare() >= 1) {
+      raiseThreshold();
+    } else if (hasEnded && current.usedShare() < 0.7) {
       threshold = Math.max(lowestThreshold, threshold * 4 / 5);
     }
   }
 
+  private void endWindow() throws IOException {
+    WindowCount ended = underWay;
+    underWay = null;
+    if (ended != null) {
+      ended.close();
+    }
+  }
+
+  private void raiseThreshold() {
+    threshold = (int) Math.min(windowLinks, threshold + 1L + threshold / 2);
+  }
+
   private void writeLateFile(IndexRun main, int purgedThrough) throws IOException {
     var busy = new NameHashSet(seed);
-    if (counts.main.read(main, cursor -> PairEntries.readNames(cursor, busy))) {
-      var late = new PairTable(seed, busy);
-      if (count(main.span(), main.earliestMillis(), Map.of(IndexLayer.LATE, late))) {
-        late.publish(counts.late, main.span(), purgedThrough);
-      } else {
-        counts.deleteIn(main.span());
-      }
+    if (!counts.main.read(main, cursor -> PairEntries.readNames(cursor, busy))) {
+      return;
     }
-  }
-
-  /** Names share counters, so a few quiet ones are taken too. That only costs their pairs. */
-  private NameHashSet busyNames(PositionRange span) {
-    var busy = new NameHashSet(seed);
-    var hash = new CRC32C();
-    int[] chunks = new int[Integer.highestOneBit(Math.toIntExact(Math.max(64, heapBytes / 16)))];
-    for (long at = span.from(); at < span.to() && busy.start(busy.size()) < heapBytes / 8; ) {
-      List<StoredChunk> page = store.read(new PositionRange(at, span.to()), READ_LINKS);
-      for (StoredChunk stored : page) {
-        StringDictionary words = stored.chunk().unpack().names();
-        for (int word = 0; word < words.size(); word++) {
-          hash.reset();
-          hash.update(words.bytes(), words.start(word), words.length(word));
-          if (++chunks[(int) hash.getValue() & (chunks.length - 1)] >= threshold) {
-            busy.add(words.bytes(), words.start(word), words.end(word));
-          }
-        }
-      }
-      at += SAMPLE_ONE_IN * (page.getLast().to() - at);
+    var late = new PairTable(seed, busy, heapBytes);
+    if (busy.size() > 0
+        && !LayerRows.scan(store, main.span(), main.earliestMillis(), IndexLayer.LATE, late)) {
+      raiseThreshold();
+      counts.deleteIn(main.span());
+      return;
     }
-    return busy;
-  }
-
-  /** False if the pairs do not fit in memory. Chunks without rows of those layers stay packed. */
-  private boolean count(
-      PositionRange span, long lateBeforeMillis, Map<IndexLayer, PairTable> tables) {
-    for (long at = span.from(); at < span.to() && heapBytes(tables) > 0; ) {
-      for (StoredChunk stored : store.read(new PositionRange(at, span.to()), 4 * READ_LINKS)) {
-        for (StoredChunk part : stored.parts()) {
-          var rows = new LayerRows(part, new PositionRange(at, span.to()), lateBeforeMillis);
-          tables.forEach(
-              (layer, table) -> {
-                BitSet own = rows.of(layer);
-                if (!own.isEmpty()) {
-                  table.add(rows.chunk(), own);
-                }
-              });
-        }
-        if (heapBytes(tables) > heapBytes) {
-          return false;
-        }
-        at = stored.to();
-      }
+    try (var file = new PairFileWriter(counts.late, main.span(), purgedThrough, late.times())) {
+      file.addPairs(late, 0);
+      file.publish(busy, late::hasPairs);
     }
-    return true;
-  }
-
-  /** It is 0 only if no name is busy. */
-  private static long heapBytes(Map<IndexLayer, PairTable> tables) {
-    return tables.values().stream().mapToLong(PairTable::heapBytes).sum();
   }
 }

@@ -14,7 +14,7 @@ import java.util.Optional;
  * The entries in a file of {@link PairCounts}.
  *
  * <pre>
- * name = 1 | a busy name                       its only bucket is the name's number
+ * name = 3 | a busy name                       its only bucket is the name's number
  * pair = 2 | number i32 | neighbour | 0 | is outgoing u8 | links i32
  *        | first time, after the file's earliest i64 | last time, after the first i64
  * </pre>
@@ -22,7 +22,7 @@ import java.util.Optional;
  * No name has a control character, so a name's pairs are sorted by neighbour.
  */
 final class PairEntries {
-  private static final byte NAME = 1;
+  private static final byte NAME = 3;
   private static final byte PAIR = 2;
   private static final int PREFIX_BYTES = 5;
   private static final int SUFFIX_BYTES = 22;
@@ -38,11 +38,11 @@ final class PairEntries {
     this.names = names;
   }
 
-  void addName(int name, int number) throws IOException {
+  void addName(int name) throws IOException {
     key.clear().put(NAME);
     putText(name);
     writer.addKey(key.array(), 0, key.position());
-    writer.addBuckets(new int[] {number}, 0, 1);
+    writer.addBuckets(new int[] {name}, 0, 1);
   }
 
   void addPair(int number, int neighbor, boolean isOutgoing, int links, long first, long duration)

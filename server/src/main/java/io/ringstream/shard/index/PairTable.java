@@ -9,10 +9,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
+import java.util.LongSummaryStatistics;
 
 /** Counts the links of some busy names by pair, in memory, for one file of {@link PairCounts}. */
-final class PairTable {
+final class PairTable implements LayerRows.Visitor {
   /** Two names, a direction and a pair are sorted as one long, with this many bits a number. */
   private static final int BITS = 20;
 
@@ -33,10 +33,12 @@ final class PairTable {
   /** For each pair: its links, their first time, and their last. */
   private long[] totals = new long[3 * 64];
 
-  private long earliestMillis = Long.MAX_VALUE;
-  private long latestMillis = Long.MIN_VALUE;
+  private final LongSummaryStatistics times = new LongSummaryStatistics();
+  private final BitSet withPairs = new BitSet();
+  private final long maxBytes;
 
-  PairTable(long seed, NameHashSet busy) {
+  PairTable(long seed, NameHashSet busy, long maxBytes) {
+    this.maxBytes = maxBytes;
     this.busy = busy;
     names = new NameHashSet(seed);
     pairs = new NameHashSet(seed);
@@ -56,7 +58,9 @@ final class PairTable {
     return Math.min(bytes, (long) BYTES_PER_NAME * MASK);
   }
 
-  void add(Chunk chunk, BitSet rows) {
+  /** Counts the rows, and returns whether the table still fits its memory. */
+  @Override
+  public boolean visit(PositionRange span, Chunk chunk, BitSet rows) {
     int[] numbers = busy.find(chunk.names());
     for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
       int src = chunk.src()[row];
@@ -65,28 +69,20 @@ final class PairTable {
         pairKey.putInt(0, numberOf(chunk.names(), src, numbers));
         pairKey.putInt(Integer.BYTES, numberOf(chunk.names(), dst, numbers));
         count(chunk.timeMillis()[row]);
+        withPairs.set(numbers[src]);
+        withPairs.set(numbers[dst]);
       }
     }
+    return heapBytes() <= maxBytes;
   }
 
-  /** Writes the file for a span, and adds it to {@code files}. */
-  void publish(LinkIndex files, PositionRange span, int purgedThrough) throws IOException {
-    var run =
-        new IndexRun(
-            files.nextSerial(),
-            span,
-            purgedThrough,
-            earliestMillis,
-            latestMillis,
-            IndexRun.Layout.NO_LATE_LINKS);
-    try (RunDraft draft = files.startDraft(run)) {
-      try (IndexRunWriter writer =
-          draft.startFile(IndexLayer.MAIN, new LinkCounts(List.of(), new char[0]))) {
-        writeTo(new PairEntries(writer, names));
-        writer.finish();
-      }
-      files.publish(draft);
-    }
+  /** The times of the links that it has counted. */
+  LongSummaryStatistics times() {
+    return times;
+  }
+
+  boolean hasPairs(int busyName) {
+    return withPairs.get(busyName);
   }
 
   private boolean isBusy(int name) {
@@ -108,24 +104,17 @@ final class PairTable {
     boolean isNew = totals[at]++ == 0;
     totals[at + 1] = isNew ? timeMillis : Math.min(totals[at + 1], timeMillis);
     totals[at + 2] = isNew ? timeMillis : Math.max(totals[at + 2], timeMillis);
-    earliestMillis = Math.min(earliestMillis, timeMillis);
-    latestMillis = Math.max(latestMillis, timeMillis);
+    times.accept(timeMillis);
   }
 
-  /** A name's number in the file is its rank. A busy name without a pair is left out. */
-  private void writeTo(PairEntries out) throws IOException {
+  /** Writes the pairs, with the busy names numbered from {@code firstNumber} on. */
+  void writeTo(IndexRunWriter writer, int firstNumber, long earliestMillis) throws IOException {
+    var out = new PairEntries(writer, names);
     int[] byRank = names.sorted();
-    long[] ends = sortedBusyEnds(byRank);
-    for (int i = 0; i < ends.length; i++) {
-      int rank = rankIn(ends[i]);
-      if (i == 0 || rank != rankIn(ends[i - 1])) {
-        out.addName(byRank[rank], rank);
-      }
-    }
-    for (long end : ends) {
+    for (long end : sortedBusyEnds(byRank)) {
       int at = 3 * (int) (end & MASK);
       out.addPair(
-          rankIn(end),
+          firstNumber + (int) (end >>> (2 * BITS + 1)),
           byRank[(int) ((end >>> (BITS + 1)) & MASK)],
           ((end >>> BITS) & 1) == 1,
           Math.toIntExact(totals[at]),
@@ -147,21 +136,17 @@ final class PairTable {
       int src = keys.getInt(pairs.start(pair));
       int dst = keys.getInt(pairs.start(pair) + Integer.BYTES);
       if (isBusy(src)) {
-        ends[size++] = end(ranks[src], ranks[dst], 1, pair);
+        ends[size++] = end(src, ranks[dst], 1, pair);
       }
       if (isBusy(dst) && dst != src) {
-        ends[size++] = end(ranks[dst], ranks[src], 0, pair);
+        ends[size++] = end(dst, ranks[src], 0, pair);
       }
     }
     Arrays.sort(ends, 0, size);
     return Arrays.copyOf(ends, size);
   }
 
-  private static long end(long rank, long neighborRank, long outgoing, int pair) {
-    return (rank << (2 * BITS + 1)) | (neighborRank << (BITS + 1)) | (outgoing << BITS) | pair;
-  }
-
-  private static int rankIn(long end) {
-    return (int) (end >>> (2 * BITS + 1));
+  private static long end(long name, long neighborRank, long outgoing, int pair) {
+    return (name << (2 * BITS + 1)) | (neighborRank << (BITS + 1)) | (outgoing << BITS) | pair;
   }
 }
