@@ -11,9 +11,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pulls one task's input from the nodes that hold it. It asks several sources ahead, but gives the
- * blocks out in the order of the sources. A source that fails is asked again without end, since the
- * controller finds or makes another copy.
+ * Pulls one task's input from the nodes that hold it. Several sources take turns, a block each, so
+ * that their round trips overlap, and yet the order does not depend on timing. A source that fails
+ * is asked again without end, since the controller finds or makes another copy.
  */
 final class BlockFetcher {
   private static final int WINDOW_SOURCES = 32;
@@ -35,7 +35,11 @@ final class BlockFetcher {
   private final int maxReplyBytes;
   private final Runnable onArrival;
   private final List<Pull> pulls;
-  private int first;
+
+  /** The sources that are being read. The first has the next block. */
+  private final Deque<Pull> turns = new ArrayDeque<>();
+
+  private int admitted;
   private int replyBytes;
   private boolean closed;
 
@@ -68,7 +72,7 @@ final class BlockFetcher {
 
   /** The same sources, some of which may have moved to other nodes. */
   void relocate(List<BlockSource> sources) {
-    for (int i = first; i < pulls.size(); i++) {
+    for (int i = 0; i < pulls.size(); i++) {
       Pull pull = pulls.get(i);
       if (!pull.source.equals(sources.get(i))) {
         pull.source = sources.get(i);
@@ -81,42 +85,56 @@ final class BlockFetcher {
 
   /** The next block, or null if it has yet to arrive or the input has ended. */
   @Nullable InputBlock poll() {
-    while (!hasEnded() && !pulls.get(first).hasMore && pulls.get(first).buffered.isEmpty()) {
-      first++;
+    admitSources();
+    while (!turns.isEmpty() && !turns.element().hasMore && turns.element().buffered.isEmpty()) {
+      turns.remove();
+      admitSources();
     }
     requestMore();
-    byte[] bytes = hasEnded() ? null : pulls.get(first).buffered.poll();
-    if (bytes == null) {
+    if (turns.isEmpty() || turns.element().buffered.isEmpty()) {
       return null;
     }
-    pulls.get(first).bufferedBytes -= bytes.length;
-    return new InputBlock(pulls.get(first).source.channel(), bytes);
+    Pull pull = turns.remove();
+    turns.add(pull);
+    byte[] bytes = pull.buffered.remove();
+    pull.bufferedBytes -= bytes.length;
+    return new InputBlock(pull.source.channel(), bytes);
   }
 
   boolean hasEnded() {
-    return first == pulls.size();
+    return turns.isEmpty() && admitted == pulls.size();
   }
 
   /** Whether the last request for the next block has failed. */
   boolean isStalled() {
-    return !hasEnded() && pulls.get(first).hasFailed;
+    return !turns.isEmpty() && turns.element().hasFailed;
   }
 
   void close() {
     closed = true;
   }
 
+  /** One channel is read to its end before the next begins. */
+  private void admitSources() {
+    while (admitted < pulls.size()
+        && turns.size() < NEAR_SOURCES
+        && (turns.isEmpty()
+            || turns.element().source.channel() == pulls.get(admitted).source.channel())) {
+      turns.add(pulls.get(admitted++));
+    }
+  }
+
   private void requestMore() {
-    for (int i = first; !closed && i < Math.min(pulls.size(), first + WINDOW_SOURCES); i++) {
-      Pull pull = pulls.get(i);
-      int bytes =
-          i < first + NEAR_SOURCES
-              ? replyBytes
-              : Math.max(MIN_REPLY_BYTES, replyBytes / SHORT_REPLIES_PER_REPLY);
-      long wantedBytes = i == first ? 2L * bytes : bytes;
-      if (pull.hasMore && pull.inFlight == null && pull.bufferedBytes < wantedBytes) {
-        request(pull, bytes);
-      }
+    turns.forEach(pull -> requestIfShort(pull, replyBytes));
+    int shortBytes = Math.max(MIN_REPLY_BYTES, replyBytes / SHORT_REPLIES_PER_REPLY);
+    pulls
+        .subList(admitted, Math.min(pulls.size(), admitted + WINDOW_SOURCES - turns.size()))
+        .forEach(pull -> requestIfShort(pull, shortBytes));
+  }
+
+  private void requestIfShort(Pull pull, int bytes) {
+    if (!closed && pull.hasMore && pull.inFlight == null && pull.bufferedBytes < bytes) {
+      request(pull, bytes);
     }
   }
 
