@@ -13,18 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a partition's files: first its names and hooks, and then its members and groups. */
 final class WriteTask extends NameTask {
-  private static final long MAX_GROUP_SIZE = 1L << 52;
-
-  private final RecordSorter members =
-      context.newSorter(
-          Channel.MEMBERS.width, new RecordSorter.Keys(3, sizeKey(MAX_GROUP_SIZE), sizeKey(1)), 5);
-  private final long[] member = new long[Channel.MEMBERS.width];
+  private final MemberSorter members = new MemberSorter(context);
   private final AddressPacking packing =
       AddressPacking.of(context.spec.shards(), Collections.max(context.spec.positions()));
   private final long expectedNames;
   private final long[] groupsBySize = new long[Long.SIZE];
   private long nameCount;
-  private long innerMembers;
   private long largest;
 
   // Opened on first use, because a constructor that fails cannot be closed.
@@ -45,10 +39,8 @@ final class WriteTask extends NameTask {
       writeName();
     } else if (!members.prepare()) {
       endSlice();
-    } else if (members.hasRecord()) {
-      writeMember();
     } else {
-      return false;
+      return members.writeNext(groups());
     }
     return true;
   }
@@ -76,12 +68,7 @@ final class WriteTask extends NameTask {
       tree().addHook(low, high, address(treeLink), (int) hooks.get(3), hooks.get(4), hooks.get(5));
     }
     if (memberPartition() == context.task) {
-      member[0] = sizeKey(groupSize);
-      member[1] = groupLow;
-      member[2] = groupHigh;
-      member[3] = nameLink;
-      member[4] = treeLink;
-      addMembers(member, member.length);
+      members.add(sizeKey(groupSize), groupLow, groupHigh, nameLink, treeLink);
     }
     if (low == groupLow && high == groupHigh) {
       groupsBySize[GroupSizeHistogram.bucket(groupSize)]++;
@@ -91,22 +78,11 @@ final class WriteTask extends NameTask {
 
   private void addMembers(long[] records, int length) {
     for (int at = 0; at < length; at += Channel.MEMBERS.width) {
-      innerMembers += LinkEnd.isLeaf(records[at + 3]) ? 0 : 1;
+      members.add(records[at], records[at + 1], records[at + 2], records[at + 3], records[at + 4]);
     }
-    members.add(records, length);
   }
 
-  private void writeMember() {
-    groups().setGroup(sizeOf(members.get(0)), members.get(1), members.get(2));
-    if (LinkEnd.isLeaf(members.get(3))) {
-      groups().addLeaf(address(members.get(3)));
-    } else {
-      groups().addInner(address(members.get(3)), address(members.get(4)));
-    }
-    members.advance();
-  }
-
-  private static long address(long link) {
+  static long address(long link) {
     return link == LinkEnd.NONE ? AddressPacking.NO_LINK : LinkEnd.address(link);
   }
 
@@ -130,7 +106,7 @@ final class WriteTask extends NameTask {
     if (groups == null) {
       groups =
           new GroupFile.Writer(
-              context.newBaseFile(Kind.GROUPS), packing, members.records(), innerMembers);
+              context.newBaseFile(Kind.GROUPS), packing, members.members(), members.innerMembers());
     }
     return groups;
   }
