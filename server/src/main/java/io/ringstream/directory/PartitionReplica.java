@@ -232,11 +232,12 @@ final class PartitionReplica {
 
   /**
    * Merging only makes lookups faster. So a replica that gets none leaves the core and the disk to
-   * the stages that are waiting to retire.
+   * the stages that are waiting to retire, and to a new generation.
    */
   private boolean postponesMerges() {
     return !getsLookups()
-        && generation.ring().stages().size() > 1
+        && (generation.ring().stages().size() > 1
+            || directory.metadataCache().metadata().building() != null)
         && store.get(partition, PartitionStore::runCount) <= MAX_POSTPONED_RUNS;
   }
 

@@ -20,6 +20,7 @@ import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.shard.dedup.DedupSettings;
 import io.ringstream.shard.dedup.FetchProducers;
 import io.ringstream.shard.dedup.ProducerMaintenance;
+import io.ringstream.shard.index.BuildYieldingLoop;
 import io.ringstream.shard.index.IndexCopier;
 import io.ringstream.shard.index.IndexService;
 import io.ringstream.shard.index.Indexer;
@@ -120,7 +121,12 @@ public final class LocalShardReplicas {
     this.incarnation = incarnation;
     this.main = new LoopRpc(peers, loops.main());
     this.maintenance = new LoopRpc(peers, loops.maintenance());
-    this.indexLoop = loops.index();
+    this.indexLoop =
+        new BuildYieldingLoop(
+            loops.index(),
+            () ->
+                metadataCache.metadata().generations().stream()
+                    .anyMatch(generation -> generation.directory().awaitsBase()));
     this.logs = logs;
     this.metadataCache = metadataCache;
     this.controller = controller;
