@@ -11,12 +11,19 @@ import java.util.List;
 public final class IndexRunCursor {
   public static final int NO_BUCKET = -1;
 
+  private final List<IndexRunFile> sources;
   private final List<IndexFileCursor> files;
   private IndexFileCursor lowest;
 
   IndexRunCursor(List<IndexRunFile> files) {
+    sources = files;
     this.files = files.stream().map(IndexFileCursor::new).toList();
     lowest = this.files.getFirst();
+  }
+
+  /** Another cursor at the start of the same run, since a cursor cannot go back. */
+  IndexRunCursor fromStart() {
+    return new IndexRunCursor(sources);
   }
 
   /** Moves on to the first entry whose key is not below {@code key}. False if there is none. */

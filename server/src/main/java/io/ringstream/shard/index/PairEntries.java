@@ -19,7 +19,8 @@ import java.util.Optional;
  *        | first time, after the file's earliest i64 | last time, after the first i64
  * </pre>
  *
- * No name has a control character, so a name's pairs are sorted by neighbour.
+ * No name has a control character, so a name's pairs are sorted by neighbour. The names come last,
+ * because only then is it known which of them were counted.
  */
 final class PairEntries {
   private static final byte NAME = 3;
@@ -63,13 +64,14 @@ final class PairEntries {
   }
 
   /** Empty if the file lacks the name. */
-  static Optional<Page> read(IndexRunCursor cursor, IndexRun file, Query query) throws IOException {
+  static Optional<Page> read(IndexRunCursor names, IndexRun file, Query query) throws IOException {
     byte[] text = query.name().getBytes(UTF_8);
     byte[] name = ByteBuffer.allocate(1 + text.length).put(NAME).put(text).array();
-    if (!cursor.seek(name) || cursor.compareKeyTo(name, 0, name.length) != 0) {
+    if (!names.seek(name) || names.compareKeyTo(name, 0, name.length) != 0) {
       return Optional.empty();
     }
-    int number = cursor.nextBucket();
+    int number = names.nextBucket();
+    IndexRunCursor cursor = names.fromStart();
     byte[] end =
         query.through() == null ? keyAfter(number + 1, "") : keyAfter(number, query.through());
     var pairs = new ArrayList<Pair>();
