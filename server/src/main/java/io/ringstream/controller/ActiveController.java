@@ -139,6 +139,7 @@ final class ActiveController implements CommitBatcher.Listener {
   private final SlowNodeDetector slowNodes;
   private final ShardQuorumRecovery recovery;
   private final List<ShardProgress> reported;
+  private final BuildPace pace;
   private final LongPolls polls;
   private @Nullable DiskRoom diskRoom;
   private long nextReconcileMillis = Long.MIN_VALUE;
@@ -188,7 +189,8 @@ final class ActiveController implements CommitBatcher.Listener {
         new FailureDetector(endpoint, liveness, () -> rounds.state().metadata().memberIds());
 
     this.heartbeats = new Heartbeats(endpoint, liveness, () -> calendar.reading().millis());
-    this.polls = new LongPolls(loop, rounds::state);
+    this.pace = new BuildPace(loop::nowMillis);
+    this.polls = new LongPolls(loop, rounds::state, pace);
     this.fence = new ChangeFence(log, loop.nowMillis());
     this.progressFence = new ProgressFence(fence::issue);
     this.watches = new WatchCoordinator(rounds, fence, loop, calendar, watchEnvironment);
@@ -531,7 +533,7 @@ final class ActiveController implements CommitBatcher.Listener {
   @Override
   public void afterPendingRequests(NextControllerState pendingState) {
     if (loop.nowMillis() >= nextReconcileMillis) {
-      nextReconcileMillis = loop.nowMillis() + RECONCILE_EVERY_MILLIS;
+      nextReconcileMillis = loop.nowMillis() + pace.waitMillis(RECONCILE_EVERY_MILLIS);
       WatchSwitchGuard guard = watches.switchGuard();
       guard.reconcile(pendingState, this::isRunning);
       jobs.reconcile(pendingState, _ -> guard.prepareSwitch(pendingState, lagAtMost(pendingState)));
@@ -551,7 +553,13 @@ final class ActiveController implements CommitBatcher.Listener {
   }
 
   @Override
+  public long idleMillis(long usualMillis) {
+    return pace.waitMillis(usualMillis);
+  }
+
+  @Override
   public void committed(ControllerState state) {
+    pace.committed(state.metadata());
     int shards = state.metadata().shards().size();
     if (shards > reported.size()) {
       reported.addAll(Collections.nCopies(shards - reported.size(), ShardProgress.NONE));

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class BuildPace {
   private static final long MIN_WAIT_MILLIS = 20;
 
+  /** More heartbeats would take much of the controller's core. */
+  private static final long MILLIS_PER_NODE = 4;
+
   /** A wait adds at most this share to the phase that it ends. */
   private static final int PHASE_PER_WAIT = 16;
 
@@ -44,9 +47,9 @@ final class BuildPace {
     nodes = metadata.members().size();
   }
 
-  /** It allows a millisecond for each node, so that heartbeats cannot swamp the controller. */
   long waitMillis(long usualMillis) {
     long share = (nowMillis.getAsLong() - reachedMillis) / PHASE_PER_WAIT;
-    return Math.min(usualMillis, Math.max(MIN_WAIT_MILLIS + nodes, share));
+    return Math.min(
+        usualMillis, Math.max(Math.max(MIN_WAIT_MILLIS, MILLIS_PER_NODE * nodes), share));
   }
 }

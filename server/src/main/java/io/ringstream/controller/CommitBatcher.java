@@ -61,6 +61,11 @@ final class CommitBatcher {
     void afterPendingRequests(NextControllerState pendingState);
 
     void committed(ControllerState state);
+
+    /** How long to wait for the next round, if no request comes. */
+    default long idleMillis(long usualMillis) {
+      return usualMillis;
+    }
   }
 
   private static final class PendingRequest<R> {
@@ -163,7 +168,7 @@ final class CommitBatcher {
   private void tick() {
     if (!ended) {
       schedule();
-      loop.after(IDLE_MILLIS, this::tick);
+      loop.after(listener.idleMillis(IDLE_MILLIS), this::tick);
     }
   }
 

@@ -16,6 +16,7 @@ final class LongPolls {
 
   private final EventLoop loop;
   private final Supplier<ControllerState> committed;
+  private final BuildPace pace;
   private final Set<Held<?>> held = new LinkedHashSet<>();
 
   private record Held<R>(
@@ -27,7 +28,8 @@ final class LongPolls {
     }
   }
 
-  LongPolls(EventLoop loop, Supplier<ControllerState> committed) {
+  LongPolls(EventLoop loop, Supplier<ControllerState> committed, BuildPace pace) {
+    this.pace = pace;
     this.loop = loop;
     this.committed = committed;
   }
@@ -39,7 +41,7 @@ final class LongPolls {
       waiting.send(committed.get());
     } else {
       held.add(waiting);
-      loop.after(HOLD_MILLIS, () -> release(waiting));
+      loop.after(pace.waitMillis(HOLD_MILLIS), () -> release(waiting));
     }
     return waiting.reply();
   }
