@@ -41,6 +41,7 @@ servers:
 tags:
   - {name: links, description: Saving what the sensors saw}
   - {name: questions, description: Asking about the graph}
+  - {name: views, description: The groups of the links that match a predicate}
   - {name: cuts, description: Deleting links in bulk}
   - {name: mutes, description: Keeping noisy links out of the groups}
   - {name: taggings, description: Tagging stored links}
@@ -82,12 +83,14 @@ paths:
         - $ref: "#/components/parameters/Muted"
         - $ref: "#/components/parameters/AllowStale"
         - $ref: "#/components/parameters/MinWatermark"
+        - $ref: "#/components/parameters/View"
       responses:
         "200":
           description: A page.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Links"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
@@ -206,12 +209,14 @@ paths:
         - $ref: "#/components/parameters/B"
         - $ref: "#/components/parameters/AllowStale"
         - $ref: "#/components/parameters/MinWatermark"
+        - $ref: "#/components/parameters/View"
       responses:
         "200":
           description: The answer.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Connected"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -225,12 +230,14 @@ paths:
         - $ref: "#/components/parameters/Entity"
         - $ref: "#/components/parameters/AllowStale"
         - $ref: "#/components/parameters/MinWatermark"
+        - $ref: "#/components/parameters/View"
       responses:
         "200":
           description: The answer.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Group"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -243,12 +250,14 @@ paths:
       parameters:
         - $ref: "#/components/parameters/AllowStale"
         - $ref: "#/components/parameters/MinWatermark"
+        - $ref: "#/components/parameters/View"
       responses:
         "200":
           description: The answer.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Summary"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -271,12 +280,14 @@ paths:
           schema: {type: string}
         - $ref: "#/components/parameters/AllowStale"
         - $ref: "#/components/parameters/MinWatermark"
+        - $ref: "#/components/parameters/View"
       responses:
         "200":
           description: A full page, unless it is the last.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Members"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
@@ -306,12 +317,14 @@ paths:
         - $ref: "#/components/parameters/Muted"
         - $ref: "#/components/parameters/AllowStale"
         - $ref: "#/components/parameters/MinWatermark"
+        - $ref: "#/components/parameters/View"
       responses:
         "200":
           description: A page.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Neighbors"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
@@ -342,12 +355,14 @@ paths:
         - $ref: "#/components/parameters/Muted"
         - $ref: "#/components/parameters/AllowStale"
         - $ref: "#/components/parameters/MinWatermark"
+        - $ref: "#/components/parameters/View"
       responses:
         "200":
           description: The nearest first.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Reach"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -375,12 +390,14 @@ paths:
         - $ref: "#/components/parameters/Muted"
         - $ref: "#/components/parameters/AllowStale"
         - $ref: "#/components/parameters/MinWatermark"
+        - $ref: "#/components/parameters/View"
       responses:
         "200":
           description: The first names, in order.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Search"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -404,12 +421,14 @@ paths:
         - $ref: "#/components/parameters/Muted"
         - $ref: "#/components/parameters/AllowStale"
         - $ref: "#/components/parameters/MinWatermark"
+        - $ref: "#/components/parameters/View"
       responses:
         "200":
           description: The answer.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Chain"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -433,12 +452,14 @@ paths:
           schema: {type: string}
         - $ref: "#/components/parameters/AllowStale"
         - $ref: "#/components/parameters/MinWatermark"
+        - $ref: "#/components/parameters/View"
       responses:
         "200":
           description: A full page of members, unless it is the last.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Tree"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
@@ -466,12 +487,14 @@ paths:
           schema: {type: string}
         - $ref: "#/components/parameters/AllowStale"
         - $ref: "#/components/parameters/MinWatermark"
+        - $ref: "#/components/parameters/View"
       responses:
         "200":
           description: The groups.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Groups"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
@@ -487,12 +510,14 @@ paths:
       parameters:
         - $ref: "#/components/parameters/AllowStale"
         - $ref: "#/components/parameters/MinWatermark"
+        - $ref: "#/components/parameters/View"
       responses:
         "200":
           description: The buckets.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Histogram"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -512,12 +537,14 @@ paths:
         - $ref: "#/components/parameters/Muted"
         - $ref: "#/components/parameters/AllowStale"
         - $ref: "#/components/parameters/MinWatermark"
+        - $ref: "#/components/parameters/View"
       responses:
         "200":
           description: Most neighbours first.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Hubs"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -530,6 +557,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/AllowStale"
         - $ref: "#/components/parameters/MinWatermark"
+        - $ref: "#/components/parameters/View"
       requestBody:
         required: true
         content:
@@ -542,7 +570,103 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Lookup"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/views:
+    get:
+      operationId: listViews
+      tags: [views]
+      summary: All views
+      responses:
+        "200":
+          description: The views.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Views"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/views/{id}:
+    put:
+      operationId: createView
+      tags: [views]
+      summary: Keep the groups of the links that match a predicate
+      description: |
+        A view's graph is the links that `where` is true of, with their present tags. Mutes do not apply to it.
+        Once the view is ready, every question takes its id as `view`.
+        `now` is fixed when the view is built. With `refresh_seconds` it is built again that often, and answers from its earlier `now` meanwhile.
+
+        A cut or a tagging takes effect in every view at once. When it is ready, it waits for the views as long again as it has run,
+        and at least a minute, unless a disk is full. A view that is later than that returns to `building`.
+        While such a job runs, a view that it changes is next refreshed when the job has ended.
+
+        The same request again returns the same view, and another definition under that id gets 409.
+        Up to 32 views can be ready. There may be 64 with the failed ones, whose predicates take 128 KiB in all.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/NewView"}
+            example: {"where": "kind in ['logon', 'tcp/3389'] && time > now - duration('168h')", "refresh_seconds": 3600}
+      responses:
+        "202":
+          description: The view.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/View"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    delete:
+      operationId: deleteView
+      tags: [views]
+      summary: Delete a view
+      description: No link is deleted.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "200":
+          description: The views that are left.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Views"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: findView
+      tags: [views]
+      summary: One view
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/RevisionOnly"
+      responses:
+        "200":
+          description: The view.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - {$ref: "#/components/schemas/View"}
+                  - {$ref: "#/components/schemas/Revision"}
+        "404": {$ref: "#/components/responses/NoSuchSubject"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -2169,6 +2293,13 @@ components:
         before the question was sent, or else it is refused with 503. This accepts an older graph,
         marked `stale`, in place of the refusal; but never one from before a cut that is done.
       schema: {type: boolean, default: false}
+    View:
+      name: view
+      in: query
+      description: >-
+        The id of a view. The question is then about that view's links alone, muted or not.
+        An unknown view gets 404, and one that is not ready 503.
+      schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$"}
     MinWatermark:
       name: min_watermark
       in: query
@@ -2521,6 +2652,8 @@ components:
           description: The ids of the mutes in force at that watermark.
           type: array
           items: {type: string}
+        view: {type: string, description: "Only in an answer about a view, which has no mutes."}
+        view_now: {type: string, format: date-time, description: "The value of `now` in that view's predicate, at that watermark."}
     Unknown:
       description: >-
         Those of the names asked about that no unmuted link names, each once. Check it before you
@@ -2691,6 +2824,46 @@ components:
         group: {$ref: "#/components/schemas/GroupId"}
         size: {type: integer}
 
+    NewView:
+      type: object
+      required: [where]
+      properties:
+        where: {$ref: "#/components/schemas/Predicate"}
+        refresh_seconds: {type: [integer, "null"], minimum: 1, maximum: 315360000}
+    View:
+      type: object
+      required: [id, state, where, created_by, created_at]
+      properties:
+        id: {type: string}
+        state:
+          enum: [building, ready, failed]
+          description: A ready view may return to `building`. A failed one stays failed until it is deleted.
+        where: {$ref: "#/components/schemas/Predicate"}
+        refresh_seconds: {type: [integer, "null"]}
+        now: {type: [string, "null"], format: date-time, description: "The value of `now` in the predicate. Null unless it is ready."}
+        created_by: {type: string}
+        created_at: {type: string, format: date-time}
+        links: {type: integer, description: "As of a moment ago, like `entities`. Ask `summary` for exact counts."}
+        entities: {type: integer}
+        lag_links: {type: integer, description: "Saved links that it has yet to look at."}
+        disk_bytes: {type: integer, description: "Of all replicas together."}
+        memory_shares: {type: integer, description: "How many it holds of the 32 shares of the memory for views."}
+        progress: {type: [number, "null"], description: "From 0 to 1 while it is being built, for the first time or again."}
+        reason: {type: [string, "null"], description: "Why it has failed and what it would need, or what it is waiting for."}
+    Views:
+      type: object
+      required: [views]
+      properties:
+        views: {type: array, items: {$ref: "#/components/schemas/View"}}
+    ViewHealth:
+      type: object
+      required: [id, state, lag_links, entities, disk_bytes]
+      properties:
+        id: {type: string}
+        state: {enum: [building, ready, failed]}
+        lag_links: {type: integer}
+        entities: {type: integer}
+        disk_bytes: {type: integer}
     NewCut:
       type: object
       required: [drop]
@@ -2972,6 +3145,7 @@ components:
         lag_links: {type: integer, description: "Saved links that the ring has yet to take in."}
         throttled: {type: boolean}
         warnings: {type: array, items: {type: string}, description: What needs doing.}
+        views: {type: array, items: {$ref: "#/components/schemas/ViewHealth"}, description: "`whole` and `generations` leave them out."}
         waiting_policies: {type: array, items: {type: string}, description: The policies that delete nothing until an admin acts. The warnings say how.}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}

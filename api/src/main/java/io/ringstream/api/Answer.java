@@ -1,5 +1,6 @@
 package io.ringstream.api;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,29 @@ public sealed interface Answer {
 
   /** The ids of the mutes in force at that watermark. */
   List<String> mutes();
+
+  /**
+   * An answer about a view. In JSON, the answer's own fields stand beside the other two.
+   *
+   * @param viewNow the value of {@code now} in the view's predicate, at the answer's watermark
+   */
+  record InView<A extends Answer>(@JsonUnwrapped A answer, String view, Instant viewNow)
+      implements Answer {
+    @Override
+    public long watermark() {
+      return answer.watermark();
+    }
+
+    @Override
+    public boolean stale() {
+      return answer.stale();
+    }
+
+    @Override
+    public List<String> mutes() {
+      return answer.mutes();
+    }
+  }
 
   /**
    * Whether a chain of links joins two entities.

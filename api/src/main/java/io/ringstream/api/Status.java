@@ -30,21 +30,30 @@ public record Status(
     List<Node> nodes,
     List<Shard> shards,
     List<Generation> generations,
-    List<String> waitingPolicies) {
+    List<String> waitingPolicies,
+    List<ViewHealth> views) {
   public Status {
     waitingPolicies = Objects.requireNonNullElse(waitingPolicies, List.of());
+    views = Objects.requireNonNullElse(views, List.of());
+  }
+
+  public Status withViews(List<ViewHealth> all) {
+    return with(warnings, waitingPolicies, all);
   }
 
   public Status withMoreWaitingPolicies(List<String> more) {
     return with(
-        warnings, Stream.concat(waitingPolicies.stream(), more.stream()).distinct().toList());
+        warnings,
+        Stream.concat(waitingPolicies.stream(), more.stream()).distinct().toList(),
+        views);
   }
 
   public Status withMoreWarnings(List<String> more) {
-    return with(Stream.concat(warnings.stream(), more.stream()).toList(), waitingPolicies);
+    return with(Stream.concat(warnings.stream(), more.stream()).toList(), waitingPolicies, views);
   }
 
-  private Status with(List<String> allWarnings, List<String> allWaiting) {
+  private Status with(
+      List<String> allWarnings, List<String> allWaiting, List<ViewHealth> allViews) {
     return new Status(
         whole,
         spread,
@@ -58,7 +67,8 @@ public record Status(
         nodes,
         shards,
         generations,
-        allWaiting);
+        allWaiting,
+        allViews);
   }
 
   /** A node sets this header on every reply while it is {@linkplain Node#slow slow}. */
@@ -141,6 +151,10 @@ public record Status(
       long bytes,
       int partitions,
       int replicasMissing) {}
+
+  /** The figures of a {@link View} that operators watch. */
+  public record ViewHealth(
+      String id, View.State state, long lagLinks, long entities, long diskBytes) {}
 
   public enum RingState {
     RUNNING,

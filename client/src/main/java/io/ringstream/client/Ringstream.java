@@ -399,6 +399,11 @@ public final class Ringstream implements AutoCloseable {
     return new Realms(transport, timeout);
   }
 
+  /** The views, each of which has groups of its own. */
+  public Views views() {
+    return new Views(transport, timeout);
+  }
+
   public Tokens tokens() {
     return new Tokens(transport, timeout);
   }

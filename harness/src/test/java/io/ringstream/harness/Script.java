@@ -8,12 +8,12 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Runs {@code bin/ringstream} as a user does. */
-final class Script {
+public final class Script {
   static final Path PATH = ClusterSpec.ofNodes(1).launcher();
 
   private Script() {}
 
-  static Command run(Object... arguments) {
+  public static Command run(Object... arguments) {
     return Command.run(words(arguments));
   }
 

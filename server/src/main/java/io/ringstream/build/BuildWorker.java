@@ -24,13 +24,14 @@ import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.shard.read.GenerationLinks;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
-/** Serves the controller's requests for a bulk build. It runs one task at a time. */
+/** Serves the controller's requests for bulk builds. It runs one task of each at a time. */
 public final class BuildWorker {
   /** A request for a task is answered when the task ends, or else with its progress after this. */
   private static final long HOLD_MILLIS = 200;
@@ -48,7 +49,9 @@ public final class BuildWorker {
   private final BaseReceiver directory;
   private final DiskLedger ledger;
   private final OutputStore store;
-  private @Nullable TaskAttempt attempt;
+  private final BuildMemory memory;
+  private final SharedScan scan;
+  private final Map<Long, TaskAttempt> attempts = new TreeMap<>();
 
   /** See {@link io.ringstream.directory.DirectoryServer#handOver}. */
   public interface BaseReceiver {
@@ -68,6 +71,8 @@ public final class BuildWorker {
     this.metadataCache = metadataCache;
     this.memoryBytes = memoryBytes;
     this.links = links;
+    this.memory = new BuildMemory(memoryBytes);
+    this.scan = new SharedScan(loops.build());
     this.directory = directory;
     this.ledger = ledger;
     this.store = new OutputStore(new ForestFolders(data).build());
@@ -88,27 +93,29 @@ public final class BuildWorker {
     requireBuilding(generation);
     request.discard().stream().filter(id -> store.find(id).isPresent()).forEach(store::discard);
     return new OutputListing(
-        store.memoryBytes(generation, memoryBytes),
+        store.memoryBytes(generation, memory.bytesOf(generation, metadataCache.metadata())),
         store.list(generation),
-        running().map(TaskAttempt::id).orElse(null));
+        running(generation).map(TaskAttempt::id).orElse(null));
   }
 
   private CompletableFuture<TaskStatus> run(RunTask request) {
-    requireBuilding(request.id().generation());
+    long generation = request.id().generation();
+    requireBuilding(generation);
     if (request.spec().memoryBytes() > memoryBytes) {
       throw RpcException.declined("this node has too little memory for that task");
     }
-    TaskId current = running().map(TaskAttempt::id).orElse(null);
+    TaskId current = running(generation).map(TaskAttempt::id).orElse(null);
     if (!request.id().equals(current)) {
       if (wholeOutput(request).isPresent()
           || (current != null && !current.equals(request.replacing()))) {
         return completedFuture(status(request));
       }
-      running().ifPresent(TaskAttempt::abandon);
-      attempt = start(request);
+      running(generation).ifPresent(TaskAttempt::abandon);
+      attempts.put(generation, start(request));
     }
+    TaskAttempt attempt = requireNonNull(attempts.get(generation));
     var reply = new CompletableFuture<TaskStatus>();
-    requireNonNull(attempt).relocate(request.sources());
+    attempt.relocate(request.sources());
     attempt.await(HOLD_MILLIS, () -> reply.complete(status(request)));
     return reply;
   }
@@ -126,20 +133,33 @@ public final class BuildWorker {
         output,
         onArrival ->
             id.step() == 0
-                ? new LinkTaskDriver(request, metadataCache.metadata().key(), links, output)
+                ? readLinks(request, output, onArrival)
                 : new BlockTaskDriver(
                     BuildTask.create(request.spec(), request.step(), id.task(), output),
                     new BlockFetcher(endpoint, request, onArrival)));
   }
 
+  private TaskDriver readLinks(RunTask request, OutputWriter output, Runnable wake) {
+    TaskId id = request.id();
+    ClusterMetadata metadata = metadataCache.metadata();
+    return new LinkTaskDriver(
+        id,
+        BuildMemory.ofFirstStep(request.spec(), id.generation(), metadata),
+        metadata.key(),
+        links,
+        scan.join(id.task(), ForestGeneration.isOfView(id.generation()), wake),
+        output);
+  }
+
   private boolean isShortOfRoom(long generation) {
     return SPARE_ROOM_FACTOR * store.sentBytes(generation)
-        > ledger.availableBytes(DiskLedger.Priority.BUILD);
+        > ledger.availableBytes(OutputWriter.priorityOf(generation));
   }
 
   private TaskStatus status(RunTask request) {
     return new TaskStatus(
-        running().map(TaskAttempt::status).orElse(null), wholeOutput(request).orElse(null));
+        running(request.id().generation()).map(TaskAttempt::status).orElse(null),
+        wholeOutput(request).orElse(null));
   }
 
   private Optional<StoredOutput> wholeOutput(RunTask request) {
@@ -169,8 +189,8 @@ public final class BuildWorker {
         .thenApply(_ -> RpcRequest.Done.DONE);
   }
 
-  private Optional<TaskAttempt> running() {
-    return Optional.ofNullable(attempt).filter(last -> !last.hasEnded());
+  private Optional<TaskAttempt> running(long generation) {
+    return Optional.ofNullable(attempts.get(generation)).filter(last -> !last.hasEnded());
   }
 
   private void requireBuilding(long generation) {
@@ -188,11 +208,14 @@ public final class BuildWorker {
             .filter(generation -> generation.directory().awaitsBase())
             .map(ForestGeneration::id)
             .collect(Collectors.toSet());
-    running()
-        .filter(task -> !building.contains(task.id().generation()))
-        .ifPresent(TaskAttempt::abandon);
-    attempt = running().orElse(null);
+    for (TaskAttempt attempt : attempts.values()) {
+      if (!attempt.hasEnded() && !building.contains(attempt.id().generation())) {
+        attempt.abandon();
+      }
+    }
+    attempts.values().removeIf(TaskAttempt::hasEnded);
     store.retain(building);
+    memory.retain(building);
     return building;
   }
 }

@@ -1,7 +1,6 @@
 package io.ringstream.build;
 
 import io.ringstream.controller.protocol.BuildMessages.LinksRead;
-import io.ringstream.controller.protocol.BuildMessages.RunTask;
 import io.ringstream.controller.protocol.BuildMessages.TaskId;
 import io.ringstream.forest.bulk.BuildSpec;
 import io.ringstream.forest.bulk.ContractTask;
@@ -27,11 +26,18 @@ final class LinkTaskDriver implements TaskDriver {
   private final GenerationLinks.Reader reader;
   private final NameHasher hasher;
   private final ContractTask task;
+  private final SharedScan.Member scan;
   private LinksRead read = LinksRead.NONE;
 
-  LinkTaskDriver(RunTask request, Label key, GenerationLinks.Reader reader, TaskOutput output) {
-    BuildSpec spec = request.spec();
-    this.id = request.id();
+  LinkTaskDriver(
+      TaskId id,
+      BuildSpec spec,
+      Label key,
+      GenerationLinks.Reader reader,
+      SharedScan.Member scan,
+      TaskOutput output) {
+    this.id = id;
+    this.scan = scan;
     this.end = spec.positions().get(id.task());
     this.sliceLinks =
         Math.clamp(spec.memoryBytes() / MEMORY_BYTES_PER_SLICE_LINK, 1, MAX_SLICE_LINKS);
@@ -45,6 +51,9 @@ final class LinkTaskDriver implements TaskDriver {
     if (read.position() == end) {
       return TaskDriver.Outcome.DONE;
     }
+    if (scan.mustWait()) {
+      return TaskDriver.Outcome.WAITING;
+    }
     GenerationLinks.Totals slice;
     try {
       slice =
@@ -55,12 +64,19 @@ final class LinkTaskDriver implements TaskDriver {
                       task.add(new HashedChunk(chunk, positions, hasher), rows));
     } catch (RpcException _) {
       // A replica declines before it passes on any link of the slice.
+      scan.stalled();
       return TaskDriver.Outcome.STALLED;
     }
     read =
         new LinksRead(
             slice.reached(), read.links() + slice.links(), read.counts().plus(slice.counts()));
+    scan.reached(read.position());
     return TaskDriver.Outcome.WORKED;
+  }
+
+  @Override
+  public long restMillis() {
+    return scan.restMillis();
   }
 
   @Override
@@ -75,6 +91,7 @@ final class LinkTaskDriver implements TaskDriver {
 
   @Override
   public void close() {
+    scan.leave();
     task.close();
   }
 }

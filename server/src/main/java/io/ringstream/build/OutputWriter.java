@@ -10,6 +10,7 @@ import io.ringstream.forest.bulk.TaskOutput;
 import io.ringstream.forest.bulk.TaskSummary;
 import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.forest.file.PagedFileWriter;
+import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.disk.DiskLedger;
 import java.nio.ByteBuffer;
@@ -78,13 +79,20 @@ final class OutputWriter implements TaskOutput, AutoCloseable {
     }
     room.close();
     long bytes = Math.clamp(written / 4, MIN_RESERVED_BYTES, MAX_RESERVED_BYTES);
-    Optional<DiskLedger.Reservation> granted = ledger.tryReserve(DiskLedger.Priority.BUILD, bytes);
+    Optional<DiskLedger.Reservation> granted =
+        ledger.tryReserve(priorityOf(id.generation()), bytes);
     if (granted.isPresent()) {
       room = granted.get();
       reservedFromBytes = written;
       renewAtBytes = written + bytes / 2;
     }
     return granted.isPresent();
+  }
+
+  static DiskLedger.Priority priorityOf(long generation) {
+    return ForestGeneration.isOfView(generation)
+        ? DiskLedger.Priority.VIEW
+        : DiskLedger.Priority.BUILD;
   }
 
   long sentBytes() {

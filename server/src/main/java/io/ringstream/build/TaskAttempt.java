@@ -100,7 +100,7 @@ final class TaskAttempt {
     }
     try {
       switch (advanceBriefly()) {
-        case WORKED -> schedule(0);
+        case WORKED -> schedule(driver.restMillis());
         case WAITING -> stalledSinceMillis = OptionalLong.empty();
         case STALLED -> {
           stalledSinceMillis = OptionalLong.of(stalledSinceMillis.orElse(loop.nowMillis()));

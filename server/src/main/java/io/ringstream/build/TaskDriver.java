@@ -19,6 +19,11 @@ interface TaskDriver extends AutoCloseable {
 
   Outcome advance();
 
+  /** How long to leave the loop to other tasks, after a turn that ended with work. */
+  default long restMillis() {
+    return 0;
+  }
+
   /** The task must be done. */
   TaskSummary finish();
 

@@ -9,6 +9,7 @@ import io.ringstream.api.Refusal;
 import io.ringstream.api.Roll;
 import io.ringstream.api.Shards;
 import io.ringstream.api.Status;
+import io.ringstream.api.View;
 import io.ringstream.controller.build.BuildReconciler;
 import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.job.JobLogger;
@@ -67,6 +68,8 @@ import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.controller.state.ShardProgress;
+import io.ringstream.controller.view.ViewDescriptions;
+import io.ringstream.controller.view.ViewReconciler;
 import io.ringstream.metadata.AccessTokens;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
@@ -124,6 +127,8 @@ final class ActiveController implements CommitBatcher.Listener {
   private final RingReconciler ring;
   private final ForestRebuilder rebuilder;
   private final BuildReconciler builds;
+  private final ViewReconciler views;
+  private final ViewDescriptions viewDescriptions;
   private final ReplicaReconciler replicaReconciler;
   private final ShardGrowth growth;
   private final RoutingReconciler routing;
@@ -176,6 +181,15 @@ final class ActiveController implements CommitBatcher.Listener {
     this.growth = new ShardGrowth(liveness);
     this.routing = new RoutingReconciler(liveness, loop::nowMillis);
     this.builds = new BuildReconciler(endpoint, liveness);
+    this.views =
+        new ViewReconciler(
+            liveness,
+            ringProgress,
+            builds,
+            rebuilder::isLost,
+            loop::nowMillis,
+            config.budget().filterCacheBytes());
+    this.viewDescriptions = new ViewDescriptions(liveness, ringProgress, builds, rebuilder::isLost);
     this.jobs = new JobScheduler(liveness, ringProgress, builds, loop::nowMillis);
     this.jobLogger = new JobLogger(requireNonNull(machine.state()).metadata());
     this.retention = new ArchiveRetention(liveness::isUp);
@@ -282,7 +296,7 @@ final class ActiveController implements CommitBatcher.Listener {
           Role role =
               generation == null
                   ? Role.SUPERSEDED
-                  : generation == state.metadata().serving() ? Role.SERVING : Role.BUILDING;
+                  : state.metadata().serves(generation) ? Role.SERVING : Role.BUILDING;
           return new WatermarkResponse(
               state.ledger().ringWatermark(),
               state.ledger().watermark(),
@@ -392,6 +406,10 @@ final class ActiveController implements CommitBatcher.Listener {
       Author author, Consumer<NextControllerState> change) {
     return rounds.pendingRequest(
         by(author, change), state -> new MetadataVersion(state.metadata().version()));
+  }
+
+  CompletableFuture<View.Listing> views(Author author, Consumer<NextControllerState> change) {
+    return rounds.pendingRequest(by(author, change), viewDescriptions::list);
   }
 
   CompletableFuture<StoredRealms> realms(Author author, Consumer<NextControllerState> change) {
@@ -511,6 +529,7 @@ final class ActiveController implements CommitBatcher.Listener {
                     .describe(self, asker, watches.warnings())
                     .withMoreWarnings(growth.warnings(state.metadata()))
                     .withMoreWarnings(heartbeats.clockWarnings(state.metadata())))
+        .thenApply(status -> viewDescriptions.addTo(status, rounds.state()))
         .thenApply(status -> timeGuard.describe(status, rounds.state()));
   }
 
@@ -541,6 +560,7 @@ final class ActiveController implements CommitBatcher.Listener {
       slowNodes.reconcile(pendingState);
       retention.reconcile(pendingState, jobs.purgedEverywhere());
       rebuilder.reconcile(pendingState);
+      views.reconcile(pendingState);
       builds.reconcile(pendingState);
       builds.drive(rounds.state().metadata());
       ring.reconcile(pendingState);
@@ -590,10 +610,10 @@ final class ActiveController implements CommitBatcher.Listener {
     return !rebuilder.isLost(generation) && ringProgress.progress(generation).isPresent();
   }
 
-  /** Whether all rings run, and lag by no more than some milliseconds. */
+  /** Whether the main forest's rings run, and lag by no more than some milliseconds. */
   private LongPredicate lagAtMost(NextControllerState pendingState) {
     return millis ->
-        pendingState.metadata().generations().stream()
+        pendingState.metadata().mainGenerations().stream()
             .allMatch(
                 generation ->
                     isRunning(generation)

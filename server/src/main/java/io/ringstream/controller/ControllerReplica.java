@@ -227,6 +227,7 @@ public final class ControllerReplica {
     endpoint.serve(ListNodes.class, _ -> activeController().changeMembers(READER, (_, _) -> {}));
     new IngestFileUpdater(this::activeController).serve(endpoint);
     new RealmUpdater(this::activeController).serve(endpoint);
+    new ViewRequests(this::activeController).serve(endpoint);
     endpoint.serve(
         SetToken.class,
         set ->

@@ -42,7 +42,7 @@ record StatusBuilder(
     List<Status.Shard> shards =
         IntStream.range(0, metadata.shards().size()).mapToObj(this::shard).toList();
     List<Status.Generation> generations =
-        metadata.generations().stream().map(this::generation).toList();
+        metadata.mainGenerations().stream().map(this::generation).toList();
     boolean whole =
         metadata.member(asker.node()).isPresent()
             && liveness
@@ -92,7 +92,8 @@ record StatusBuilder(
         nodes,
         shards,
         generations,
-        List.copyOf(policies.keySet()));
+        List.copyOf(policies.keySet()),
+        List.of());
   }
 
   private Status.Node node(NodeAddress member) {
@@ -173,15 +174,11 @@ record StatusBuilder(
 
   private Status.Directory directory(ForestGeneration generation, RingCheckpoint reached) {
     DirectoryAssignment directory = generation.directory();
-    long bytes = 0;
+
     int missing = 0;
     for (int partition = 0; partition < directory.partitions().size(); partition++) {
       for (int node : directory.target(partition)) {
-        bytes +=
-            liveness
-                .partition(node, generation.id(), partition)
-                .map(NodeReport.Partition::bytes)
-                .orElse(0L);
+
         missing += liveness.isCurrent(node, generation, partition) ? 0 : 1;
       }
     }
@@ -191,7 +188,7 @@ record StatusBuilder(
         directory.retired(),
         retired.entities(),
         reached.totals().entities() - retired.entities(),
-        bytes,
+        liveness.bytesOf(generation),
         directory.partitions().size(),
         missing);
   }

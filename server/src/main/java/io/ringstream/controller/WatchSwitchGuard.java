@@ -69,7 +69,7 @@ final class WatchSwitchGuard {
         && (barrier == null
             || barrier.generation() != freeze.generation()
             || !barrier.isAttempting()
-            || !metadata.generations().stream()
+            || !metadata.mainGenerations().stream()
                 .allMatch(ring -> isRunning.test(ring) && ring.floor() <= freeze.watermark()))) {
       pendingState.thawRings();
     }

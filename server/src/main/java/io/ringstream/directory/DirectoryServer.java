@@ -19,6 +19,7 @@ import io.ringstream.forest.file.PagedFile;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.ViewMemory;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.disk.DurableFiles;
@@ -333,9 +334,18 @@ public final class DirectoryServer {
     if (generationsOnDisk == null || !wanted.keySet().equals(replicas.keySet())) {
       removeOthers(wanted.keySet());
     }
+    var memory = new ViewMemory(metadata);
+    for (ForestGeneration generation : metadata.generations()) {
+      LocalPartitions store = stores.get(generation.id());
+      if (store != null) {
+        store.resizeFilterCache(memory.filterCacheBytes(generation, filterBytes));
+      }
+    }
     wanted.forEach(
         (id, generation) ->
-            replicas.computeIfAbsent(id, _ -> open(generation, id.partition())).update(generation));
+            replicas
+                .computeIfAbsent(id, _ -> open(generation, id.partition(), memory))
+                .update(generation));
   }
 
   private void removeOthers(Set<ReplicaId> wanted) {
@@ -366,13 +376,16 @@ public final class DirectoryServer {
     generationsOnDisk = generations;
   }
 
-  private PartitionReplica open(ForestGeneration generation, int partition) {
+  private PartitionReplica open(ForestGeneration generation, int partition, ViewMemory memory) {
     LocalPartitions store =
         stores.computeIfAbsent(
             generation.id(),
             id ->
                 new LocalPartitions(
-                    id, generation.directory().layout(), folders.generation(id), filterBytes));
+                    id,
+                    generation.directory().layout(),
+                    folders.generation(id),
+                    memory.filterCacheBytes(generation, filterBytes)));
     return new PartitionReplica(
         new LabelLookupClient(endpoint, metadataCache, true),
         store,
@@ -385,6 +398,9 @@ public final class DirectoryServer {
 
   /** The last of a disk's room is kept for the generation that a cut builds. */
   private boolean mayGrow(long generation) {
+    if (ForestGeneration.isOfView(generation)) {
+      return ledger.availableBytes(DiskLedger.Priority.VIEW) > 0;
+    }
     return generation != metadataCache.metadata().serving().id() || !disk.get().hasOnlyItsReserve();
   }
 }

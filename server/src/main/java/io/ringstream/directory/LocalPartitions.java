@@ -57,6 +57,10 @@ final class LocalPartitions {
             generation, partition, layout, folder.resolve(Integer.toString(partition)), filters));
   }
 
+  synchronized void resizeFilterCache(long bytes) {
+    filters.resize(bytes);
+  }
+
   /** Leaves the files on disk. */
   synchronized void close(int partition) {
 

@@ -7,6 +7,7 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,16 +25,17 @@ public final class BloomFilterCache implements AutoCloseable {
   private static final ValueLayout.OfLong WORD =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
-  private final OffHeapMemory memory;
-  private final MemorySegment frames;
-  private final @Nullable Table[] owners;
-  private final int[] partOfFrame;
+  private OffHeapMemory memory;
+  private MemorySegment frames;
+  private @Nullable Table[] owners;
+  private int[] partOfFrame;
 
   /** Freed frames are reused first, so that no more memory becomes resident than is needed. */
-  private final int[] free;
+  private int[] free;
 
   private final byte[] scratch = new byte[FRAME_BYTES];
   private final SplittableRandom random = new SplittableRandom(0);
+  private int maxFrames;
   private int freeCount;
   private int everUsed;
 
@@ -59,7 +61,27 @@ public final class BloomFilterCache implements AutoCloseable {
   }
 
   public BloomFilterCache(long bytes) {
-    int count = Math.clamp(bytes / FRAME_BYTES, 1, Integer.MAX_VALUE);
+    allocate(framesIn(bytes));
+  }
+
+  /** It starts again empty, unless its memory is large enough and no more of it is resident. */
+  public void resize(long bytes) {
+    maxFrames = framesIn(bytes);
+    if (maxFrames < everUsed || maxFrames > owners.length) {
+      IntStream.range(0, everUsed).forEach(this::disown);
+      memory.close();
+      allocate(maxFrames);
+    }
+  }
+
+  private static int framesIn(long bytes) {
+    return Math.clamp(bytes / FRAME_BYTES, 1, Integer.MAX_VALUE);
+  }
+
+  private void allocate(int count) {
+    this.maxFrames = count;
+    this.freeCount = 0;
+    this.everUsed = 0;
     this.memory = new OffHeapMemory((long) count * FRAME_BYTES);
     this.frames = memory.segment();
     this.owners = new Table[count];
@@ -90,7 +112,7 @@ public final class BloomFilterCache implements AutoCloseable {
    * full.
    */
   boolean sweep(Table table, PageCache pageCache) {
-    int room = freeCount + owners.length - everUsed;
+    int room = freeCount + maxFrames - everUsed;
     int end = Math.min(table.frameOfPart.length, table.sweptParts + Math.min(room, SWEEP_FRAMES));
     if (end == table.sweptParts) {
       return false;
@@ -152,11 +174,15 @@ public final class BloomFilterCache implements AutoCloseable {
    * each time, so the oldest frame is the one that is needed soonest.
    */
   private int evict() {
-    int frame = everUsed < owners.length ? everUsed++ : random.nextInt(owners.length);
+    int frame = everUsed < maxFrames ? everUsed++ : random.nextInt(maxFrames);
+    disown(frame);
+    return frame;
+  }
+
+  private void disown(int frame) {
     Table owner = owners[frame];
     if (owner != null) {
       owner.frameOfPart[partOfFrame[frame]] = ABSENT;
     }
-    return frame;
   }
 }

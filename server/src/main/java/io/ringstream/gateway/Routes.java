@@ -34,6 +34,7 @@ import io.ringstream.gateway.endpoints.LoginTicketEndpoints;
 import io.ringstream.gateway.endpoints.MembershipEndpoints;
 import io.ringstream.gateway.endpoints.RealmEndpoints;
 import io.ringstream.gateway.endpoints.TokenEndpoints;
+import io.ringstream.gateway.endpoints.ViewEndpoints;
 import io.ringstream.gateway.endpoints.WatchEndpoints;
 import io.ringstream.gateway.request.HttpReply;
 import io.ringstream.gateway.request.Route;
@@ -61,17 +62,63 @@ public final class Routes {
     this.cluster = cluster;
     add(POST, "/v1/links", SEND, 200, BATCH, IngestEndpoint.PARAMETERS, ingest::save);
 
-    GroupQueryEndpoints ask = new GroupQueryEndpoints(cluster);
-    add(GET, "/v1/connected", ASK, 200, LIGHT, asking("a", "b"), ask::connected);
-    add(GET, "/v1/group", ASK, 200, LIGHT, asking("entity"), ask::group);
-    add(GET, "/v1/summary", ASK, 200, LIGHT, asking(), ask::summary);
-    add(GET, "/v1/members", ASK, 200, COSTLY, asking("entity", "limit", "cursor"), ask::members);
-    add(POST, "/v1/lookup", ASK, 200, COSTLY, asking(), ask::lookup);
-    add(GET, "/v1/tree", ASK, 200, COSTLY, asking("entity", "limit", "cursor"), ask::tree);
-    add(GET, "/v1/groups", ASK, 200, COSTLY, asking("max_size", "limit", "cursor"), ask::groups);
-    add(GET, "/v1/histogram", ASK, 200, LIGHT, asking(), ask::histogram);
+    ViewEndpoints views = new ViewEndpoints(cluster);
+    add(GET, "/v1/views", ASK, 200, LISTING, NONE, _ -> cluster.views().list());
+    add(PUT, "/v1/views/{id}", OPERATE, 202, LISTING, NONE, views::create);
+    addSubject("/v1/views/{id}", ASK, LISTING, views::find);
+    add(DELETE, "/v1/views/{id}", OPERATE, 200, LISTING, NONE, views::delete);
 
-    LinkQueryEndpoints read = new LinkQueryEndpoints(cluster);
+    add(
+        GET,
+        "/v1/connected",
+        ASK,
+        200,
+        LIGHT,
+        asking("a", "b"),
+        views.groups(GroupQueryEndpoints::connected));
+    add(
+        GET,
+        "/v1/group",
+        ASK,
+        200,
+        LIGHT,
+        asking("entity"),
+        views.groups(GroupQueryEndpoints::group));
+    add(GET, "/v1/summary", ASK, 200, LIGHT, asking(), views.groups(GroupQueryEndpoints::summary));
+    add(
+        GET,
+        "/v1/members",
+        ASK,
+        200,
+        COSTLY,
+        asking("entity", "limit", "cursor"),
+        views.groups(GroupQueryEndpoints::members));
+    add(POST, "/v1/lookup", ASK, 200, COSTLY, asking(), views::lookup);
+    add(
+        GET,
+        "/v1/tree",
+        ASK,
+        200,
+        COSTLY,
+        asking("entity", "limit", "cursor"),
+        views.groups(GroupQueryEndpoints::tree));
+    add(
+        GET,
+        "/v1/groups",
+        ASK,
+        200,
+        COSTLY,
+        asking("max_size", "limit", "cursor"),
+        views.groups(GroupQueryEndpoints::groups));
+    add(
+        GET,
+        "/v1/histogram",
+        ASK,
+        200,
+        LIGHT,
+        asking(),
+        views.groups(GroupQueryEndpoints::histogram));
+
     add(
         GET,
         "/v1/neighbors",
@@ -79,7 +126,7 @@ public final class Routes {
         200,
         COSTLY,
         filtering("entity", "approximate", "cursor"),
-        read::neighbors);
+        views.links(LinkQueryEndpoints::neighbors));
     add(
         GET,
         "/v1/links",
@@ -87,11 +134,32 @@ public final class Routes {
         200,
         COSTLY,
         filtering("entity", "other", "order", "cursor"),
-        read::links);
-    add(GET, "/v1/reach", ASK, 200, COSTLY, filtering("entity", "hops", "max_degree"), read::reach);
-    add(GET, "/v1/search", ASK, 200, COSTLY, filtering("q"), read::search);
-    add(GET, "/v1/path", ASK, 200, PLAIN_PATH, filtering("a", "b"), read::path);
-    add(GET, "/v1/hubs", ASK, 200, COSTLY, filtering(), read::hubs);
+        views.links(LinkQueryEndpoints::links));
+    add(
+        GET,
+        "/v1/reach",
+        ASK,
+        200,
+        COSTLY,
+        filtering("entity", "hops", "max_degree"),
+        views.links(LinkQueryEndpoints::reach));
+    add(
+        GET,
+        "/v1/search",
+        ASK,
+        200,
+        COSTLY,
+        filtering("q"),
+        views.links(LinkQueryEndpoints::search));
+    add(
+        GET,
+        "/v1/path",
+        ASK,
+        200,
+        PLAIN_PATH,
+        filtering("a", "b"),
+        views.links(LinkQueryEndpoints::path));
+    add(GET, "/v1/hubs", ASK, 200, COSTLY, filtering(), views.links(LinkQueryEndpoints::hubs));
 
     JobEndpoints jobs = new JobEndpoints(cluster);
     add(GET, "/v1/cuts", ASK, 200, LISTING, NONE, _ -> jobs.list(Kind.CUT, "cuts"));
@@ -283,7 +351,9 @@ public final class Routes {
   }
 
   private static List<String> asking(String... own) {
-    return Stream.concat(Stream.of(own), Stream.of("allow_stale", "min_watermark")).toList();
+    return Stream.concat(
+            Stream.of(own), Stream.of("allow_stale", "min_watermark", ViewEndpoints.PARAMETER))
+        .toList();
   }
 
   private static List<String> filtering(String... own) {

@@ -13,6 +13,7 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.RingEpochId;
+import io.ringstream.metadata.ViewMemory;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
@@ -67,7 +68,13 @@ public final class WindowFeeder {
             .generation(context.ringEpoch())
             .orElseThrow(
                 () -> RpcException.declined("this node's metadata has no such ring epoch"));
-    FeederCache cache = caches.computeIfAbsent(generation.id(), _ -> new FeederCache(cacheBytes));
+    FeederCache cache =
+        caches.computeIfAbsent(
+            generation.id(),
+            _ ->
+                new FeederCache(
+                    new ViewMemory(metadataCache.metadata())
+                        .labelCacheBytes(generation, cacheBytes)));
     cache.follow(generation.ringEpoch(), generation.directory().retired());
     var exchange = new Exchange(context, generation, cache, contracted);
     exchange.claim();

@@ -39,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  * @param removed former members, whose ids are never given again, for they might come back
  * @param routing which of the shards takes each batch
  * @param forests by view
- * @param lastGenerationId the highest id that a generation has had
+ * @param views the definitions of all forests but the main one, by id
+ * @param lastGenerationId how many generations all forests have had
  * @param jobs by number: all after the retired ones, and the few of those that still matter
  * @param retiredJobs how many of the first jobs every member has purged and has in its archive
  * @param holds by id
@@ -72,6 +73,7 @@ public record ClusterMetadata(
     List<ReplicaPlacement> shards,
     ShardRouting routing,
     Map<String, Forest> forests,
+    Map<String, StoredView> views,
     long lastGenerationId,
     @JsonProperty("orders") List<JobRecord> jobs,
     @JsonProperty("retiredOrders") int retiredJobs,
@@ -142,6 +144,7 @@ public record ClusterMetadata(
         shards,
         ShardRouting.founding(shards.size()),
         Map.of(Forest.MAIN_VIEW, new Forest(ForestGeneration.empty(1, 0, shards.size()), null)),
+        Map.of(),
         1,
         List.of(),
         0,
@@ -270,7 +273,8 @@ public record ClusterMetadata(
     int each = MemoryBudget.STAGES_PER_NODE / 2;
     List<Integer> workers = workers();
     int lost = zones.isSpread(workers) ? zones.mostInOneZone(workers) : 1;
-    return Math.clamp((long) each * (workers.size() - lost), each, MAX_STAGES_IN_MEMORY);
+    double both = new ViewMemory(this).mainStagesPerNode() * (workers.size() - lost);
+    return Math.clamp((long) both / 2, each, MAX_STAGES_IN_MEMORY);
   }
 
   /** Whether that node is a member, at another address. */
@@ -282,9 +286,24 @@ public record ClusterMetadata(
     return Objects.requireNonNull(forests.get(view), view);
   }
 
+  public StoredView view(String id) {
+    return Objects.requireNonNull(views.get(id), id);
+  }
+
+  /** Whether that generation is the one that answers for its forest. */
+  public boolean serves(ForestGeneration generation) {
+    ForestGeneration serving =
+        forest(generation.isOfView() ? generation.scope().id() : Forest.MAIN_VIEW).serving();
+    return serving != null && serving.id() == generation.id();
+  }
+
+  public List<ForestGeneration> mainGenerations() {
+    return forest(Forest.MAIN_VIEW).generations();
+  }
+
   /** The main forest's generation that answers. */
   public ForestGeneration serving() {
-    return forest(Forest.MAIN_VIEW).serving();
+    return Objects.requireNonNull(forest(Forest.MAIN_VIEW).serving());
   }
 
   /** Whether the generation being built is to replace a lost forest, and belongs to no job. */
@@ -459,6 +478,8 @@ public record ClusterMetadata(
           copy.retiredFailures = List.of();
           copy.migration = migration.withoutPredicates();
           copy.holds = Map.of();
+          copy.views = Map.of();
+          copy.forests = Map.of(Forest.MAIN_VIEW, forest(Forest.MAIN_VIEW));
           copy.policies = Map.of();
           copy.realms = Map.of();
           copy.ingestFiles = Map.of();
@@ -504,6 +525,27 @@ public record ClusterMetadata(
           copy.forests.put(Forest.MAIN_VIEW, new Forest(answering, next));
           copy.lastGenerationId = lastId;
         });
+  }
+
+  /** Adds a view, or replaces its definition and its generations. */
+  public ClusterMetadata withView(String id, StoredView view, Forest forest) {
+    return edit(copy -> copy.putView(id, view, forest));
+  }
+
+  public ClusterMetadata withForest(String view, Forest forest) {
+    return withView(view, view(view), forest);
+  }
+
+  public ClusterMetadata withoutView(String id) {
+    return edit(copy -> copy.putView(id, null, null));
+  }
+
+  /** Starts a new generation of a view, in place of any that is being built. */
+  public ClusterMetadata buildingView(int jobsThrough, ViewScope scope) {
+    long number = lastGenerationId + 1;
+    ForestGeneration next = ForestGeneration.emptyOfView(number, jobsThrough, shards.size(), scope);
+    return withForest(scope.id(), forest(scope.id()).withBuilding(next))
+        .edit(copy -> copy.lastGenerationId = number);
   }
 
   /** Replaces the generation that has the same id. */

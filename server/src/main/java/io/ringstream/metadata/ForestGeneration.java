@@ -1,10 +1,12 @@
 package io.ringstream.metadata;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.ringstream.platform.rpc.RpcException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One forest: its newest stages in a ring, and the retired ones in a directory on disk. A
@@ -14,6 +16,7 @@ import io.ringstream.platform.rpc.RpcException;
  * @param ringEpoch grows whenever the ring has to start again from {@code base}
  * @param floor it answers at no watermark below this, since earlier rings may have answered there
  * @param earlierLinks the links that had been saved when it began, all of which it must take in
+ * @param view null in the main forest
  */
 @JsonIgnoreProperties({"posts", "fullAt"})
 public record ForestGeneration(
@@ -24,7 +27,11 @@ public record ForestGeneration(
     DirectoryAssignment directory,
     RingCheckpoint base,
     long floor,
-    long earlierLinks) {
+    long earlierLinks,
+    @Nullable ViewScope view) {
+
+  /** The ids of views' generations are above this, so a folder's name says whose files it has. */
+  private static final long VIEW_IDS = 1_000_000_000_000L;
 
   public ForestGeneration {
     ring = requireNonNullElse(ring, RingAssignment.NONE);
@@ -41,7 +48,29 @@ public record ForestGeneration(
         DirectoryAssignment.NONE,
         RingCheckpoint.empty(shards),
         0,
-        0);
+        0,
+        null);
+  }
+
+  public static boolean isOfView(long id) {
+    return id > VIEW_IDS;
+  }
+
+  public boolean isOfView() {
+    return view != null;
+  }
+
+  static ForestGeneration emptyOfView(long number, int jobsThrough, int shards, ViewScope scope) {
+    return empty(VIEW_IDS + number, jobsThrough, shards).with(scope);
+  }
+
+  /** Only for a view's generation. */
+  public ViewScope scope() {
+    return requireNonNull(view);
+  }
+
+  public AppliedJobs appliedJobs() {
+    return new AppliedJobs(jobsThrough, view == null ? jobsThrough : view.taggingsThrough());
   }
 
   public RingEpochId ringEpochId() {
@@ -63,6 +92,9 @@ public record ForestGeneration(
 
   /** The most stages that its ring may have. */
   public int maxStages(ClusterMetadata metadata) {
+    if (isOfView()) {
+      return new ViewMemory(metadata).maxStagesOfView();
+    }
     return Math.min(
         metadata.maxStages(), directory.hasEras() ? HomeAssignment.MAX_STAGES : Integer.MAX_VALUE);
   }
@@ -77,21 +109,27 @@ public record ForestGeneration(
 
   public ForestGeneration with(RingAssignment next) {
     return new ForestGeneration(
-        id, jobsThrough, ringEpoch, next, directory, base, floor, earlierLinks);
+        id, jobsThrough, ringEpoch, next, directory, base, floor, earlierLinks, view);
   }
 
   public ForestGeneration with(DirectoryAssignment next) {
-    return new ForestGeneration(id, jobsThrough, ringEpoch, ring, next, base, floor, earlierLinks);
+    return new ForestGeneration(
+        id, jobsThrough, ringEpoch, ring, next, base, floor, earlierLinks, view);
+  }
+
+  public ForestGeneration with(ViewScope next) {
+    return new ForestGeneration(
+        id, jobsThrough, ringEpoch, ring, directory, base, floor, earlierLinks, next);
   }
 
   public ForestGeneration withFloor(long watermark) {
     return new ForestGeneration(
-        id, jobsThrough, ringEpoch, ring, directory, base, watermark, earlierLinks);
+        id, jobsThrough, ringEpoch, ring, directory, base, watermark, earlierLinks, view);
   }
 
   public ForestGeneration begunAt(long savedLinks) {
     return new ForestGeneration(
-        id, jobsThrough, ringEpoch, ring, directory, base, floor, savedLinks);
+        id, jobsThrough, ringEpoch, ring, directory, base, floor, savedLinks, view);
   }
 
   /** The next ring epoch. It has the stages of the checkpoint that are not yet retired. */
@@ -107,6 +145,7 @@ public record ForestGeneration(
         directory.hasEras() ? directory.withSealed(directory.retired()) : directory,
         start,
         floor,
-        earlierLinks);
+        earlierLinks,
+        view);
   }
 }

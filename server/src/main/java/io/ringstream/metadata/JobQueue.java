@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * Which of the unfinished jobs may run now, and which may share a build.
  *
  * <p>Jobs are always applied to a link in the order of their numbers. They take effect in that
- * order too, except that a tagging that needs no forest does not wait for earlier cuts and mutes.
+ * order too, except that a tagging that changes no forest does not wait for earlier cuts and mutes.
  */
 public record JobQueue(ClusterMetadata metadata) {
   /** The oldest unfinished tagging, if it only has to count its links. */
@@ -20,7 +20,19 @@ public record JobQueue(ClusterMetadata metadata) {
     return unfinished()
         .filter(job -> job.kind() == Job.Kind.TAGGING)
         .findFirst()
-        .filter(tagging -> !needsForest(tagging));
+        .filter(tagging -> !needsForest(tagging))
+        .filter(
+            tagging -> tagging.number() == metadata.endedJobs() + 1 || !mayChangeAView(tagging));
+  }
+
+  /** The running jobs for which views are to be built. They will take effect together. */
+  public List<JobRecord> nextForViews() {
+    ForestGeneration building = metadata.building();
+    List<JobRecord> next =
+        building == null || metadata.isReplacingForest()
+            ? nextToCount().stream().toList()
+            : waitingFor(building);
+    return next.stream().filter(JobRecord::counts).toList();
   }
 
   /**
@@ -51,7 +63,12 @@ public record JobQueue(ClusterMetadata metadata) {
         .toList();
   }
 
-  /** A tagging changes the groups only through a mute that reads tags. */
+  private boolean mayChangeAView(JobRecord job) {
+    return metadata.views().values().stream()
+        .anyMatch(view -> view.failure() == null && view.newest().mayBeChangedBy(job));
+  }
+
+  /** A tagging changes the main forest only through a mute that reads tags. */
   private boolean needsForest(JobRecord job) {
     Stream<JobRecord> mutesAhead =
         unfinished().filter(it -> it.kind() == Job.Kind.MUTE && it.number() < job.number());

@@ -6,6 +6,7 @@ import io.ringstream.predicate.ZoneOffsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A mutable copy of a {@link ClusterMetadata}, so that a change names only the fields it sets. */
@@ -20,6 +21,7 @@ final class MetadataBuilder {
   List<ReplicaPlacement> shards;
   ShardRouting routing;
   Map<String, Forest> forests;
+  Map<String, StoredView> views;
   long lastGenerationId;
   List<JobRecord> jobs;
   int retiredJobs;
@@ -49,6 +51,7 @@ final class MetadataBuilder {
     shards = from.shards();
     routing = from.routing();
     forests = from.forests();
+    views = from.views();
     lastGenerationId = from.lastGenerationId();
     jobs = from.jobs();
     retiredJobs = from.retiredJobs();
@@ -82,6 +85,14 @@ final class MetadataBuilder {
     }
   }
 
+  /** Nulls remove the view. */
+  void putView(String id, @Nullable StoredView view, @Nullable Forest forest) {
+    views = new TreeMap<>(views);
+    views.compute(id, (_, _) -> view);
+    forests = new TreeMap<>(forests);
+    forests.compute(id, (_, _) -> forest);
+  }
+
   ClusterMetadata build() {
     return new ClusterMetadata(
         version,
@@ -94,6 +105,7 @@ final class MetadataBuilder {
         shards,
         routing,
         forests,
+        views,
         lastGenerationId,
         jobs,
         retiredJobs,

@@ -122,9 +122,15 @@ public final class MetadataCache {
    * change.
    */
   public void watch(EventLoop loop, Consumer<ClusterMetadata> listener) {
-    listeners.add(_ -> loop.execute(() -> listener.accept(metadata())));
-    if (metadata != null) {
-      loop.execute(() -> listener.accept(metadata()));
+    watchInline(_ -> loop.execute(() -> listener.accept(metadata())));
+  }
+
+  /** The same on the caller's thread, and then on the one that adopts. It must return at once. */
+  public void watchInline(Consumer<ClusterMetadata> listener) {
+    listeners.add(listener);
+    ClusterMetadata known = metadata;
+    if (known != null) {
+      listener.accept(known);
     }
   }
 

@@ -29,6 +29,8 @@ public sealed interface MetadataChange {
 
   record ForestOfView(String view, @Nullable Forest forest) implements MetadataChange {}
 
+  record ViewDefinition(String id, @Nullable StoredView view) implements MetadataChange {}
+
   record LastGeneration(long id) implements MetadataChange {}
 
   /** Adds a job, or replaces the one with its number. */

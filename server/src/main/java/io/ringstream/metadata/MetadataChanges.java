@@ -67,6 +67,7 @@ public final class MetadataChanges {
       case MetadataChange.Placement it -> next.place(it.group(), it.placement());
       case MetadataChange.ForestOfView it ->
           next.forests = with(next.forests, it.view(), it.forest());
+      case MetadataChange.ViewDefinition it -> next.views = with(next.views, it.id(), it.view());
       case MetadataChange.LastGeneration it -> next.lastGenerationId = it.id();
       case MetadataChange.Job it -> editJobs(next, jobs -> jobs.put(it.job().number(), it.job()));
       case MetadataChange.JobState it ->
@@ -109,6 +110,7 @@ public final class MetadataChanges {
     }
     compareWhole(it -> new MetadataChange.Routing(it.routing()));
     compareById(ClusterMetadata::forests, MetadataChange.ForestOfView::new);
+    compareById(ClusterMetadata::views, MetadataChange.ViewDefinition::new);
     compareWhole(it -> new MetadataChange.LastGeneration(it.lastGenerationId()));
     compareJobs();
     compareWhole(

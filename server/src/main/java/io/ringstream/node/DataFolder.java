@@ -252,7 +252,9 @@ final class DataFolder {
   }
 
   private static long buildBytes(NodeConfig config) {
-    return FolderSize.upTo(new ForestFolders(config.data()).build().toFile(), Long.MAX_VALUE);
+    return ForestSize.mainGenerationsIn(new ForestFolders(config.data()).build().toFile()).stream()
+        .mapToLong(build -> FolderSize.upTo(build, Long.MAX_VALUE))
+        .sum();
   }
 
   /**

@@ -2,14 +2,16 @@ package io.ringstream.node;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.primitives.Longs;
 import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.metadata.ForestGeneration;
 import java.io.File;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * The bytes that the forest takes on this node.
+ * The bytes that the main forest takes on this node. Views count as used room, as links do.
  *
  * @param lasting the largest generation, without the files that a merge holds only for a while
  * @param all every file of every generation, and of the build of a base
@@ -17,7 +19,7 @@ import java.util.Map;
 record ForestSize(int generations, long lasting, long all) {
   /** Files come and go meanwhile, which {@link File} tolerates. */
   static ForestSize of(File forest) {
-    List<File> generations = children(forest);
+    List<File> generations = mainGenerationsIn(forest);
     long largest = 0;
     long all = 0;
     for (File generation : generations) {
@@ -34,6 +36,15 @@ record ForestSize(int generations, long lasting, long all) {
       largest = Math.max(largest, lasting);
     }
     return new ForestSize(generations.size(), largest, all);
+  }
+
+  /** The subfolders of a folder that has one for each generation, except those of views. */
+  static List<File> mainGenerationsIn(File folder) {
+    return children(folder).stream()
+        .filter(
+            child ->
+                !ForestGeneration.isOfView(requireNonNullElse(Longs.tryParse(child.getName()), 0L)))
+        .toList();
   }
 
   ForestSize withBuild(long bytes) {

@@ -32,7 +32,6 @@ import io.ringstream.job.JobService;
 import io.ringstream.job.PolicyRunner;
 import io.ringstream.job.TaggingCounter;
 import io.ringstream.metadata.ClusterMetadata;
-import io.ringstream.metadata.Forest;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.migration.ClusterMigration;
 import io.ringstream.migration.LocalMigrations;
@@ -53,6 +52,8 @@ import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ClusterApi.LinkQueries;
 import io.ringstream.service.FencingToken;
 import io.ringstream.shard.LocalShardReplicas;
+import io.ringstream.view.ViewRefresher;
+import io.ringstream.view.ViewService;
 import io.ringstream.watch.WatchEnvironment;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -86,6 +87,7 @@ public final class Node implements ClusterApi {
   private final RefusedBatchTable refusedBatches;
   private final GroupQueryService groupQueries;
   private final LinkQueryService linkQueries;
+  private final ViewService views;
   private final JobService service;
   private final TokenService tokens;
   private final RealmService realms;
@@ -95,6 +97,9 @@ public final class Node implements ClusterApi {
   private final LatencyProbes probes;
   private final PlannedStop plannedStop;
   private String lastAdvice = "";
+
+  /** What had been purged when this node last had no file of an ended generation. */
+  private int cleanThrough;
 
   public Node(NodeConfig config, NodeEnvironment world) {
     EventLoops loops = world.loops();
@@ -178,9 +183,7 @@ public final class Node implements ClusterApi {
     this.refusedBatches = new RefusedBatchTable(main, metadataCache::ready);
     this.groupQueries =
         new GroupQueryService(
-            main,
-            new StagedForestReader(main, metadataCache, Forest.MAIN_VIEW),
-            LookupRequest.NO_TOKEN);
+            main, new StagedForestReader(main, metadataCache, null), LookupRequest.NO_TOKEN);
     this.linkQueries =
         new LinkQueryService(
             new LinkQueryStarter(
@@ -191,6 +194,21 @@ public final class Node implements ClusterApi {
                 clock,
                 config.budget().queryBytes()),
             loops.main());
+    this.views =
+        new ViewService(
+            loops,
+            metadataCache,
+            controller,
+            clock,
+            generation ->
+                new GroupQueryService(
+                    main,
+                    new StagedForestReader(main, metadataCache, generation),
+                    LookupRequest.NO_TOKEN),
+            linkQueries);
+    new ViewRefresher(
+            loops.main(), metadataCache, views, controller, clock, replicaHandle::isActive)
+        .start();
     this.service = new JobService(main, loops.compiler(), metadataCache, controller, clock);
     new TaggingCounter(loops.main(), metadataCache, service, controller, replicaHandle::isActive)
         .start();
@@ -248,6 +266,11 @@ public final class Node implements ClusterApi {
   @Override
   public LinkQueries linkQueries() {
     return asMember(linkQueries);
+  }
+
+  @Override
+  public Views views() {
+    return asMember(views);
   }
 
   @Override
@@ -326,6 +349,7 @@ public final class Node implements ClusterApi {
                     List.of(),
                     List.of(),
                     List.of(),
+                    List.of(),
                     List.of()));
   }
 
@@ -399,13 +423,14 @@ public final class Node implements ClusterApi {
 
   private NodeReport nodeReport() {
     ClusterMetadata metadata = metadataCache.latest();
-    int purgedThrough =
-        metadata != null
-                && ring.hasOnlyGenerationsOf(metadata)
-                && directory.hasOnlyGenerationsOf(metadata)
-                && builds.hasOnlyGenerationsOf(metadata)
-            ? shards.purgedThrough(metadata)
-            : 0;
+    int purged = metadata == null ? 0 : shards.purgedThrough(metadata);
+    if (metadata != null
+        && ring.hasOnlyGenerationsOf(metadata)
+        && directory.hasOnlyGenerationsOf(metadata)
+        && builds.hasOnlyGenerationsOf(metadata)) {
+      cleanThrough = purged;
+    }
+    int purgedThrough = Math.min(purged, cleanThrough);
     List<NodeReport.ReplicaStatus> replicas =
         Stream.concat(replicaHandle.nodeReport().stream(), shards.nodeReport().stream()).toList();
     return new NodeReport(

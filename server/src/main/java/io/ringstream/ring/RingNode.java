@@ -27,6 +27,7 @@ import io.ringstream.ring.head.RingHead;
 import io.ringstream.ring.protocol.RingContext;
 import io.ringstream.ring.protocol.RingMessages.FetchJournal;
 import io.ringstream.ring.protocol.RingMessages.LookUpInGeneration;
+import io.ringstream.ring.protocol.RingMessages.LookUpInView;
 import io.ringstream.ring.protocol.RingMessages.LookupRequest;
 import io.ringstream.ring.protocol.RingMessages.RecoverJournal;
 import io.ringstream.ring.protocol.RingMessages.RingMessage;
@@ -111,14 +112,8 @@ public final class RingNode {
         LookupRequest.class,
         ask -> head(metadataCache.metadata().serving().ringEpochId()).ask(ask));
     endpoint.serve(
-        LookUpInGeneration.class,
-        ask ->
-            head(metadataCache
-                    .metadata()
-                    .generation(ask.generation())
-                    .orElseThrow(RingNode::notHere)
-                    .ringEpochId())
-                .askServingOrNot(ask.lookup()));
+        LookUpInGeneration.class, ask -> head(ask.generation()).askServingOrNot(ask.lookup()));
+    endpoint.serve(LookUpInView.class, ask -> head(ask.generation()).ask(ask.lookup()));
     endpoint.answer(
         FetchJournal.class, ask -> replica(ask.ringEpoch().generation(), ask.stage()).serve(ask));
     endpoint.answer(RecoverJournal.class, ask -> replica(ask.generation(), ask.stage()).serve(ask));
@@ -250,6 +245,16 @@ public final class RingNode {
     RingHead head = head(ringEpoch);
     context.loop().execute(() -> heartbeatResponse.accept(head));
     return Done.DONE;
+  }
+
+  private RingHead head(long generation) {
+    return head(
+        context
+            .metadataCache()
+            .metadata()
+            .generation(generation)
+            .orElseThrow(RingNode::notHere)
+            .ringEpochId());
   }
 
   private RingHead head(RingEpochId ringEpoch) {

@@ -19,6 +19,7 @@ import io.ringstream.api.Shards;
 import io.ringstream.api.Status;
 import io.ringstream.api.Token;
 import io.ringstream.api.Upgrade;
+import io.ringstream.api.View;
 import io.ringstream.api.Watch;
 import io.ringstream.model.Batch;
 import io.ringstream.platform.fair.ClientKey;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,14 +36,12 @@ import org.jspecify.annotations.Nullable;
  * nothing blocks. Every future completes within about four seconds; a failed one holds a {@link
  * Refusal}, or a {@code RpcException} if another node gave no answer.
  */
-public interface ClusterApi {
+public interface ClusterApi extends GraphQueries {
   Links links();
 
   RefusedBatches refusedBatches();
 
-  Questions questions();
-
-  LinkQueries linkQueries();
+  Views views();
 
   Jobs jobs();
 
@@ -187,6 +187,22 @@ public interface ClusterApi {
     CompletableFuture<Answer.Path> path(String a, String b, Options options);
 
     CompletableFuture<Answer.Hubs> hubs(Options options);
+  }
+
+  /** Named forests over the links that match a predicate. Each change is idempotent. */
+  interface Views {
+    CompletableFuture<View> create(String id, View.Definition definition, Author author);
+
+    CompletableFuture<View> find(String id);
+
+    CompletableFuture<View.Listing> list();
+
+    /** Returns the views that are left. */
+    CompletableFuture<View.Listing> delete(String id, Author author);
+
+    /** Asks about a view's graph. {@code question} may be called again, and on another thread. */
+    <A extends Answer> CompletableFuture<Answer.InView<A>> ask(
+        String id, Function<GraphQueries, CompletableFuture<A>> question);
   }
 
   /** Changes the graph in bulk. Predicates are checked here, before anything starts. */

@@ -198,6 +198,7 @@ public final class FakeCluster
             List.of(node),
             List.of(shard),
             List.of(ring),
+            List.of(),
             List.of()),
         "status");
   }
@@ -504,6 +505,11 @@ public final class FakeCluster
   @Override
   public IngestFiles ingestFiles() {
     return new FakeIngestFiles(() -> answer(true, "ingestFiles"));
+  }
+
+  @Override
+  public Views views() {
+    return new FakeViews(this, view -> answer(view, "views"));
   }
 
   @Override

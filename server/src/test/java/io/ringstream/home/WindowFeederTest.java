@@ -152,7 +152,15 @@ class WindowFeederTest {
         first.directory().withEras().withSealed(retired).withRetired(retired, ringEpoch);
     var generation =
         new ForestGeneration(
-            first.id(), 0, ringEpoch, first.ring().with(homes), directory, first.base(), 0, 0);
+            first.id(),
+            0,
+            ringEpoch,
+            first.ring().with(homes),
+            directory,
+            first.base(),
+            0,
+            0,
+            null);
     ClusterMetadata last = metadataCache.metadata();
     metadataCache.adopt(
         MetadataUpdate.of(last.with(generation).withVersion(last.version() + 1), 0));

@@ -26,10 +26,21 @@ final class Analysts {
   private final Fleet fleet;
   private final Oracle oracle;
 
+  private final Subject subject;
+
   Analysts(World world, Fleet fleet, Oracle oracle) {
+    this(world, fleet, oracle, new Subject.WholeGraph(fleet, oracle));
+  }
+
+  Analysts(World world, Fleet fleet, Oracle oracle, Subject subject) {
+    this.subject = subject;
     this.world = world;
     this.fleet = fleet;
     this.oracle = oracle;
+  }
+
+  Subject subject() {
+    return subject;
   }
 
   void start() {
@@ -193,7 +204,7 @@ final class Analysts {
       var asked =
           new Asked(
               "members " + entity + " by " + limit, freshness, freshAt, oracle.highestCutSeen());
-      fleet.ask(
+      subject.ask(
           node -> node.questions().members(entity, limit, cursor, freshness),
           page -> {
             accept(asked, page, this::judge);
@@ -237,7 +248,7 @@ final class Analysts {
       BiConsumer<A, Graph> verdict) {
     return (freshness, answered, refused) -> {
       var asked = new Asked(words, freshness, oracle.highestSeen(), oracle.highestCutSeen());
-      fleet.ask(
+      subject.ask(
           node -> call.apply(node.questions(), freshness),
           answer -> {
             accept(asked, answer, verdict);
@@ -261,7 +272,7 @@ final class Analysts {
                 .isGreaterThanOrEqualTo(answer.stale() ? 0 : asked.freshAt())
                 .isGreaterThanOrEqualTo(asked.cutAt())
                 .isGreaterThanOrEqualTo(asked.freshness().minWatermark());
-            Graph graph = oracle.at(answer.watermark());
+            Graph graph = subject.at(answer.watermark());
             assertThat(answer.mutes()).as("mutes").isEqualTo(graph.mutes());
             verdict.accept(answer, graph);
           } catch (AssertionError wrong) {

@@ -88,7 +88,11 @@ final class EventCounts {
     TAGGING_PASSED,
     JOBS_TOOK_EFFECT_TOGETHER,
     MUTE_DONE,
-    MUTE_LIFTED
+    MUTE_LIFTED,
+    VIEW_ANSWER,
+    VIEW_REFRESHED,
+    VIEW_SPARED,
+    VIEW_SWITCHED_WITH_JOB
   }
 
   void count(Event event) {
@@ -103,8 +107,22 @@ final class EventCounts {
     return events.stream().anyMatch(event -> counts[event.ordinal()] > 0);
   }
 
+  /** Only some seeds have views, so their events are asked for apart. */
+  List<Event> neverSeenOfViews() {
+    return Stream.of(Event.values())
+        .filter(event -> isOfViews(event) && counts[event.ordinal()] == 0)
+        .toList();
+  }
+
+  private static boolean isOfViews(Event event) {
+    return event.name().startsWith("VIEW_");
+  }
+
   List<Event> neverSeen() {
-    return Stream.of(Event.values()).filter(event -> counts[event.ordinal()] == 0).toList();
+    return Stream.of(Event.values())
+        .filter(event -> !isOfViews(event))
+        .filter(event -> counts[event.ordinal()] == 0)
+        .toList();
   }
 
   @Override

@@ -27,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** A machine: its disk, and the node that runs on it for now. */
 final class Host implements ReplicatedLog.Factory {
-  private static final Instant START = Instant.parse("2026-01-01T00:00:00Z");
+  static final Instant START = Instant.parse("2026-01-01T00:00:00Z");
 
   private final World world;
   private final Fleet fleet;

@@ -303,17 +303,19 @@ final class Investigators {
     return (freshness, answered, refused) -> {
       var asked =
           new Analysts.Asked(words, freshness, oracle.highestSeen(), oracle.highestCutSeen());
-      fleet.ask(
-          node -> call.apply(node.linkQueries(), freshness),
-          answer -> {
-            analysts.accept(asked, answer, verdict);
-            if (counts.test(answer)) {
-              answered.accept(answer);
-            } else {
-              refused.accept(Refusal.unavailable("It gave up: " + answer));
-            }
-          },
-          refusal -> refused.accept(Analysts.temporary(refusal)));
+      analysts
+          .subject()
+          .ask(
+              node -> call.apply(node.linkQueries(), freshness),
+              answer -> {
+                analysts.accept(asked, answer, verdict);
+                if (counts.test(answer)) {
+                  answered.accept(answer);
+                } else {
+                  refused.accept(Refusal.unavailable("It gave up: " + answer));
+                }
+              },
+              refusal -> refused.accept(Analysts.temporary(refusal)));
     };
   }
 
@@ -335,30 +337,32 @@ final class Investigators {
                     freshness,
                     cursor == null ? oracle.highestSeen() : 0,
                     oracle.highestCutSeen());
-            fleet.ask(
-                node -> call.ask(node.linkQueries(), cursor, freshness),
-                page -> {
-                  List<A> pages = Stream.concat(before.stream(), Stream.of(page)).toList();
-                  analysts.accept(
-                      asked,
-                      page,
-                      (_, graph) -> {
-                        assertThat(page.watermark()).isEqualTo(pages.getFirst().watermark());
-                        verdict.accept(pages, graph);
-                      });
-                  if (next.apply(page) == null) {
-                    answered.accept(page);
-                  } else {
-                    world.happened(Event.LATER_PAGE_OF_LINKS, words);
-                    boolean pauses = !calm || pages.size() <= PAUSES_UNDER_DEADLINE;
-                    world.after(pauses ? world.around(100 * MILLI) : 0, () -> accept(pages));
-                  }
-                },
-                refusal ->
-                    refused.accept(
-                        cursor != null && refusal.code() == Code.CURSOR_EXPIRED
-                            ? refusal
-                            : Analysts.temporary(refusal)));
+            analysts
+                .subject()
+                .ask(
+                    node -> call.ask(node.linkQueries(), cursor, freshness),
+                    page -> {
+                      List<A> pages = Stream.concat(before.stream(), Stream.of(page)).toList();
+                      analysts.accept(
+                          asked,
+                          page,
+                          (_, graph) -> {
+                            assertThat(page.watermark()).isEqualTo(pages.getFirst().watermark());
+                            verdict.accept(pages, graph);
+                          });
+                      if (next.apply(page) == null) {
+                        answered.accept(page);
+                      } else {
+                        world.happened(Event.LATER_PAGE_OF_LINKS, words);
+                        boolean pauses = !calm || pages.size() <= PAUSES_UNDER_DEADLINE;
+                        world.after(pauses ? world.around(100 * MILLI) : 0, () -> accept(pages));
+                      }
+                    },
+                    refusal ->
+                        refused.accept(
+                            cursor != null && refusal.code() == Code.CURSOR_EXPIRED
+                                ? refusal
+                                : Analysts.temporary(refusal)));
           }
         }.accept(List.of());
   }

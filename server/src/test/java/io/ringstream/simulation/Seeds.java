@@ -2,6 +2,7 @@ package io.ringstream.simulation;
 
 import com.google.common.base.Throwables;
 import java.util.Collection;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -12,6 +13,7 @@ import java.util.stream.Stream;
 /** Runs a range of seeds on all cores. It is also the program behind {@code bin/simulate}. */
 final class Seeds {
   private static final int ENOUGH_FOR_EVERY_EVENT = 500;
+  private static final int ENOUGH_FOR_VIEWS = 50;
 
   private final EventCounts histogram = new EventCounts();
   private final TreeMap<Long, AssertionError> failures = new TreeMap<>();
@@ -47,11 +49,15 @@ final class Seeds {
     System.out.printf(
         "%s%n%d of the seeds %s to %s failed.%n",
         seeds.histogram(), seeds.failures().size(), first, last);
+    List<EventCounts.Event> untested =
+        World.hasViews(first)
+            ? seeds.histogram().neverSeenOfViews()
+            : seeds.histogram().neverSeen();
     boolean toothless =
-        last - first >= ENOUGH_FOR_EVERY_EVENT && !seeds.histogram().neverSeen().isEmpty();
+        last - first >= (World.hasViews(first) ? ENOUGH_FOR_VIEWS : ENOUGH_FOR_EVERY_EVENT)
+            && !untested.isEmpty();
     if (toothless) {
-      System.out.println(
-          "These never happened, so they went untested: " + seeds.histogram().neverSeen());
+      System.out.println("These never happened, so they went untested: " + untested);
     }
     System.exit(seeds.failures().isEmpty() && !toothless ? 0 : 1);
   }

@@ -43,6 +43,7 @@ final class Simulation {
   private final HoldSetter holds;
   private final FencedChanges changes;
   private final PolicySetter policies;
+  private final ViewUsers views;
   private Object lastWord;
 
   /** {@code trace} digests every message and reply, with its time. */
@@ -59,6 +60,7 @@ final class Simulation {
     this.operators = new Operators(world, fleet, oracle, policies::criterionOf);
     this.watchers = new Watchers(world, fleet, oracle);
     this.holds = new HoldSetter(world, fleet, changes);
+    this.views = new ViewUsers(world, fleet, oracle);
   }
 
   /** {@code narrator} may be null. */
@@ -87,6 +89,9 @@ final class Simulation {
     watchers.start();
     holds.start();
     policies.start();
+    if (world.hasViews()) {
+      views.start();
+    }
     var grower = new ShardGrower(world, fleet, sensors);
     if (world.addsShards()) {
       grower.start();
@@ -117,7 +122,12 @@ final class Simulation {
     if (fleet.shape().nodes() >= ControllerRollBack.LEAST_NODES) {
       rollBackTheController();
     }
-    demandEveryKindOfAnswer(Freshness.FRESH);
+    demandAnswers(Iterables.concat(analysts.questions(), investigators.questions(true)));
+    if (world.hasViews()) {
+      demand("every view is ready", met -> views.review(word -> lastWord = word, met));
+      demandAnswers(views.questions());
+      demand("every view is deleted", views::deleteAll);
+    }
 
     demand("no disk has files of a former generation", this::reviewGenerations);
     demand("an alert for every name that matches, posted to its webhook", watchers::review);
@@ -253,9 +263,9 @@ final class Simulation {
                     refusal -> tell(met, refusal, false)));
   }
 
-  private void demandEveryKindOfAnswer(Freshness freshness) {
-    for (Analysts.Question question :
-        Iterables.concat(analysts.questions(), investigators.questions(true))) {
+  private void demandAnswers(Iterable<Analysts.Question> questions) {
+    Freshness freshness = Freshness.FRESH;
+    for (Analysts.Question question : questions) {
       demand(
           "an answer with " + freshness,
           met ->

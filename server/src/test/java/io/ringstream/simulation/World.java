@@ -26,6 +26,9 @@ final class World {
   /** In a million seeds from this one, shards are added. Every second one has homes. */
   static final long FIRST_SEED_THAT_GROWS = 8_000_001;
 
+  /** In a million seeds from this one, clients use views. The even ones have homes. */
+  private static final long FIRST_SEED_WITH_VIEWS = 4_000_001;
+
   private final long seed;
   private final SplittableRandom random;
   private final Consumer<String> narrator;
@@ -65,7 +68,18 @@ final class World {
     return seed >= FIRST_SEED_THAT_GROWS && seed < FIRST_SEED_THAT_GROWS + 1_000_000;
   }
 
+  static boolean hasViews(long seed) {
+    return seed >= FIRST_SEED_WITH_VIEWS && seed < FIRST_SEED_WITH_VIEWS + 1_000_000;
+  }
+
+  boolean hasViews() {
+    return hasViews(seed);
+  }
+
   boolean hasHomes() {
+    if (hasViews()) {
+      return seed % 2 == 0;
+    }
     if (addsShards()) {
       return seed % 2 == 0;
     }

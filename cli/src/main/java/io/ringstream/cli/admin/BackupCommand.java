@@ -29,7 +29,7 @@ import picocli.CommandLine.Option;
     name = "backup",
     description = {
       "Copy the stored links, mutes, holds and realm table, as they stand at one watermark, into a new folder.",
-      "Watches are copied too, with the secrets of their webhooks.",
+      "The definitions of views are copied too, and watches with the secrets of their webhooks.",
       "The cluster goes on serving. If a cut takes effect meanwhile, this exits with 3."
     })
 public final class BackupCommand implements Callable<Integer> {
@@ -73,7 +73,15 @@ public final class BackupCommand implements Callable<Integer> {
       List<Integer> pages =
           ParallelShards.overShards(
               point.ends().size(), shard -> copy(cluster, point, shard, folder, terminal));
-      var contents = new Contents(id, point, pages, links.get(), summary, true);
+      var contents =
+          new Contents(
+              id,
+              point,
+              pages,
+              links.get(),
+              summary,
+              true,
+              ViewRestore.definitionsOf(cluster.views()));
       folder.finish(contents);
       return contents;
     } catch (RuntimeException | InterruptedException failure) {

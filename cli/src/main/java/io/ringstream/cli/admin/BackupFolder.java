@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Backup;
+import io.ringstream.api.View;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.codec.StoredFormat;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,7 @@ record BackupFolder(Path path) {
    * @param pages how many each shard has
    * @param summary at the same watermark, which only a cluster at rest can give
    * @param hasWatches false in a backup of version 0.1
+   * @param views by id
    */
   @StoredFormat
   record Contents(
@@ -46,7 +49,8 @@ record BackupFolder(Path path) {
       List<Integer> pages,
       long links,
       Answer.@Nullable Summary summary,
-      boolean hasWatches) {}
+      boolean hasWatches,
+      Map<String, View.Definition> views) {}
 
   /** A page's name, which is also inside it, so that no page can stand in for another. */
   record Slot(String backup, int shard, int index) {}

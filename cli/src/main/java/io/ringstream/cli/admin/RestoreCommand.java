@@ -100,6 +100,7 @@ public final class RestoreCommand implements Callable<Integer> {
       }
       // The links may have taken hours.
       history = RestoreHistory.read(cluster, contents.id(), resume);
+      complete &= ViewRestore.run(contents.views(), cluster.views(), history, terminal);
       if (!withoutWebhooks) {
         watches.addPrefixesTo(cluster, history);
       }

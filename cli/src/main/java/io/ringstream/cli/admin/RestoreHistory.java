@@ -47,6 +47,12 @@ record RestoreHistory(List<AuditEntry> log, long since) {
         .anyMatch(entry -> entry.detail().contains(Watch.AUDIT_WEBHOOK));
   }
 
+  boolean hasDeletedView(String id) {
+    return recent()
+        .dropWhile(entry -> !is(entry, "view.created", id))
+        .anyMatch(entry -> is(entry, "view.deleted", id));
+  }
+
   boolean hasLiftedHold(String id) {
     return recent().anyMatch(entry -> is(entry, "hold.lifted", id));
   }

@@ -60,6 +60,12 @@ final class LoadOptions {
   long watchedNames;
 
   @Option(
+      names = "--views",
+      description =
+          "Keeps that many views, each of 5%% of the links, and checks their counts at the end.")
+  int views;
+
+  @Option(
       names = "--ask",
       split = ",",
       description = "Some of connected, group, summary, members and path. Default: all.")

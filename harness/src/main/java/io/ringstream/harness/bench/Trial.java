@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.ringstream.api.Answer;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Status;
+import io.ringstream.api.View;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.history.History;
 import io.ringstream.harness.history.Question;
@@ -18,6 +20,7 @@ import io.ringstream.harness.recorder.Routine;
 import io.ringstream.harness.team.Coordinator;
 import io.ringstream.harness.team.Report;
 import io.ringstream.harness.team.Worker;
+import io.ringstream.harness.workload.ViewRule;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -87,6 +90,7 @@ final class Trial {
         recorder.hireOperator(routine, Duration.ofSeconds(load.jobPauseSeconds));
       }
       loadHistory(recorder);
+      ViewRule.twentieths(load.views).forEach(view -> client.send(view.creation()).as(View.class));
       if (load.watchedNames > 0) {
         recorder.watch("feed", AlertDelays.watch(offer.workload(), (int) load.watchedNames));
       }
@@ -134,6 +138,9 @@ final class Trial {
       recorder.awaitSent(1);
       recorder.job(routine.nextCut());
     }
+    for (ViewRule view : ViewRule.twentieths(load.views)) {
+      recorder.ask(Question.summary(Freshness.FRESH).about(view)).as(Answer.Summary.class);
+    }
     History own = recorder.finish();
     read(Moment.AFTER_AUDIT);
     if (load.connections(offer.traffic()) > 0) {
@@ -153,6 +160,11 @@ final class Trial {
       long dueNanos = startNanos + (long) (event.second() * 1e9);
       Await.sleep(Duration.ofNanos(Math.max(0, dueNanos - System.nanoTime())));
       event.action().run();
+    }
+    if (load.views > 0) {
+      findings.put(
+          "view_lag_links_at_end",
+          client.status().views().stream().mapToLong(Status.ViewHealth::lagLinks).max().orElse(0));
     }
     if (!cuts.join().isEmpty()) {
       findings.put("cuts", cuts.join());

@@ -2,12 +2,25 @@ package io.ringstream.harness.history;
 
 import io.ringstream.api.Freshness;
 import io.ringstream.harness.http.Request;
+import io.ringstream.harness.workload.ViewRule;
 import io.ringstream.harness.workload.Workload;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
-/** A question about the entities {@code a} and {@code b}; a kind ignores what it does not need. */
-public record Question(Kind kind, int a, int b, int limit, Freshness freshness, LinkScope scope) {
+/**
+ * A question about the entities {@code a} and {@code b}; a kind ignores what it does not need.
+ *
+ * @param view null for the whole graph
+ */
+public record Question(
+    Kind kind,
+    int a,
+    int b,
+    int limit,
+    Freshness freshness,
+    LinkScope scope,
+    @Nullable ViewRule view) {
 
   public enum Kind {
     CONNECTED,
@@ -31,6 +44,14 @@ public record Question(Kind kind, int a, int b, int limit, Freshness freshness, 
 
   public Question(Kind kind, int a, int b, int limit, Freshness freshness) {
     this(kind, a, b, limit, freshness, LinkScope.ALL);
+  }
+
+  public Question(Kind kind, int a, int b, int limit, Freshness freshness, LinkScope scope) {
+    this(kind, a, b, limit, freshness, scope, null);
+  }
+
+  public Question about(@Nullable ViewRule other) {
+    return new Question(kind, a, b, limit, freshness, scope, other);
   }
 
   public Search search(Workload workload) {
@@ -66,6 +87,9 @@ public record Question(Kind kind, int a, int b, int limit, Freshness freshness, 
         };
     if (Kind.ABOUT_LINKS.contains(kind)) {
       request = request.with("where", scope.where().rule().cel()).with("muted", scope.muted());
+    }
+    if (view != null) {
+      request = request.with("view", view.id());
     }
     if (freshness.allowStale()) {
       request = request.with("allow_stale", true);

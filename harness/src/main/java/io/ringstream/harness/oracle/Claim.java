@@ -7,6 +7,7 @@ import io.ringstream.harness.history.Question;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** A question that was answered: with one page, or with several if it asked for members. */
 record Claim(Question question, List<Page> pages) {
@@ -23,6 +24,14 @@ record Claim(Question question, List<Page> pages) {
           .ifPresent(answer -> pages.add(new Page(exchange, answer)));
     }
     return pages.isEmpty() ? Optional.empty() : Optional.of(new Claim(question, pages));
+  }
+
+  /** The highest watermark at which the true links are needed to judge those claims. */
+  static OptionalLong lastAboutLinks(List<Claim> claims) {
+    return claims.stream()
+        .filter(claim -> Question.Kind.ABOUT_LINKS.contains(claim.question().kind()))
+        .mapToLong(Claim::watermark)
+        .max();
   }
 
   Answer answer() {

@@ -1,7 +1,9 @@
 package io.ringstream.harness.oracle;
 
+import io.ringstream.api.Job;
 import io.ringstream.api.Link;
 import io.ringstream.harness.workload.Batch;
+import io.ringstream.harness.workload.Rule;
 import io.ringstream.harness.workload.Workload;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,6 +28,7 @@ final class Graph {
   private final List<Effect> effects;
   private final Evidence evidence;
   private final Groups groups;
+  private final Rule.@Nullable Test view;
   private final Set<Link> citedLinks = new HashSet<>();
   private final long[] droppedBy;
   private @Nullable StoredLinks stored;
@@ -38,15 +41,26 @@ final class Graph {
   /** What one batch adds. {@code ends} holds pairs of entities that may be news. */
   private record Gain(int[] ends, int[] mutedEnds, int links, long[] droppedBy, List<Link> cited) {}
 
-  Graph(Workload workload, Acks acks, List<Effect> effects, Evidence evidence) {
+  /**
+   * {@code view} selects the links of a view, to which no mute applies. It is null for the whole
+   * graph.
+   */
+  Graph(
+      Workload workload,
+      Acks acks,
+      List<Effect> effects,
+      Evidence evidence,
+      Rule.@Nullable Test view) {
+    this.view = view;
     this.workload = workload;
     this.acks = acks;
     this.batches = acks.batchesByWatermark();
-    this.effects = effects;
+    this.effects =
+        effects.stream().filter(effect -> view == null || !effect.is(Job.Kind.MUTE)).toList();
     this.evidence = evidence;
     this.groups = new Groups(workload.entities());
-    this.droppedBy = new long[effects.size()];
-    this.rules = new Rules(effects, Long.MIN_VALUE);
+    this.droppedBy = new long[this.effects.size()];
+    this.rules = new Rules(this.effects, Long.MIN_VALUE);
   }
 
   /** Also keeps every link, up to that watermark. Call it before the graph advances. */
@@ -123,11 +137,13 @@ final class Graph {
     IntStream.Builder mutedEnds = IntStream.builder();
     long[] dropped = new long[effects.size()];
     var cited = new ArrayList<Link>();
+    int kept = 0;
     for (int row = 0; row < batch.size(); row++) {
       int tags = rules.tags(batch, row, acks.watermark(index), dropped);
-      if (tags == Rules.DROPPED) {
+      if (!includes(batch, row, tags)) {
         continue;
       }
+      kept++;
       if (rules.isMuted(batch, row, tags)) {
         mutedEnds.add(batch.src()[row]).add(batch.dst()[row]);
         continue;
@@ -140,9 +156,13 @@ final class Graph {
         ends[endsUsed++] = batch.dst()[row];
       }
     }
-    int kept = batch.size() - (int) Arrays.stream(dropped).sum();
+
     return new Gain(
         Arrays.copyOf(ends, endsUsed), mutedEnds.build().toArray(), kept, dropped, cited);
+  }
+
+  private boolean includes(Batch batch, int row, int tags) {
+    return tags != Rules.DROPPED && (view == null || view.matches(batch, row, tags));
   }
 
   private void store(int index, StoredLinks into) {
@@ -150,7 +170,7 @@ final class Graph {
     long[] dropped = new long[effects.size()];
     for (int row = 0; row < batch.size(); row++) {
       int tags = rules.tags(batch, row, acks.watermark(index), dropped);
-      if (tags != Rules.DROPPED) {
+      if (includes(batch, row, tags)) {
         into.add(batch, row, tags, rules.isMuted(batch, row, tags));
       }
     }

@@ -9,7 +9,6 @@ import io.ringstream.api.Answer;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Job.Kind;
 import io.ringstream.harness.history.History;
-import io.ringstream.harness.history.Question;
 import io.ringstream.harness.workload.Workload;
 import java.util.Comparator;
 import java.util.List;
@@ -71,15 +70,15 @@ public final class Oracle {
       }
     }
     List<Effect> effects = jobs.effects();
-    var graph = new Graph(workload, acks, effects, evidence);
-    claims.stream()
-        .filter(claim -> Question.Kind.ABOUT_LINKS.contains(claim.question().kind()))
-        .mapToLong(Claim::watermark)
-        .max()
-        .ifPresent(graph::storeLinksThrough);
+    new ViewChecker(workload, verdict, view -> new Graph(workload, acks, effects, evidence, view))
+        .check(claims);
+    List<Claim> aboutAll =
+        claims.stream().filter(claim -> claim.question().view() == null).toList();
+    var graph = new Graph(workload, acks, effects, evidence, null);
+    Claim.lastAboutLinks(aboutAll).ifPresent(graph::storeLinksThrough);
     var examiner = new AnswerChecker(workload, graph, verdict);
     alerts.prepare(jobs);
-    for (Claim claim : claims) {
+    for (Claim claim : aboutAll) {
       alerts.checkThrough(claim.watermark(), graph);
       examiner.examine(claim);
     }

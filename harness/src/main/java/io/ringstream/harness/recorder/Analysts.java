@@ -11,6 +11,7 @@ import io.ringstream.harness.history.Question.Kind;
 import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Request;
 import io.ringstream.harness.workload.Batch;
+import io.ringstream.harness.workload.ViewRule;
 import io.ringstream.harness.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Asks questions: at random, after acknowledgements, and on demand. */
 final class Analysts implements AutoCloseable {
@@ -47,12 +49,18 @@ final class Analysts implements AutoCloseable {
 
   void hire(List<Kind> kinds, IntSupplier batchesSent) {
     RandomGenerator random = seeds.split();
-    wanderers.start(() -> wander(kinds, batchesSent, random, () -> true));
+    wanderers.start(() -> wander(kinds, null, batchesSent, random, () -> true));
+  }
+
+  void hireFor(ViewRule view, List<Kind> kinds, IntSupplier batchesSent, BooleanSupplier wanted) {
+    RandomGenerator random = seeds.split();
+    wanderers.start(() -> wander(kinds, view, batchesSent, random, wanted));
   }
 
   /** Asks about the links for as long as that is {@code wanted}. It draws on no other's seed. */
   void hireInvestigator(IntSupplier batchesSent, BooleanSupplier wanted) {
-    wanderers.start(() -> wander(Kind.ABOUT_LINKS, batchesSent, new SplittableRandom(2), wanted));
+    wanderers.start(
+        () -> wander(Kind.ABOUT_LINKS, null, batchesSent, new SplittableRandom(2), wanted));
   }
 
   /** Asks until the reply is final, and follows a list of members for up to that many pages. */
@@ -137,13 +145,17 @@ final class Analysts implements AutoCloseable {
   }
 
   private void wander(
-      List<Kind> kinds, IntSupplier batchesSent, RandomGenerator random, BooleanSupplier wanted) {
+      List<Kind> kinds,
+      @Nullable ViewRule view,
+      IntSupplier batchesSent,
+      RandomGenerator random,
+      BooleanSupplier wanted) {
     long highestSeen = 0;
     while (!Thread.currentThread().isInterrupted() && wanted.getAsBoolean()) {
       Await.sleep(Duration.ofMillis(random.nextInt(2 * MEAN_THOUGHT_MILLIS)));
       var freshness = new Freshness(random.nextInt(4) == 0, random.nextBoolean() ? highestSeen : 0);
       Kind kind = kinds.get(random.nextInt(kinds.size()));
-      Question question = invent(kind, batchesSent.getAsInt(), freshness, random);
+      Question question = invent(kind, batchesSent.getAsInt(), freshness, random).about(view);
       Exchange first = wire.once(question.request(workload));
       turnPages(question, List.of(first), PAGES_PER_GLANCE);
       if (first.succeeded()) {

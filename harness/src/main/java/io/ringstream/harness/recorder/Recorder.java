@@ -3,6 +3,7 @@ package io.ringstream.harness.recorder;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Job;
 import io.ringstream.api.Status;
+import io.ringstream.api.View;
 import io.ringstream.api.Watch;
 import io.ringstream.harness.history.History;
 import io.ringstream.harness.history.History.Asking;
@@ -13,6 +14,7 @@ import io.ringstream.harness.history.Question.Kind;
 import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Reply;
 import io.ringstream.harness.workload.Rule;
+import io.ringstream.harness.workload.ViewRule;
 import io.ringstream.harness.workload.Workload;
 import java.time.Duration;
 import java.util.List;
@@ -85,6 +87,23 @@ public final class Recorder implements AutoCloseable {
       analysts.hire(kinds, sensors::started);
     }
     analysts.hireInvestigator(sensors::started, this::investigates);
+  }
+
+  /** Returns once the view is accepted. Analysts ask it questions until the run ends. */
+  public void view(ViewRule view) {
+    wire.untilFinal(view.creation()).getLast().reply().as(View.class);
+    analysts.hireFor(view, kinds, sensors::started, () -> true);
+    analysts.hireFor(view, Kind.ABOUT_LINKS, sensors::started, this::investigates);
+  }
+
+  /** Asks fresh questions of every kind about a view. Throws if the cluster will not answer. */
+  public void auditView(ViewRule view) {
+    var random = new SplittableRandom(sensors.started());
+    for (Kind kind : investigates() ? List.of(Kind.values()) : kinds) {
+      demand(
+          analysts.invent(kind, sensors.started(), Freshness.FRESH, random).about(view),
+          AUDIT_ROUNDS);
+    }
   }
 
   /** Returns once the watch is accepted. Its alerts are read until the run ends. */

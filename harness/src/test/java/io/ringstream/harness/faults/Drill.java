@@ -25,6 +25,7 @@ import io.ringstream.harness.recorder.Recorder;
 import io.ringstream.harness.recorder.Routine;
 import io.ringstream.harness.workload.Indicators;
 import io.ringstream.harness.workload.Workload;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -239,6 +240,10 @@ final class Drill implements AutoCloseable {
   /** The first 500 entries, which is more than a drill makes. */
   List<AuditEntry> auditLog() {
     return client().send(Request.get("/v1/audit")).as(AuditPage.class).entries();
+  }
+
+  Path dir() {
+    return cluster.dir();
   }
 
   Client client() {

@@ -23,6 +23,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -46,6 +47,7 @@ final class BuildCoordinator {
   private final LoopRpc endpoint;
   private final NodeLiveness liveness;
   private final long startedMillis;
+  private final BooleanSupplier takeTurn;
   private final OutputLocations locations = new OutputLocations();
   private final Map<Integer, WorkerClient> workers = new TreeMap<>();
   private final Map<TaskId, HandedOver> handedOver = new HashMap<>();
@@ -59,11 +61,14 @@ final class BuildCoordinator {
 
   private record HandedOver(int node, long ringEpoch, long atMillis) {}
 
+  /** The steps after the first run only once {@code takeTurn} is true. */
   BuildCoordinator(
       LoopRpc endpoint,
       NodeLiveness liveness,
       ClusterMetadata metadata,
-      ForestGeneration generation) {
+      ForestGeneration generation,
+      BooleanSupplier takeTurn) {
+    this.takeTurn = takeTurn;
     this.endpoint = endpoint;
     this.liveness = liveness;
     this.metadata = metadata;
@@ -92,10 +97,12 @@ final class BuildCoordinator {
   }
 
   Optional<BuildStatus> status() {
+    return estimate().map(estimate -> new BuildStatus(estimate.progress(), estimate.counts()));
+  }
+
+  Optional<BuildEstimate> estimate() {
     List<RunningTask> running = usable().flatMap(worker -> worker.status().stream()).toList();
-    return Optional.ofNullable(plan)
-        .map(known -> new BuildEstimate(known, running))
-        .map(estimate -> new BuildStatus(estimate.progress(), estimate.counts()));
+    return Optional.ofNullable(plan).map(known -> new BuildEstimate(known, running));
   }
 
   /** A node that has no room for its task, while no other task makes progress. */
@@ -125,9 +132,11 @@ final class BuildCoordinator {
     if (hasHeardFromAll()) {
       BuildPlan current = currentPlan();
       current.advance();
-      findDueTasks(current);
-      handOver(current);
-      runDueTasks(current);
+      if (current.step().number() == 0 || current.base().isPresent() || takeTurn.getAsBoolean()) {
+        findDueTasks(current);
+        handOver(current);
+        runDueTasks(current);
+      }
     }
     workers.values().stream()
         .filter(worker -> liveness.isUp(worker.node()) && worker.needsListing() && !worker.isBusy())

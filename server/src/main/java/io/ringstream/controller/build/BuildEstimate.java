@@ -53,8 +53,21 @@ final class BuildEstimate {
     return counts;
   }
 
+  boolean hasReadAll() {
+    return plan.results(0).size() == plan.spec().shards();
+  }
+
+  /** What the first step will have sent in all, and as much again for the step that reads it. */
+  long spillBytes() {
+    return Math.round(2.0 * sentBytes * positions() / Math.max(1, positionsRead));
+  }
+
+  private long positions() {
+    return plan.spec().positions().stream().mapToLong(position -> position).sum();
+  }
+
   BuildProgress progress() {
-    long positions = plan.spec().positions().stream().mapToLong(position -> position).sum();
+    long positions = positions();
     double later =
         (double) sentBytes / SENT_BYTES_PER_LINK * positions / Math.max(1, positionsRead);
     long done = positionsRead + Math.round(later * shareOfLaterWork());

@@ -7,26 +7,35 @@ import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.BuildProgress;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
+import io.ringstream.metadata.Forest;
 import io.ringstream.metadata.ForestBase;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.JobStep;
+import io.ringstream.metadata.ViewMemory;
 import io.ringstream.platform.loop.LoopRpc;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Gives each new generation a base, by a bulk build. Only two facts of a build are committed: its
- * positions at the start, and its result at the end. One build runs at a time.
+ * positions at the start, and its result at the end. The builds of all forests run their first step
+ * together, so that they can share its reads. After that the views take turns.
  */
 public final class BuildReconciler implements BuildStatus.Source {
   private static final Logger LOG = LoggerFactory.getLogger(BuildReconciler.class);
 
   private final LoopRpc endpoint;
   private final NodeLiveness liveness;
-  private @Nullable BuildCoordinator coordinator;
+  private final Map<Long, BuildCoordinator> coordinators = new TreeMap<>();
+
+  /** The generations of views whose later steps may run now. */
+  private final Set<Long> turns = new HashSet<>();
 
   public BuildReconciler(LoopRpc endpoint, NodeLiveness liveness) {
     this.endpoint = endpoint;
@@ -35,13 +44,17 @@ public final class BuildReconciler implements BuildStatus.Source {
 
   /** It must come after whatever starts a generation, and before the generation is placed. */
   public void reconcile(NextControllerState pendingState) {
-    ClusterMetadata metadata = pendingState.metadata();
-    ForestGeneration building = metadata.building();
-    if (building == null) {
-      return;
+    for (Forest forest : pendingState.metadata().forests().values()) {
+      if (forest.building() != null) {
+        reconcile(pendingState, forest.building());
+      }
     }
-    Optional<Integer> full = of(building).flatMap(BuildCoordinator::nodeWithoutRoom);
-    if (full.isPresent()) {
+  }
+
+  private void reconcile(NextControllerState pendingState, ForestGeneration building) {
+    ClusterMetadata metadata = pendingState.metadata();
+    Optional<Integer> full = nodeWithoutRoom(building);
+    if (full.isPresent() && !building.isOfView()) {
       // A ring needs room only for the forest itself, so a full disk can still be cut.
       LOG.warn(
           "Node {} has no room for the spill files of generation {}, so its links go through a ring instead, which is slower",
@@ -62,29 +75,50 @@ public final class BuildReconciler implements BuildStatus.Source {
 
   /** Acts on committed metadata. It must be called after each change, and regularly. */
   public void drive(ClusterMetadata metadata) {
-    ForestGeneration next =
-        metadata.generations().stream()
-            .filter(generation -> generation.directory().awaitsBase())
-            .filter(generation -> !generation.directory().partitions().isEmpty())
-            .findFirst()
-            .orElse(null);
-    if (next == null || of(next).isEmpty()) {
-      stop();
-    }
-    if (next != null) {
-      if (coordinator == null) {
-        coordinator = new BuildCoordinator(endpoint, liveness, metadata, next);
+    var ended = new HashSet<>(coordinators.keySet());
+    for (ForestGeneration next : metadata.generations()) {
+      if (next.directory().awaitsBase() && !next.directory().partitions().isEmpty()) {
+        ended.remove(next.id());
+        coordinators
+            .computeIfAbsent(
+                next.id(),
+                id -> new BuildCoordinator(endpoint, liveness, metadata, next, () -> takeTurn(id)))
+            .update(metadata, next);
       }
-      coordinator.update(metadata, next);
     }
+    ended.forEach(id -> requireNonNull(coordinators.remove(id)).close());
+  }
+
+  /** A node that has no room for the spill files of that generation's build. */
+  public Optional<Integer> nodeWithoutRoom(ForestGeneration generation) {
+    return of(generation).flatMap(BuildCoordinator::nodeWithoutRoom);
+  }
+
+  /** An estimate for all nodes together, or 0 if the generation has no build. */
+  public long expectedSpillBytes(ForestGeneration generation) {
+    return of(generation)
+        .flatMap(BuildCoordinator::estimate)
+        .map(BuildEstimate::spillBytes)
+        .orElse(0L);
+  }
+
+  /** What the generation's jobs matched, once its build has read all links. */
+  public Optional<JobMatchCounts> finalCounts(ForestGeneration generation) {
+    return Optional.ofNullable(generation.directory().base())
+        .filter(ForestBase::isBuilt)
+        .map(ForestBase::counts)
+        .or(
+            () ->
+                of(generation)
+                    .flatMap(BuildCoordinator::estimate)
+                    .filter(BuildEstimate::hasReadAll)
+                    .map(BuildEstimate::counts));
   }
 
   /** The nodes go on with their tasks, and the next controller takes those over. */
   public void stop() {
-    if (coordinator != null) {
-      coordinator.close();
-      coordinator = null;
-    }
+    coordinators.values().forEach(BuildCoordinator::close);
+    coordinators.clear();
   }
 
   @Override
@@ -112,10 +146,17 @@ public final class BuildReconciler implements BuildStatus.Source {
     }
   }
 
+  private boolean takeTurn(long generation) {
+    if (!ForestGeneration.isOfView(generation)) {
+      return true;
+    }
+    turns.removeIf(id -> !coordinators.containsKey(id) || coordinators.get(id).base().isPresent());
+    return turns.contains(generation)
+        || (turns.size() < ViewMemory.BUILDS_AT_ONCE && turns.add(generation));
+  }
+
   private Optional<BuildCoordinator> of(ForestGeneration generation) {
-    return Optional.ofNullable(coordinator)
-        .filter(
-            build ->
-                build.generationId() == generation.id() && generation.directory().awaitsBase());
+    return Optional.ofNullable(coordinators.get(generation.id()))
+        .filter(_ -> generation.directory().awaitsBase());
   }
 }

@@ -2,24 +2,29 @@ package io.ringstream.controller.job;
 
 import io.ringstream.controller.protocol.ControllerMessages.ReportTaggingCount;
 import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.controller.view.ViewSwitch;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobProgress;
 import io.ringstream.metadata.JobQueue;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobStep;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the taggings that need no forest, one at a time and beside any build. Tags are added as
- * links are read, so such a tagging takes effect as soon as its links have been counted.
+ * links are read, so such a tagging takes effect as soon as its links have been counted, and the
+ * views that read its tag are ready.
  */
 final class CountingTaggings {
   private final LongSupplier nowMillis;
+  private final ViewSwitch views;
   private int reportedTagging;
   private @Nullable WorkRate rate;
 
-  CountingTaggings(LongSupplier nowMillis) {
+  CountingTaggings(LongSupplier nowMillis, ViewSwitch views) {
+    this.views = views;
     this.nowMillis = nowMillis;
   }
 
@@ -44,13 +49,17 @@ final class CountingTaggings {
         WorkRate.of(
             rateOf(tagging), report.positionsRead(), report.positionsLeft(), nowMillis.getAsLong());
     reportedTagging = tagging.number();
+    views.noteRunning(List.of(tagging));
     JobRecord.Failed failure = CountLimits.failure(tagging, report.counts()).orElse(null);
     if (failure != null) {
       JobScheduler.end(pendingState, tagging, failure);
-    } else if (report.positionsLeft() == 0 && pendingState.freeze() == null) {
+    } else if (report.positionsLeft() == 0
+        && pendingState.freeze() == null
+        && !views.holdsBack(pendingState, List.of(tagging))) {
       // During a freeze, a cut may yet take effect below this watermark, and so change the count.
       var done = new JobRecord.Done(pendingState.nextWatermark(), 0, 0, false, report.counts());
       JobScheduler.end(pendingState, tagging, done);
+      views.takeEffect(pendingState, List.of(tagging), done.watermark());
     }
     startNext(pendingState);
   }

@@ -78,7 +78,7 @@ final class FreedSpace {
    */
   private double lastingFill(ClusterMetadata metadata) {
     List<NodeReport.Disk> disks = disks(metadata);
-    return metadata.generations().size() > 1 && disks.stream().noneMatch(NodeReport.Disk::full)
+    return metadata.building() != null && disks.stream().noneMatch(NodeReport.Disk::full)
         ? 0
         : disks.stream().mapToDouble(NodeReport.Disk::fill).max().orElse(0);
   }

@@ -8,6 +8,7 @@ import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.controller.state.PausedForests;
+import io.ringstream.controller.view.ViewSwitch;
 import io.ringstream.metadata.BuildProgress;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
@@ -38,6 +39,7 @@ final class JobBuilds {
   private final HeadReportTracker ringProgress;
   private final BuildStatus.Source bases;
   private final LongSupplier nowMillis;
+  private final ViewSwitch views;
   private @Nullable WorkRate baseRate;
   private long ratedGeneration;
 
@@ -53,6 +55,7 @@ final class JobBuilds {
     this.nowMillis = nowMillis;
     this.liveness = liveness;
     this.ringProgress = ringProgress;
+    this.views = new ViewSwitch(liveness, ringProgress, nowMillis);
   }
 
   /** See {@link JobScheduler#reconcile}. */
@@ -118,6 +121,7 @@ final class JobBuilds {
       Predicate<ForestGeneration> prepareSwitch) {
     ClusterMetadata metadata = pendingState.metadata();
     List<JobRecord> jobs = new JobQueue(metadata).waitingFor(building);
+    views.noteRunning(jobs);
     ForestProgress saved = pendingState.savedProgress(building);
     Optional<BuildStatus> base = bases.statusOf(building);
     base.ifPresent(status -> noteRate(building, status.progress()));
@@ -134,7 +138,8 @@ final class JobBuilds {
       }
     }
     if (hasPassedTheScopes(metadata, building, saved)
-        && ringProgress.mayTakeOver(building, metadata.serving(), pendingState.ringWatermark())) {
+        && ringProgress.mayTakeOver(building, metadata.serving(), pendingState.ringWatermark())
+        && !views.holdsBack(pendingState, jobs)) {
       readyGeneration = building.id();
       if (prepareSwitch.test(building)) {
         takeEffect(pendingState, building, jobs);
@@ -170,6 +175,7 @@ final class JobBuilds {
       kept += dropped;
     }
     pendingState.revise(metadata.withGenerations(building.withFloor(floor), null));
+    views.takeEffect(pendingState, jobs, floor);
     if (makesRoom) {
       PolicyUpdater.cancelAging(pendingState);
     }

@@ -12,6 +12,7 @@ import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.controller.view.ViewSwitch;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobAndAuditArchive;
@@ -64,7 +65,8 @@ public final class JobScheduler {
     this.quotas = new JobSubmissionLimiter(nowMillis);
     this.liveness = liveness;
     this.builds = new JobBuilds(liveness, ringProgress, bases, nowMillis);
-    this.taggings = new CountingTaggings(nowMillis);
+    this.taggings =
+        new CountingTaggings(nowMillis, new ViewSwitch(liveness, ringProgress, nowMillis));
   }
 
   /**

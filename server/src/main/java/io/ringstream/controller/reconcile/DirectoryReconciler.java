@@ -62,7 +62,7 @@ public final class DirectoryReconciler {
       next =
           generation
               .begunAt(LongStream.of(pendingState.positions()).sum())
-              .with(generation.directory().withPartitions(initial(metadata).partitions()));
+              .with(generation.directory().withPartitions(partitionsOf(metadata, generation)));
     } else {
       return Optional.empty();
     }
@@ -97,6 +97,12 @@ public final class DirectoryReconciler {
             .mapToObj(partition -> initialReplicas(up, partition))
             .toList();
     return new DirectoryAssignment(metadata.zones().spread(partitions, up), 0, 0);
+  }
+
+  /** A view's stages are small, and each writes files to every partition, so it has one a node. */
+  private List<List<Integer>> partitionsOf(ClusterMetadata metadata, ForestGeneration generation) {
+    List<List<Integer>> all = initial(metadata).partitions();
+    return generation.isOfView() ? all.stream().limit(metadata.workers().size()).toList() : all;
   }
 
   /** Retires the stages that are stored, and repairs or moves replicas. */
@@ -177,7 +183,7 @@ public final class DirectoryReconciler {
     int retired = generation.directory().retired();
     boolean isProvisional = generation.directory().layout().isProvisional(retired);
     boolean ringMayGrow =
-        !isProvisional && generation.ring().stages().size() < metadata.maxStages();
+        !isProvisional && generation.ring().stages().size() < generation.maxStages(metadata);
     List<Integer> replicas = generation.directory().replicas(partition);
     int slowest = Integer.MAX_VALUE;
     int fastest = retired;

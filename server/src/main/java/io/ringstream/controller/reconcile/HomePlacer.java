@@ -7,6 +7,7 @@ import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.HomeAssignment;
+import io.ringstream.metadata.ViewMemory;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -73,14 +74,17 @@ final class HomePlacer {
         bestHomes(metadata, generation).stream()
             .map(node -> new HomeAssignment.Host(node, incarnation(generation, node).orElse(0L)))
             .toList();
-    int stageCapacity =
-        metadata.workers().stream()
-            .flatMap(node -> liveness.lastNodeReport(node).stream())
-            .mapToInt(NodeReport::stageCapacity)
-            .min()
-            .orElseGet(() -> requireNonNull(generation.ring().homes()).stageCapacity());
     better.remove(generation.id());
-    return new HomeAssignment(hosts, avoided(metadata), stageCapacity);
+    return new HomeAssignment(hosts, avoided(metadata), stageCapacity(metadata, generation));
+  }
+
+  private int stageCapacity(ClusterMetadata metadata, ForestGeneration generation) {
+    return metadata.workers().stream()
+        .flatMap(node -> liveness.lastNodeReport(node).stream())
+        .map(NodeReport::stageCapacity)
+        .min(Comparator.naturalOrder())
+        .map(full -> new ViewMemory(metadata).stageCapacity(generation, full))
+        .orElseGet(() -> requireNonNull(generation.ring().homes()).stageCapacity());
   }
 
   List<Integer> avoided(ClusterMetadata metadata) {
@@ -130,6 +134,11 @@ final class HomePlacer {
           && fitness(metadata, generation, partition, rival).compareTo(present) < 0) {
         return Optional.of(present.why);
       }
+    }
+    if (generation.isOfView()
+        && liveness.hasHeardFromAll(metadata)
+        && stageCapacity(metadata, generation) >= 2L * homes.stageCapacity()) {
+      return Optional.of("its view has been given more memory");
     }
     better.keySet().removeIf(id -> metadata.generation(id).isEmpty());
     if (best.equals(homes.nodesByPartition())) {

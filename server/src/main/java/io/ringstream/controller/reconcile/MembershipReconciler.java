@@ -134,7 +134,7 @@ public final class MembershipReconciler {
           "Without node {} there would be too few nodes for three replicas: add one first.", id);
     }
     for (ForestGeneration generation : without.generations()) {
-      if (generation.ring().stages().size() > without.maxStages()) {
+      if (generation.ring().stages().size() > generation.maxStages(without)) {
         throw Refusal.unavailable(
             "The ring is too long just now to do without node " + id + ": ask again in a moment.");
       }

@@ -4,6 +4,7 @@ import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.StageAssignment;
+import io.ringstream.metadata.ViewMemory;
 import io.ringstream.platform.config.MemoryBudget;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,6 +25,7 @@ final class StagePlacer {
       ClusterMetadata metadata, NodeLiveness liveness, ForestGeneration generation) {
     Comparator<Integer> preference =
         healthyFirst(metadata, liveness)
+            .thenComparingLong(node -> generation.isOfView() ? heads(metadata, node) : 0)
             .thenComparingLong(node -> hosted(metadata, node, generation.ring().head()))
             .thenComparing(node -> isHead(metadata, node))
             .thenComparing(node -> metadata.control().target().contains(node))
@@ -44,12 +46,15 @@ final class StagePlacer {
       ClusterMetadata metadata, NodeLiveness liveness, ForestGeneration generation, int stage) {
     StageAssignment old = generation.ring().has(stage) ? generation.ring().assignment(stage) : null;
     List<Integer> holders = old == null ? List.of() : old.holders();
+    double size = new ViewMemory(metadata).stagePart(generation);
     Comparator<Integer> preference =
         healthyFirst(metadata, liveness)
+            .thenComparing(
+                node -> filled(metadata, node, old) + size > MemoryBudget.STAGES_PER_NODE)
             .thenComparing(node -> old == null || node != old.host())
             .thenComparing(node -> !holders.contains(node))
-            .thenComparingLong(
-                node -> hosted(metadata, node, old) + (isHead(metadata, node) ? 1 : 0))
+            .thenComparingDouble(
+                node -> filled(metadata, node, old) + (isHead(metadata, node) ? 1 : 0))
             .thenComparing(node -> metadata.control().target().contains(node))
             // The same few nodes take turns as the builder. On any other, the builder's code would
             // not be compiled yet, and a stage is full before the compiler has finished.
@@ -57,7 +62,9 @@ final class StagePlacer {
     return metadata.workers().stream()
         .filter(
             node ->
-                liveness.isUp(node) && hosted(metadata, node, old) < MemoryBudget.STAGES_PER_NODE)
+                liveness.isUp(node)
+                    && (generation.isOfView()
+                        || hosted(metadata, node, old) < MemoryBudget.STAGES_PER_NODE))
         .min(preference)
         .map(
             host -> {
@@ -140,11 +147,35 @@ final class StagePlacer {
   }
 
   private static boolean isHead(ClusterMetadata metadata, int node) {
-    return metadata.generations().stream().anyMatch(generation -> generation.head() == node);
+    return metadata.mainGenerations().stream().anyMatch(generation -> generation.head() == node);
   }
 
+  private static long heads(ClusterMetadata metadata, int node) {
+    return metadata.generations().stream().filter(generation -> generation.head() == node).count();
+  }
+
+  /** The memory of all stages on that node, in full-size stages. */
+  private static double filled(
+      ClusterMetadata metadata, int node, @Nullable StageAssignment except) {
+    var memory = new ViewMemory(metadata);
+    double filled = 0;
+    for (ForestGeneration generation : metadata.generations()) {
+      long stages = hosted(generation, node, except);
+      filled += stages == 0 ? 0 : stages * memory.stagePart(generation);
+    }
+    return filled;
+  }
+
+  /** Counts only the main forest's stages, which no view may keep from finding a host. */
   private static long hosted(ClusterMetadata metadata, int node, @Nullable StageAssignment except) {
-    return stages(metadata)
+    return metadata.mainGenerations().stream()
+        .mapToLong(generation -> hosted(generation, node, except))
+        .sum();
+  }
+
+  private static long hosted(
+      ForestGeneration generation, int node, @Nullable StageAssignment except) {
+    return generation.ring().stages().stream()
         .filter(assignment -> assignment != except && assignment.host() == node)
         .count();
   }

@@ -13,6 +13,7 @@ import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.StoredHold;
 import io.ringstream.metadata.StoredPolicy;
+import io.ringstream.metadata.StoredView;
 import io.ringstream.platform.config.NodeAddress;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -102,6 +103,7 @@ public final class AuditEntryBuilder {
     noteJobs(before, after);
     noteDismissals(before, after);
     notePolicies(before.policies(), after.policies());
+    noteViews(before.views(), after.views());
     noteTokens(before.accessTokens(), after.accessTokens());
     noteMembers(before, after);
     if (after.shards().size() != before.shards().size()) {
@@ -182,6 +184,22 @@ public final class AuditEntryBuilder {
     before.keySet().stream()
         .filter(id -> !after.containsKey(id))
         .forEach(id -> add("policy.removed", id, ""));
+  }
+
+  private void noteViews(Map<String, StoredView> before, Map<String, StoredView> after) {
+    after.forEach(
+        (id, view) -> {
+          StoredView known = before.get(id);
+          if (known == null) {
+            add("view.created", id, view.where());
+          }
+          if (view.failure() != null && (known == null || known.failure() == null)) {
+            add("view.failed", id, view.failure());
+          }
+        });
+    before.keySet().stream()
+        .filter(id -> !after.containsKey(id))
+        .forEach(id -> add("view.deleted", id, ""));
   }
 
   private void noteTokens(AccessTokens before, AccessTokens after) {

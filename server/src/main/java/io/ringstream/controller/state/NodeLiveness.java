@@ -334,10 +334,26 @@ public final class NodeLiveness {
    * replica.
    */
   public Optional<NodeReport.Partition> partition(int node, long generation, int partition) {
-    return nodeReport(node).stream()
-        .flatMap(nodeReport -> nodeReport.partitions().stream())
-        .filter(replica -> replica.generation() == generation && replica.partition() == partition)
-        .findFirst();
+    // Every reconciliation calls this several times for each replica of each view.
+    for (NodeReport.Partition replica :
+        nodeReport(node).map(NodeReport::partitions).orElse(List.of())) {
+      if (replica.generation() == generation && replica.partition() == partition) {
+        return Optional.of(replica);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The size of the generation's directory, over all replicas that are up. */
+  public long bytesOf(ForestGeneration generation) {
+    long bytes = 0;
+    for (int partition = 0; partition < generation.directory().partitions().size(); partition++) {
+      for (int node : generation.directory().target(partition)) {
+        bytes +=
+            partition(node, generation.id(), partition).map(NodeReport.Partition::bytes).orElse(0L);
+      }
+    }
+    return bytes;
   }
 
   /** Whether the node is up and has all retired stages of that partition. */

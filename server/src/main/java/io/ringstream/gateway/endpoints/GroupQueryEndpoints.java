@@ -11,6 +11,7 @@ import io.ringstream.gateway.request.AdmittedRequest;
 import io.ringstream.gateway.request.QueryParameters;
 import io.ringstream.gateway.request.StrictDecoding;
 import io.ringstream.service.ClusterApi;
+import io.ringstream.service.GraphQueries;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -19,10 +20,10 @@ public final class GroupQueryEndpoints {
   private static final int DEFAULT_PAGE = 1000;
   private static final int DEFAULT_GROUPS = 100;
 
-  private final ClusterApi cluster;
+  private final GraphQueries graph;
 
-  public GroupQueryEndpoints(ClusterApi cluster) {
-    this.cluster = cluster;
+  GroupQueryEndpoints(GraphQueries graph) {
+    this.graph = graph;
   }
 
   public CompletableFuture<Answer.Connected> connected(AdmittedRequest call) {
@@ -70,15 +71,19 @@ public final class GroupQueryEndpoints {
     return questions(call).histogram(call.query().freshness());
   }
 
-  public CompletableFuture<Answer.Lookup> lookup(AdmittedRequest call) {
+  static List<String> entitiesIn(AdmittedRequest call) {
     List<String> entities = call.json().only("entities").texts("entities", MAX_LOOKUP);
     for (int i = 0; i < entities.size(); i++) {
       StrictDecoding.name("entities[" + i + "]", entities.get(i), 1, Link.MAX_NAME_BYTES);
     }
+    return entities;
+  }
+
+  CompletableFuture<Answer.Lookup> lookup(AdmittedRequest call, List<String> entities) {
     return questions(call).lookup(entities, call.query().freshness());
   }
 
   private ClusterApi.Questions questions(AdmittedRequest call) {
-    return cluster.questions().askedBy(call.caller(), call.replyMemory());
+    return graph.questions().askedBy(call.caller(), call.replyMemory());
   }
 }

@@ -12,14 +12,14 @@ import io.ringstream.gateway.request.AdmittedRequest;
 import io.ringstream.gateway.request.QueryParameters;
 import io.ringstream.gateway.request.StrictDecoding;
 import io.ringstream.model.search.NamePattern;
-import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ClusterApi.LinkQueries.Options;
+import io.ringstream.service.GraphQueries;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the HTTP endpoints for questions about the stored links. */
-public record LinkQueryEndpoints(ClusterApi cluster) {
+public record LinkQueryEndpoints(GraphQueries graph) {
   private static final int DEFAULT_ROWS = 1000;
   private static final int DEFAULT_NAMES = 100;
   private static final int DEFAULT_CHAIN = 100;
@@ -28,7 +28,7 @@ public record LinkQueryEndpoints(ClusterApi cluster) {
 
   public CompletableFuture<Answer.Neighbors> neighbors(AdmittedRequest call) {
     QueryParameters query = call.query();
-    return cluster
+    return graph
         .linkQueries()
         .neighbors(
             query.entity("entity"),
@@ -44,14 +44,14 @@ public record LinkQueryEndpoints(ClusterApi cluster) {
     if (entity == null && other != null) {
       throw StrictDecoding.invalid("other", "needs an entity");
     }
-    return cluster
+    return graph
         .linkQueries()
         .links(entity, other, order(query), query.cursor(), options(call, DEFAULT_ROWS, MAX_ROWS));
   }
 
   public CompletableFuture<Answer.Reach> reach(AdmittedRequest call) {
     QueryParameters query = call.query();
-    return cluster
+    return graph
         .linkQueries()
         .reach(
             query.entity("entity"),
@@ -62,7 +62,7 @@ public record LinkQueryEndpoints(ClusterApi cluster) {
 
   public CompletableFuture<Answer.Search> search(AdmittedRequest call) {
     String pattern = call.query().entity("q");
-    return cluster
+    return graph
         .linkQueries()
         .search(pattern, options(call, DEFAULT_NAMES, MAX_ROWS))
         .thenApply(found -> unlessMiswritten(pattern, found));
@@ -83,13 +83,13 @@ public record LinkQueryEndpoints(ClusterApi cluster) {
 
   public CompletableFuture<Answer.Path> path(AdmittedRequest call) {
     QueryParameters query = call.query();
-    return cluster
+    return graph
         .linkQueries()
         .path(query.entity("a"), query.entity("b"), options(call, DEFAULT_CHAIN, MAX_CHAIN));
   }
 
   public CompletableFuture<Answer.Hubs> hubs(AdmittedRequest call) {
-    return cluster.linkQueries().hubs(options(call, DEFAULT_HUBS, MAX_HUBS));
+    return graph.linkQueries().hubs(options(call, DEFAULT_HUBS, MAX_HUBS));
   }
 
   private static Options options(AdmittedRequest call, int defaultLimit, int maxLimit) {

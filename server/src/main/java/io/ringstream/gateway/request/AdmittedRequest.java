@@ -204,18 +204,21 @@ public final class AdmittedRequest {
 
   /** The last segment of the path, as the id of a job or a policy. */
   public String id() {
-    return id(ID);
+    return requireId("id", lastSegment());
+  }
+
+  public static String requireId(String field, String id) {
+    return matching(ID, field, id);
   }
 
   /** The id of a job that exists. Only a policy gives its cuts ids with a tilde. */
   public String jobId() {
-    return id(JOB_ID);
+    return matching(JOB_ID, "id", lastSegment());
   }
 
-  private String id(Pattern pattern) {
-    String id = lastSegment();
+  private static String matching(Pattern pattern, String field, String id) {
     if (!pattern.matcher(id).matches()) {
-      throw StrictDecoding.invalid("id", "must match " + pattern);
+      throw StrictDecoding.invalid(field, "must match " + pattern);
     }
     return id;
   }

@@ -31,7 +31,13 @@ record MissingFiles(Path data, int node, ClusterMetadata metadata) {
 
   /** A forest that is still being built is left out. */
   List<CheckReport.Damage> ofTheForest() {
-    ForestGeneration serving = metadata.serving();
+    return metadata.generations().stream()
+        .filter(metadata::serves)
+        .flatMap(serving -> of(serving).stream())
+        .toList();
+  }
+
+  private List<CheckReport.Damage> of(ForestGeneration serving) {
     var folders = new ForestFolders(data);
     var missing = new ArrayList<Path>();
     serving
@@ -46,7 +52,8 @@ record MissingFiles(Path data, int node, ClusterMetadata metadata) {
     for (int partition = 0; partition < serving.directory().partitions().size(); partition++) {
       if (serving.directory().replicas(partition).contains(node)) {
         Path folder = folders.generation(serving.id()).resolve(Integer.toString(partition));
-        firstMissing(folder, partition).ifPresent(file -> missing.add(folder.resolve(file.name())));
+        firstMissing(serving, folder, partition)
+            .ifPresent(file -> missing.add(folder.resolve(file.name())));
       }
     }
     return missing.stream()
@@ -54,8 +61,8 @@ record MissingFiles(Path data, int node, ClusterMetadata metadata) {
         .toList();
   }
 
-  private Optional<ForestFileId> firstMissing(Path folder, int partition) {
-    ForestGeneration serving = metadata.serving();
+  private Optional<ForestFileId> firstMissing(
+      ForestGeneration serving, Path folder, int partition) {
     List<ForestFileId> present =
         (Files.exists(folder) ? ForestFolders.list(folder) : List.<Path>of())
             .stream()

@@ -18,6 +18,9 @@ import java.util.function.Supplier;
  * unreserved. Any thread may call.
  */
 public final class DiskLedger {
+  /** Views stop growing this many margins before the end of a disk, which is full at one. */
+  public static final int MARGINS_BEYOND_VIEWS = 2;
+
   private static final long MAX_FLOOR_BYTES = 32 << 20;
   private static final long UNLIMITED_BYTES = 1L << 60;
 
@@ -33,7 +36,9 @@ public final class DiskLedger {
 
   /** How far into a disk's last bytes a write may go. Each goes further than the one before. */
   public enum Priority {
-    /** Gaps and the index. Only these keep within the disk's limit and leave the cut's reserve. */
+    /** The files of views. They keep within the disk's limit, and leave the cut's reserve. */
+    VIEW,
+    /** Gaps and the index, which do so too. No later priority does. */
     BACKGROUND,
     /** The spill files of a bulk build, which must never make the disk count as full. */
     BUILD,
@@ -66,6 +71,7 @@ public final class DiskLedger {
     long floorBytes(Priority priority) {
       long least = Math.min(MAX_FLOOR_BYTES, marginBytes / 4);
       return switch (priority) {
+        case VIEW -> MARGINS_BEYOND_VIEWS * marginBytes;
         case BACKGROUND -> marginBytes / 2;
         case BUILD, FOREST -> Math.clamp(forestBytes, least, marginBytes / 2);
         case JOURNAL -> least;
@@ -141,7 +147,7 @@ public final class DiskLedger {
   private long bytesAboveFloor(Priority priority) {
     long unused = limits.equals(Limits.NONE) ? UNLIMITED_BYTES : unusedBytes.getAsLong();
     long room = unused - reservedBytes;
-    if (priority == Priority.BACKGROUND) {
+    if (priority == Priority.VIEW || priority == Priority.BACKGROUND) {
       room = Math.min(room, limits.freeBytes() - unmeasuredBytes);
     } else if (priority == Priority.BUILD) {
       room = Math.min(room, limits.buildBytes() - unmeasuredBytes + limits.floorBytes(priority));
@@ -156,7 +162,7 @@ public final class DiskLedger {
     private long writtenBytes;
 
     private Reservation(Priority priority, long bytes) {
-      this.isBackground = priority == Priority.BACKGROUND || priority == Priority.BUILD;
+      this.isBackground = priority.compareTo(Priority.BUILD) <= 0;
       this.bytes = bytes;
       reservedBytes += bytes;
       unmeasuredBytes += isBackground ? bytes : 0;

@@ -54,6 +54,10 @@ public enum Metric {
   FOREST_ENTITIES("The entities of the answering forest, in memory and on disk.", "place"),
   FOREST_DISK_BYTES("The size of the answering forest on disk, all replicas together."),
   FOREST_REPLICAS_MISSING("Replicas of the directory's partitions that are away or incomplete."),
+  VIEWS("The views, by the state that they are in.", "state"),
+  VIEW_LAG_LINKS("Links that are saved and that a ready view has yet to look at.", "view"),
+  VIEW_ENTITIES("The entities of a ready view.", "view"),
+  VIEW_DISK_BYTES("The size of a view on disk, all replicas together.", "view"),
   POLICIES_WAITING("Policies that delete nothing until an admin acts. The status says how."),
   CUTS(
       "The cuts ever ordered (of many thousands, the newest), by the state that they are in.",

@@ -7,6 +7,7 @@ import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.ringstream.api.Job;
 import io.ringstream.api.Status;
+import io.ringstream.api.View;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -45,6 +46,7 @@ public final class MetricsWriter {
       putOwn(page, status, (long) nowSeconds);
       putCluster(page, status);
       putRing(page, status, nowSeconds);
+      putViews(page, status.views());
       cuts.ifPresent(all -> putCuts(page, all));
     }
     return page.text();
@@ -101,6 +103,17 @@ public final class MetricsWriter {
     page.put(Metric.FOREST_ENTITIES, directory.entitiesOnDisk(), "disk");
     page.put(Metric.FOREST_DISK_BYTES, directory.bytes());
     page.put(Metric.FOREST_REPLICAS_MISSING, directory.replicasMissing());
+  }
+
+  private static void putViews(PrometheusText page, List<Status.ViewHealth> views) {
+    for (View.State state : View.State.values()) {
+      page.put(Metric.VIEWS, views.stream().filter(view -> view.state() == state).count(), state);
+    }
+    for (Status.ViewHealth view : views) {
+      page.put(Metric.VIEW_LAG_LINKS, view.lagLinks(), view.id());
+      page.put(Metric.VIEW_ENTITIES, view.entities(), view.id());
+      page.put(Metric.VIEW_DISK_BYTES, view.diskBytes(), view.id());
+    }
   }
 
   private static void putCuts(PrometheusText page, List<Job> cuts) {

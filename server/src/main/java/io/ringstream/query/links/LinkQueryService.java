@@ -9,11 +9,13 @@ import io.ringstream.api.Link;
 import io.ringstream.api.LinkFilter;
 import io.ringstream.api.LinkOrder;
 import io.ringstream.api.Refusal;
+import io.ringstream.metadata.ViewScope;
 import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.platform.fair.FairSemaphore;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.query.groups.ForestReader.TreePath;
+import io.ringstream.query.groups.GroupQueryService;
 import io.ringstream.query.groups.QuerySnapshot;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ClusterApi.LinkQueries.Options;
@@ -56,12 +58,22 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
 
   private final LinkQueryStarter contexts;
   private final EventLoop timer;
-  private final FairSemaphore places = new FairSemaphore(MAX_QUESTIONS);
+  private final FairSemaphore places;
 
   /** {@code timer} is a loop that is never held up. */
   public LinkQueryService(LinkQueryStarter contexts, EventLoop timer) {
+    this(contexts, timer, new FairSemaphore(MAX_QUESTIONS));
+  }
+
+  private LinkQueryService(LinkQueryStarter contexts, EventLoop timer, FairSemaphore places) {
     this.contexts = contexts;
     this.timer = timer;
+    this.places = places;
+  }
+
+  /** The same questions, within the same limits, about the generation that {@code forest} reads. */
+  public LinkQueryService in(ViewScope view, GroupQueryService forest) {
+    return new LinkQueryService(new LinkQueryStarter(contexts, view, forest), timer, places);
   }
 
   @Override
@@ -318,15 +330,19 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
     return work.get().whenComplete((_, _) -> release(options.sender()));
   }
 
-  private synchronized boolean tryTake(ClientKey sender) {
-    boolean free = places.hasOneFor(sender);
-    if (free) {
-      places.take(sender);
+  private boolean tryTake(ClientKey sender) {
+    synchronized (places) {
+      boolean free = places.hasOneFor(sender);
+      if (free) {
+        places.take(sender);
+      }
+      return free;
     }
-    return free;
   }
 
-  private synchronized void release(ClientKey sender) {
-    places.release(sender);
+  private void release(ClientKey sender) {
+    synchronized (places) {
+      places.release(sender);
+    }
   }
 }

@@ -11,6 +11,7 @@ import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.job.PredicateCompileQueue;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.ViewScope;
 import io.ringstream.model.CursorSigner;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
@@ -47,6 +48,7 @@ public final class LinkQueryStarter {
   private final GroupQueryService forest;
   private final ClusterClock calendar;
   private final long bytesPerQuestion;
+  private final @Nullable ViewScope view;
 
   /**
    * What is listed, apart from the filter.
@@ -75,6 +77,19 @@ public final class LinkQueryStarter {
     this.forest = forest;
     this.calendar = calendar;
     bytesPerQuestion = bytes / LinkQueryService.MAX_QUESTIONS;
+    view = null;
+  }
+
+  /** The same for one generation of a view, which {@code forest} must read. */
+  LinkQueryStarter(LinkQueryStarter main, ViewScope view, GroupQueryService forest) {
+    this.endpoint = main.endpoint;
+    this.loop = main.loop;
+    this.predicates = main.predicates;
+    this.metadataCache = main.metadataCache;
+    this.forest = forest;
+    this.calendar = main.calendar;
+    this.bytesPerQuestion = main.bytesPerQuestion;
+    this.view = view;
   }
 
   GroupQueryService forest(Options options) {
@@ -193,6 +208,11 @@ public final class LinkQueryStarter {
           Code.CURSOR_EXPIRED,
           "This cursor is older than min_watermark. Start again from the first page.");
     }
+    if (view != null && at.watermark() < view.sinceWatermark()) {
+      throw new Refusal(
+          Code.CURSOR_EXPIRED,
+          "The view has been built again since the first page. Start again from the first page.");
+    }
     return compile(options, at.nowMillis())
         .thenCompose(
             where ->
@@ -211,12 +231,14 @@ public final class LinkQueryStarter {
                                         workMillis))));
   }
 
-  private static QuerySnapshot restore(LinkPageCursor at, ClusterMetadata metadata) {
+  private QuerySnapshot restore(LinkPageCursor at, ClusterMetadata metadata) {
     WatermarkLinkReader.requireNoCutAfter(metadata, at.watermark());
     List<String> mutes =
-        metadata.mutes(metadata.jobsInEffectAt(at.watermark())).stream()
-            .map(mute -> mute.spec().id())
-            .toList();
+        view != null
+            ? List.of()
+            : metadata.mutes(metadata.jobsInEffectAt(at.watermark())).stream()
+                .map(mute -> mute.spec().id())
+                .toList();
     return new QuerySnapshot(
         at.watermark(), at.stale(), mutes, at.metadataVersion(), at.ends(), List.of());
   }
@@ -258,6 +280,11 @@ public final class LinkQueryStarter {
             bytesPerQuestion,
             false,
             options.sender().token());
+    if (view != null) {
+      Formula selected = view.selection().formula();
+      Formula both = where.isEmpty() ? selected : new Formula.And(List.of(selected, where.get()));
+      return new LinkQueryContext(endpoint, metadataCache, snapshot, both, true, limits);
+    }
     return new LinkQueryContext(
         endpoint, metadataCache, snapshot, where.orElse(null), options.filter().muted(), limits);
   }
@@ -276,7 +303,12 @@ public final class LinkQueryStarter {
         metadataCache.metadata().key(),
         String.join(
             "\n",
-            "\0" + LinkPageCursor.LAYOUT + listing.kind() + listing.names().size() + filter.muted(),
+            "\0"
+                + LinkPageCursor.LAYOUT
+                + listing.kind()
+                + listing.names().size()
+                + filter.muted()
+                + (view == null ? "" : " " + view.id()),
             String.join("\n", listing.names()),
             filter.where() == null ? "" : filter.where()));
   }

@@ -52,7 +52,7 @@ final class GroupMemberLister {
   CompletableFuture<Answer.Tree> next(String text, Freshness freshness) {
     GroupMemberCursor cursor =
         GroupMemberCursor.decode(
-            ListingSnapshot.requireAtHand(seal.open(text), queryContext.readView(), freshness));
+            ListingSnapshot.requireAtHand(seal.open(text), queryContext, freshness));
     if (withTreeLinks) {
       // Taggings leave the ring alone, but after many the earlier tags can no longer be told.
       WatermarkLinkReader.requireNoCutAfter(

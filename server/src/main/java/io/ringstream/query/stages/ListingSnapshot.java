@@ -3,8 +3,10 @@ package io.ringstream.query.stages;
 import io.ringstream.api.Code;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Refusal;
+import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.ring.protocol.RingMessages.ReadView;
+import io.ringstream.shard.read.WatermarkLinkReader;
 import java.nio.ByteBuffer;
 
 /**
@@ -38,8 +40,13 @@ record ListingSnapshot(long watermark, boolean stale, RingEpochId ringEpoch) {
    * Checks the snapshot with which a cursor begins, and returns the cursor unread. This comes
    * before decoding, because the rest of a cursor from before an upgrade may have another format.
    */
-  static ByteBuffer requireAtHand(ByteBuffer cursor, ReadView now, Freshness freshness) {
-    read(cursor.duplicate()).requireAtHand(now, freshness);
+  static ByteBuffer requireAtHand(ByteBuffer cursor, StageAndShardReader now, Freshness freshness) {
+    ListingSnapshot first = read(cursor.duplicate());
+    first.requireAtHand(now.readView(), freshness);
+    if (ForestGeneration.isOfView(first.ringEpoch.generation())) {
+      // A view's generation outlasts a cut that drops none of its links.
+      WatermarkLinkReader.requireNoCutAfter(now.metadata(), first.watermark);
+    }
     return cursor;
   }
 

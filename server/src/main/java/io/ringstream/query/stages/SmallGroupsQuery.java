@@ -96,8 +96,7 @@ final class SmallGroupsQuery {
 
   CompletableFuture<Answer.Groups> next(String text, Freshness freshness) {
     Place place =
-        Place.decode(
-            ListingSnapshot.requireAtHand(seal.open(text), queryContext.readView(), freshness));
+        Place.decode(ListingSnapshot.requireAtHand(seal.open(text), queryContext, freshness));
     return fill(place, limit);
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Freshness;
+import io.ringstream.api.Refusal;
 import io.ringstream.forest.EntityLookup;
 import io.ringstream.forest.GroupSizeHistogram;
 import io.ringstream.metadata.ClusterMetadata;
@@ -12,6 +13,7 @@ import io.ringstream.model.NameHasher;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.query.groups.ForestReader;
 import io.ringstream.query.groups.QuerySnapshot;
+import io.ringstream.ring.protocol.RingMessages.LookUpInView;
 import io.ringstream.ring.protocol.RingMessages.LookupRequest;
 import io.ringstream.ring.protocol.RingMessages.LookupResponse;
 import io.ringstream.ring.protocol.RingMessages.ReadView;
@@ -22,8 +24,13 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Asks the head of a view's ring, and then reads the stages that its answer points to. */
-public record StagedForestReader(LoopRpc endpoint, MetadataCache metadataCache, String view)
+/**
+ * Asks the head of a forest's ring, and then reads the stages that its answer points to.
+ *
+ * @param viewGeneration the one generation of a view that it reads, or null for the main forest
+ */
+public record StagedForestReader(
+    LoopRpc endpoint, MetadataCache metadataCache, @Nullable Long viewGeneration)
     implements ForestReader {
   /** The head gives up this much sooner than the asker, so that its reason gets back. */
   private static final long MARGIN_MILLIS = 400;
@@ -175,15 +182,22 @@ public record StagedForestReader(LoopRpc endpoint, MetadataCache metadataCache, 
     var fingerprints = new NameHasher(metadata.key());
     List<EntityLookup> entityLookups =
         names.stream().map(fingerprints::of).map(EntityLookup::of).toList();
-    return endpoint.call(
-        metadata.forest(view).serving().head(),
+    var request =
         new LookupRequest(
             entityLookups,
             wantsShape,
             freshness,
             attempt.timeoutMillis() - MARGIN_MILLIS,
-            attempt.token()),
-        attempt.timeoutMillis());
+            attempt.token());
+    if (viewGeneration == null) {
+      return endpoint.call(metadata.serving().head(), request, attempt.timeoutMillis());
+    }
+    int head =
+        metadata
+            .generation(viewGeneration)
+            .orElseThrow(() -> Refusal.unavailable("The view has just changed. Ask again."))
+            .head();
+    return endpoint.call(head, new LookUpInView(viewGeneration, request), attempt.timeoutMillis());
   }
 
   /**

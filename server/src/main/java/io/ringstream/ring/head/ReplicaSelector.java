@@ -99,6 +99,6 @@ final class ReplicaSelector {
   }
 
   private static boolean isHead(ClusterMetadata metadata, int node) {
-    return metadata.generations().stream().anyMatch(ring -> ring.head() == node);
+    return metadata.mainGenerations().stream().anyMatch(ring -> ring.head() == node);
   }
 }

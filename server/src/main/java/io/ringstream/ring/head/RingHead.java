@@ -52,6 +52,7 @@ public final class RingHead {
   private static final long FULL_RING_MESSAGE_BYTES = 256 * 1024;
   private static final long POLL_TIMEOUT_MILLIS = 2_000;
   private static final long TICK_MILLIS = 100;
+  private static final long VIEW_PAUSE_MILLIS = 250;
 
   // Reads of the controller overlap, so that a question's read goes into the next round and not the
   // one after.
@@ -95,7 +96,11 @@ public final class RingHead {
     this.metadataVersion = metadata.version();
     this.ringEpoch = generation.ringEpochId();
     this.mutes =
-        metadata.mutes(generation.jobsThrough()).stream().map(mute -> mute.spec().id()).toList();
+        generation.isOfView()
+            ? List.of()
+            : metadata.mutes(generation.jobsThrough()).stream()
+                .map(mute -> mute.spec().id())
+                .toList();
     this.windowBytes =
         Math.min(MAX_WINDOW_BYTES, WINDOW_BYTES + metadata.shards().size() * WINDOW_BYTES_A_SHARD);
     this.sender = new RingSender(context, ringEpoch);
@@ -105,7 +110,7 @@ public final class RingHead {
             generation.id());
     QuestionResolver resolver;
     if (generation.directory().hasEras()) {
-      boolean isServing = generation.id() == metadata.serving().id();
+      boolean isServing = generation.isOfView() || metadata.serves(generation);
       this.fetcher = new RoundFetcher(context, generation, isServing, sender, this::proceed);
       resolver = new HomeQuestionResolver(new HomeClient(context.endpoint()), generation, sets);
     } else {
@@ -218,7 +223,8 @@ public final class RingHead {
           && knowsShardsOf(newest)) {
         fetcher.aimAt(newest);
       } else {
-        boolean serving = newest != null && newest.role() == Role.SERVING;
+        // A view reads like a ring that is catching up, and so never delays the main forest's feed.
+        boolean serving = newest != null && newest.role() == Role.SERVING && !generation.isOfView();
         fetcher.pull(windowBytes - underwayBytes, serving, retired());
         return;
       }
@@ -331,10 +337,23 @@ public final class RingHead {
                 context
                     .loop()
                     .after(
-                        watermarkResponse.role() == Role.SUPERSEDED ? TICK_MILLIS : 0, this::poll);
+                        watermarkResponse.role() == Role.SUPERSEDED ? TICK_MILLIS : pauseMillis(),
+                        this::poll);
               },
               _ -> context.loop().after(TICK_MILLIS, this::poll));
     }
+  }
+
+  /**
+   * A view skips most watermarks, because a round costs it more in messages than in links. No
+   * question waits for that, since it reads the controller itself. A sealed stage does, to be
+   * retired.
+   */
+  private long pauseMillis() {
+    if (!generation.isOfView()) {
+      return 0;
+    }
+    return generation.ring().stages().size() > 1 ? TICK_MILLIS : VIEW_PAUSE_MILLIS;
   }
 
   private void read() {

@@ -126,6 +126,10 @@ public final class RingMessages {
   public record LookUpInGeneration(long generation, LookupRequest lookup)
       implements RpcRequest<LookupResponse> {}
 
+  /** Asks the head of a view's generation, which answers only while that generation serves. */
+  public record LookUpInView(long generation, LookupRequest lookup)
+      implements RpcRequest<LookupResponse> {}
+
   /**
    * The answer to any question, and where to find the evidence for it.
    *

@@ -110,7 +110,7 @@ public final class StageReplica {
       int capacity =
           homes != null
               ? homes.stageBlocks()
-              : Math.max(context.stageCapacity(), generation.base().blocks(index));
+              : Math.max(context.stageCapacityOf(generation.id()), generation.base().blocks(index));
       var stage = new Stage(index, capacity, journal);
       var runner = new StageRunner(context, generation, index, stage);
       role = new Hosting(runner);

@@ -16,6 +16,8 @@ public final class GenerationLinks {
   private final ReadFilter rules;
   private final PositionRange span;
   private final List<StoredChunk> chunks;
+  private final ChunkSource source;
+  private final long nextToRead;
 
   /** Reads this node's replicas. Any thread may call. */
   public interface Reader {
@@ -35,7 +37,15 @@ public final class GenerationLinks {
    */
   public record Totals(long reached, long links, JobMatchCounts counts) {}
 
-  GenerationLinks(EventLoop clock, ReadFilter rules, PositionRange span, List<StoredChunk> chunks) {
+  GenerationLinks(
+      EventLoop clock,
+      ReadFilter rules,
+      PositionRange span,
+      List<StoredChunk> chunks,
+      ChunkSource source,
+      long nextToRead) {
+    this.source = source;
+    this.nextToRead = nextToRead;
     this.clock = clock;
     this.rules = rules;
     this.span = span;
@@ -53,6 +63,7 @@ public final class GenerationLinks {
     long reached =
         rules.applyFilterBriefly(
             clock,
+            source,
             chunks,
             span,
             filtered -> {
@@ -60,6 +71,9 @@ public final class GenerationLinks {
               links.add(filtered.rows().cardinality());
               counts.add(filtered.counts());
             });
-    return new Totals(reached, links.sum(), JobMatchCounts.sum(counts));
+    return new Totals(
+        reached == chunks.getLast().to() ? Math.min(span.to(), nextToRead) : reached,
+        links.sum(),
+        JobMatchCounts.sum(counts));
   }
 }

@@ -5,6 +5,7 @@ import io.ringstream.api.Job;
 import io.ringstream.api.Link;
 import io.ringstream.metadata.AppliedJobs;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.JobRecord;
@@ -17,6 +18,7 @@ import io.ringstream.predicate.ZonePinner;
 import io.ringstream.predicate.eval.LinkPredicate;
 import io.ringstream.predicate.eval.RangeMatch;
 import io.ringstream.shard.index.IndexRun;
+import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.PositionRange;
 import io.ringstream.shard.store.SegmentInfo;
 import io.ringstream.shard.store.StoredChunk;
@@ -40,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 public final class ReadFilter {
   private static final long BRIEF_MILLIS = 500;
 
+  /** A view is read for good, and must leave its loop to the others. */
+  private static final long BRIEF_MILLIS_OF_VIEW = 20;
+
   /**
    * So much work on predicates is done before the time is checked: a few tenths of a second at
    * worst.
@@ -55,6 +60,7 @@ public final class ReadFilter {
   private final int endedJobs;
   private final long unreadableEnd;
   private final long upgradedMillis;
+  private @Nullable ViewFilter view;
 
   /** {@code held} is what a cut spares. A mute is a rule only while its matches are counted. */
   private record Rule(
@@ -129,6 +135,19 @@ public final class ReadFilter {
     jobs.stream()
         .filter(job -> job.number() > migrated && applied.contains(job) && applies(job))
         .forEach(job -> rules.add(Rule.of(job, shard)));
+  }
+
+  /**
+   * A view's filter has no mutes, and passes only the view's links. It counts as matched the links
+   * that the awaited jobs add to the view or take out of it.
+   */
+  static ReadFilter ofView(
+      ClusterMetadata metadata, int shard, ForestGeneration generation, int purgedThrough) {
+    var filter = new ReadFilter(metadata, shard, generation.appliedJobs(), purgedThrough);
+    filter.mutes.clear();
+    filter.rules.removeIf(rule -> rule.spec().kind() == Job.Kind.MUTE);
+    filter.view = new ViewFilter(generation);
+    return filter;
   }
 
   /**
@@ -216,10 +235,20 @@ public final class ReadFilter {
       PositionRange span,
       List<LinkPredicate> takers,
       Consumer<Filtered> taker) {
+    return applyFilterUntil(isOutOfTime, ChunkSource.DIRECT, chunks, span, takers, taker);
+  }
+
+  private long applyFilterUntil(
+      BooleanSupplier isOutOfTime,
+      ChunkSource source,
+      List<StoredChunk> chunks,
+      PositionRange span,
+      List<LinkPredicate> takers,
+      Consumer<Filtered> taker) {
     long reached = span.from();
     for (StoredChunk stored : chunks) {
-      if (stored.links() > 0) {
-        Chunk links = stored.chunk().unpack();
+      if (stored.links() > 0 && !isOutsideView(stored)) {
+        Chunk links = source.unpack(stored);
         while (true) {
           Filtered part =
               applyFilterForOneTurn(stored, links, new PositionRange(reached, span.to()), takers);
@@ -244,8 +273,28 @@ public final class ReadFilter {
   /** Filters for a limited time, for a request that may be answered in part and then continued. */
   long applyFilterBriefly(
       EventLoop clock, List<StoredChunk> chunks, PositionRange span, Consumer<Filtered> taker) {
-    long untilMillis = clock.nowMillis() + BRIEF_MILLIS;
-    return applyFilterUntil(() -> clock.nowMillis() > untilMillis, chunks, span, List.of(), taker);
+    return applyFilterBriefly(clock, ChunkSource.DIRECT, chunks, span, taker);
+  }
+
+  long applyFilterBriefly(
+      EventLoop clock,
+      ChunkSource source,
+      List<StoredChunk> chunks,
+      PositionRange span,
+      Consumer<Filtered> taker) {
+    long untilMillis = clock.nowMillis() + (view == null ? BRIEF_MILLIS : BRIEF_MILLIS_OF_VIEW);
+    List<LinkPredicate> takers = view == null ? List.of() : List.of(view.predicate());
+    return applyFilterUntil(
+        () -> clock.nowMillis() > untilMillis, source, chunks, span, takers, taker);
+  }
+
+  /** Where to read on after that chunk. A view passes over the segments that its times rule out. */
+  long nextToRead(StoredChunk last, LinkStore store) {
+    return view != null && isOutsideView(last) ? view.skip(store.segments(), last.to()) : last.to();
+  }
+
+  private boolean isOutsideView(StoredChunk stored) {
+    return view != null && stored.from() >= unreadableEnd && view.excludes(stored);
   }
 
   /**
@@ -317,6 +366,7 @@ public final class ReadFilter {
         storedTags.visibleAfter(applied.taggingsThrough()).receivedByDefaultAt(upgradedMillis);
     long[] positions = stored.positions();
     JobMatchCounts counts = JobMatchCounts.NONE;
+    long changedInView = 0;
     for (Rule rule : rules) {
       if (!rule.mayTouch(stored.from(), packed.earliestMillis(), packed.latestMillis())) {
         continue;
@@ -333,13 +383,17 @@ public final class ReadFilter {
       String tag = rule.spec().tag();
       if (rule.isCut()) {
         rows.andNot(matching);
+        changedInView += view == null ? 0 : view.countDropped(rule.number(), chunk, matching);
       } else if (tag != null && matched > 0) {
         matching.and(MaterializedTags.rowsWhere(chunk, tags -> !tags.contains(tag)));
         BitSet full =
             MaterializedTags.rowsWhere(chunk, tags -> tags.size() >= Link.MAX_TAGS_AFTER_TAGGINGS);
         full.and(matching);
         untaggable = full.cardinality();
+        Chunk untagged = chunk;
         chunk = chunk.tagged(matching, tag);
+        changedInView +=
+            view == null ? 0 : view.countMoved(rule.number(), untagged, chunk, matching);
         if (!matching.isEmpty()) {
           additions.accept(new Addition(rule.number(), tag, matching));
         }
@@ -350,6 +404,10 @@ public final class ReadFilter {
       } else if (rule.number() > endedJobs && rule.number() < applied.through()) {
         counts = counts.plus(found.asEarlier(rule.number()));
       }
+    }
+    if (view != null) {
+      rows.and(view.predicate().matchesAmong(chunk, rows));
+      counts = new JobMatchCounts(changedInView, 0, 0);
     }
     return new Filtered(chunk, positions, rows, counts, Math.min(span.to(), stored.to()));
   }

@@ -10,7 +10,9 @@ import io.ringstream.forest.ForestMemoryLimits;
 import io.ringstream.forest.LabelCache;
 import io.ringstream.forest.StageLookupRange;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.ViewMemory;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.RpcException;
@@ -124,10 +126,17 @@ final class RingFeedService {
 
   private synchronized LabelCache cache(long generation) {
     closeUnusedCaches();
-    if (metadataCache.metadata().generation(generation).isEmpty()) {
-      throw RpcException.declined("this node's metadata has no such generation");
-    }
-    return caches.computeIfAbsent(generation, _ -> new LabelCache(limits.labelCacheBytes()));
+    ClusterMetadata metadata = metadataCache.metadata();
+    ForestGeneration known =
+        metadata
+            .generation(generation)
+            .orElseThrow(
+                () -> RpcException.declined("this node's metadata has no such generation"));
+    return caches.computeIfAbsent(
+        generation,
+        _ ->
+            new LabelCache(
+                new ViewMemory(metadata).labelCacheBytes(known, limits.labelCacheBytes())));
   }
 
   private synchronized void closeUnusedCaches() {

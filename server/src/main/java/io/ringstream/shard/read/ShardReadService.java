@@ -43,6 +43,8 @@ import java.util.function.IntFunction;
  */
 public final class ShardReadService {
   private static final int SERVE_RANGE_LINKS = 200_000;
+  private static final long SHARED_FEED_BYTES = 12 << 20;
+  private static final long SHARED_BUILD_BYTES = 8 << 20;
 
   private static final ThreadLocal<BundleBuilder> BUNDLER =
       ThreadLocal.withInitial(() -> new BundleBuilder(Feed.MAX_LINKS + Chunk.MAX_LINKS));
@@ -53,7 +55,13 @@ public final class ShardReadService {
   private final IntFunction<ShardStateMachine> replicas;
   private final Map<RulesKey, ReadFilter> rulesCache = new ConcurrentHashMap<>();
 
+  private final Map<ViewKey, ReadFilter> viewsCache = new ConcurrentHashMap<>();
+  private final SharedChunks sharedByFeeds = new SharedChunks(SHARED_FEED_BYTES);
+  private final SharedChunks sharedByBuilds = new SharedChunks(SHARED_BUILD_BYTES);
+
   private record RulesKey(long metadataVersion, int shard, AppliedJobs jobs, int purgedThrough) {}
+
+  private record ViewKey(long metadataVersion, int shard, long generation, int purgedThrough) {}
 
   /**
    * Live feeds and questions have the feed loop and its workers; whatever goes through history has
@@ -84,7 +92,18 @@ public final class ShardReadService {
     scan.answerReadOnly(
         Export.class, new BackupReader(scan.loop(), metadataCache, replicas)::export);
     scan.serveReadOnly(CountMatches.class, request -> countMatches(scan.loop(), request));
-    metadataCache.watch(feed.loop(), _ -> rulesCache.clear());
+    metadataCache.watch(feed.loop(), this::forgetOutdated);
+  }
+
+  private void forgetOutdated(ClusterMetadata metadata) {
+    rulesCache.clear();
+    viewsCache.clear();
+    if (metadata.views().isEmpty()) {
+      sharedByFeeds.clear();
+    }
+    if (metadata.generations().stream().noneMatch(it -> it.directory().awaitsBase())) {
+      sharedByBuilds.clear();
+    }
   }
 
   static List<StoredChunk> read(LinkStore store, PositionRange span, int maxLinks) {
@@ -97,15 +116,31 @@ public final class ShardReadService {
 
   /** See {@link GenerationLinks.Reader}. */
   public GenerationLinks readFor(long generation, int shard, PositionRange span, int maxLinks) {
+    return readFor(generation, shard, span, maxLinks, sharedByBuilds);
+  }
+
+  private GenerationLinks readFor(
+      long generation, int shard, PositionRange span, int maxLinks, SharedChunks shared) {
     ClusterMetadata metadata = metadataCache.metadata();
     ShardStateMachine replica = replicas.apply(shard);
-    AppliedJobs jobs = AppliedJobs.first(generation(metadata, generation).jobsThrough());
-    ReadFilter rules = rules(metadata, shard, jobs, replica);
-    List<StoredChunk> chunks = read(replica.store(), span, maxLinks);
+    ForestGeneration reader = generation(metadata, generation);
+    ReadFilter rules =
+        reader.isOfView()
+            ? viewsCache.computeIfAbsent(
+                new ViewKey(metadata.version(), shard, generation, replica.purgedThrough()),
+                key -> ReadFilter.ofView(metadata, shard, reader, key.purgedThrough()))
+            : rules(metadata, shard, reader.appliedJobs(), replica);
+    ChunkSource source = metadata.views().isEmpty() ? ChunkSource.DIRECT : shared;
+    // This comes after the rules, so that no chunk is from before a purge that they count on.
+    var origin =
+        new ChunkSource.Origin(
+            replica.store(), metadata.placement(shard).epoch().number(), replica.purgedThrough());
+    List<StoredChunk> chunks = source.read(origin, span, maxLinks);
+    long nextToRead = rules.nextToRead(chunks.getLast(), origin.store());
     // A later cut is purged only after this generation has left the metadata. So if the generation
     // is still there, the read saw no such purge.
     generation(metadataCache.metadata(), generation);
-    return new GenerationLinks(clock, rules, span, chunks);
+    return new GenerationLinks(clock, rules, span, chunks, source, nextToRead);
   }
 
   private FeedSlice feedSlice(Feed request) {
@@ -119,7 +154,8 @@ public final class ShardReadService {
             request.ringEpoch().generation(),
             request.shard(),
             span,
-            Math.min(Feed.MAX_LINKS, Math.min(feedLabels, request.maxLabels()) / 2));
+            Math.min(Feed.MAX_LINKS, Math.min(feedLabels, request.maxLabels()) / 2),
+            sharedByFeeds);
     BundleBuilder bundler =
         BUNDLER
             .get()

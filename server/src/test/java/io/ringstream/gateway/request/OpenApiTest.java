@@ -123,6 +123,24 @@ class OpenApiTest extends GatewayFixture {
   }
 
   @Test
+  void everyQuestionAboutAViewSaysItsNow() throws IOException {
+    List<Operation> questions =
+        operations().stream()
+            .filter(operation -> outline(operation).parameters().contains("min_watermark"))
+            .toList();
+    assertThat(questions).isNotEmpty();
+    for (Operation question : questions) {
+      Response reply =
+          wire.call(
+              question.example() + "&view=lateral", question.body().path("example").toString());
+      assertThat(reply.json().path("view_now").asText())
+          .as("%s", reply)
+          .isEqualTo("2027-01-08T06:00:00Z");
+      assertDescribed(question, reply);
+    }
+  }
+
+  @Test
   void aReceiptWithSkippedRecordsIsDescribed() throws IOException {
     Response reply = wire.call("POST /v1/links?on_error=skip", LINK + "{}\n");
 

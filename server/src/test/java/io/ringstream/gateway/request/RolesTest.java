@@ -38,7 +38,7 @@ class RolesTest extends GatewayFixture {
       return Set.of(Role.ADMIN);
     } else if (route.method().name().equals("GET") || path.matches("/v1/(lookup|tickets)")) {
       return Set.of(Role.VIEWER, Role.ANALYST, Role.ADMIN);
-    } else if (path.matches("/v1/(cuts|dry-runs|mutes|taggings|watches).*")) {
+    } else if (path.matches("/v1/(cuts|dry-runs|mutes|taggings|watches|views).*")) {
       return Set.of(Role.ANALYST, Role.ADMIN);
     }
     return Set.of(Role.ADMIN);

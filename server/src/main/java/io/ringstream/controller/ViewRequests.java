@@ -1,0 +1,29 @@
+package io.ringstream.controller;
+
+import io.ringstream.controller.protocol.ViewMessages.CreateView;
+import io.ringstream.controller.protocol.ViewMessages.DeleteView;
+import io.ringstream.controller.protocol.ViewMessages.ListViews;
+import io.ringstream.controller.protocol.ViewMessages.RefreshView;
+import io.ringstream.controller.state.AuditEntryBuilder;
+import io.ringstream.controller.view.ViewUpdater;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.service.Author;
+import java.util.function.Supplier;
+
+/** Passes the requests about views to the active controller. */
+record ViewRequests(Supplier<ActiveController> controller) {
+  private static final Author CLUSTER = Author.cluster(AuditEntryBuilder.CLUSTER);
+
+  void serve(LoopRpc endpoint) {
+    endpoint.serve(ListViews.class, _ -> controller.get().views(CLUSTER, _ -> {}));
+    endpoint.serve(
+        CreateView.class,
+        ask -> controller.get().views(ask.author(), next -> ViewUpdater.create(next, ask)));
+    endpoint.serve(
+        DeleteView.class,
+        ask -> controller.get().views(ask.author(), next -> ViewUpdater.delete(next, ask.id())));
+    endpoint.serve(
+        RefreshView.class,
+        ask -> controller.get().decide(CLUSTER, next -> ViewUpdater.refresh(next, ask)));
+  }
+}

@@ -1,0 +1,132 @@
+package io.ringstream.controller.view;
+
+import io.ringstream.controller.build.BuildReconciler;
+import io.ringstream.controller.state.HeadReportTracker;
+import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.metadata.AppliedJobs;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.Forest;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.JobQueue;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.StoredView;
+import io.ringstream.metadata.ViewScope;
+import io.ringstream.metadata.ViewSelection;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts a view's next generation when it has none, has lost one, is due for a refresh, or may be
+ * changed by a running job. {@link ViewSwitch} does the rest when that job takes effect.
+ */
+public final class ViewReconciler {
+  private final HeadReportTracker ringProgress;
+  private final BuildReconciler builds;
+  private final Predicate<ForestGeneration> isLost;
+  private final ViewRoom room;
+
+  public ViewReconciler(
+      NodeLiveness liveness,
+      HeadReportTracker ringProgress,
+      BuildReconciler builds,
+      Predicate<ForestGeneration> isLost,
+      LongSupplier clock,
+      long filterCacheBytes) {
+    this.ringProgress = ringProgress;
+    this.builds = builds;
+    this.isLost = isLost;
+    this.room = new ViewRoom(liveness, builds, clock, filterCacheBytes);
+  }
+
+  /** It must come after whatever starts jobs, and before {@link BuildReconciler#reconcile}. */
+  public void reconcile(NextControllerState pendingState) {
+    ClusterMetadata before = pendingState.metadata();
+    if (before.views().isEmpty() || !before.migration().areLinksFinal()) {
+      return;
+    }
+    room.reconcile(pendingState);
+    List<JobRecord> running = new JobQueue(pendingState.metadata()).nextForViews();
+    for (String id : before.views().keySet()) {
+      ForestGeneration building = pendingState.metadata().forest(id).building();
+      if (building != null) {
+        advance(pendingState, building, running);
+      }
+      ClusterMetadata metadata = pendingState.metadata();
+      StoredView view = metadata.view(id);
+      if (metadata.forest(id).building() == null
+          && view.failure() == null
+          && !view.isPaused(metadata)) {
+        startIfNeeded(pendingState, id, running);
+      }
+    }
+  }
+
+  private void startIfNeeded(NextControllerState pendingState, String id, List<JobRecord> running) {
+    ClusterMetadata metadata = pendingState.metadata();
+    ForestGeneration serving = answering(metadata, id);
+    ViewSelection newest = metadata.view(id).newest();
+    // A view that gives no answers is first built for the present, since a job may take hours.
+    List<JobRecord> jobs =
+        serving == null || serving.scope().outlasts(running) ? List.of() : running;
+    if (serving != null
+        && jobs.isEmpty()
+        && nowOf(serving) == newest.nowMillis()
+        && !isOutgrown(metadata, serving)) {
+      return;
+    }
+    AppliedJobs applied =
+        AppliedJobs.at(metadata, pendingState.watermark())
+            .andFirst(jobs.isEmpty() ? 0 : jobs.getLast().number());
+    var scope =
+        new ViewScope(
+            id, newest, applied.taggingsThrough(), newest.mayBeChangedBy(jobs), List.of(), 0);
+    pendingState.revise(metadata.buildingView(applied.through(), scope));
+  }
+
+  private void advance(
+      NextControllerState pendingState, ForestGeneration building, List<JobRecord> running) {
+    ClusterMetadata metadata = pendingState.metadata();
+    ViewScope scope = building.scope();
+    ForestGeneration serving = answering(metadata, scope.id());
+    List<Integer> due =
+        serving == null || serving.scope().outlasts(running)
+            ? List.of()
+            : scope.selection().mayBeChangedBy(running);
+    if (isLost.test(building) || !scope.awaitedJobs().equals(due)) {
+      pendingState.revise(
+          metadata.withForest(scope.id(), metadata.forest(scope.id()).withBuilding(null)));
+    } else if (due.isEmpty()) {
+      // During a freeze, a job may yet take effect below the next watermark.
+      if (pendingState.freeze() == null
+          && ViewSwitch.hasCaughtUp(ringProgress, pendingState, building)) {
+        ViewSwitch.serve(pendingState, building, pendingState.nextWatermark());
+      }
+    } else if (serving != null
+        && nowOf(serving) == nowOf(building)
+        && builds.finalCounts(building).filter(counts -> counts.matched() == 0).isPresent()) {
+      pendingState.revise(
+          metadata.withForest(
+              scope.id(), new Forest(serving.with(serving.scope().withHarmless(due)), null)));
+    }
+  }
+
+  /** A lost generation stays until its replacement is ready, because its nodes may come back. */
+  private @Nullable ForestGeneration answering(ClusterMetadata metadata, String id) {
+    ForestGeneration serving = metadata.forest(id).serving();
+    return serving == null || isLost.test(serving) ? null : serving;
+  }
+
+  /** A generation keeps its partitions, and a new one may get no more than the main forest has. */
+  private static boolean isOutgrown(ClusterMetadata metadata, ForestGeneration generation) {
+    int most =
+        Math.min(metadata.workers().size(), metadata.serving().directory().partitions().size());
+    return most >= 2 * Math.max(1, generation.directory().partitions().size());
+  }
+
+  private static long nowOf(ForestGeneration generation) {
+    return generation.scope().selection().nowMillis();
+  }
+}

@@ -1,0 +1,153 @@
+package io.ringstream.controller.view;
+
+import io.ringstream.api.Job;
+import io.ringstream.api.View;
+import io.ringstream.controller.build.BuildReconciler;
+import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.controller.state.PausedForests;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.Forest;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.RingCheckpoint;
+import io.ringstream.metadata.StoredView;
+import io.ringstream.metadata.ViewMemory;
+import io.ringstream.platform.disk.DiskLedger;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+
+/** Gives a view more memory as it grows, and fails one that fits neither memory nor disk. */
+final class ViewRoom {
+  /** A view with a large part of all links gets this many shares if it can, for larger stages. */
+  static final int BUSY_SHARES = 8;
+
+  private static final double BUSY_PART = 0.2;
+  private static final long MIN_BUSY_LINKS = 100_000;
+
+  /** No view takes these only to be faster. */
+  private static final int SHARES_FOR_SMALL_VIEWS = 16;
+
+  /** A merge, a purge or the end of another build may soon give room back. */
+  static final long NO_ROOM_MILLIS = 10_000;
+
+  private final NodeLiveness liveness;
+  private final BuildReconciler builds;
+  private final LongSupplier clock;
+  private final long filterCacheBytes;
+  private final Map<Long, Long> blockedSinceMillis = new HashMap<>();
+
+  ViewRoom(
+      NodeLiveness liveness, BuildReconciler builds, LongSupplier clock, long filterCacheBytes) {
+    this.liveness = liveness;
+    this.builds = builds;
+    this.clock = clock;
+    this.filterCacheBytes = filterCacheBytes;
+  }
+
+  static String lackOfMemory(long needed, int available) {
+    return "It needs %d of the %d shares of the memory for views, and only %d are left for it. Delete other views, narrow its predicate, or add nodes or memory. Then delete it and create it again."
+        .formatted(needed, View.MEMORY_SHARES, available);
+  }
+
+  void reconcile(NextControllerState pendingState) {
+    blockedSinceMillis.keySet().removeIf(id -> pendingState.metadata().generation(id).isEmpty());
+    for (String id : pendingState.metadata().views().keySet()) {
+      fitMemory(pendingState, id);
+      fitDisks(pendingState, id);
+    }
+  }
+
+  private void fitMemory(NextControllerState pendingState, String id) {
+    ClusterMetadata metadata = pendingState.metadata();
+    StoredView view = metadata.view(id);
+    long entities = 0;
+    long links = 0;
+    for (ForestGeneration generation : metadata.forest(id).generations()) {
+      RingCheckpoint saved = pendingState.checkpoint(generation);
+      entities = Math.max(entities, saved.totals().entities());
+      links = Math.max(links, saved.links());
+    }
+    var memory = new ViewMemory(metadata);
+    int available = view.shares() + memory.freeShares();
+    long needed = Math.ceilDiv(entities, memory.entitiesPerShare(filterCacheBytes));
+    if (needed > available) {
+      pendingState.revise(
+          metadata.withView(id, view.failed(lackOfMemory(needed, available)), Forest.NONE));
+      return;
+    }
+    boolean isBusy =
+        links >= MIN_BUSY_LINKS
+            && links >= BUSY_PART * pendingState.checkpoint(metadata.serving()).links();
+    boolean mayGrow =
+        available >= BUSY_SHARES
+            && sharesOfLargeViews(metadata) + BUSY_SHARES
+                <= View.MEMORY_SHARES - SHARES_FOR_SMALL_VIEWS;
+    int shares = (int) Math.max(needed, isBusy && mayGrow ? BUSY_SHARES : 0);
+    if (shares > view.shares()) {
+      pendingState.revise(metadata.withView(id, view.withShares(shares), metadata.forest(id)));
+    }
+  }
+
+  private static int sharesOfLargeViews(ClusterMetadata metadata) {
+    return metadata.views().values().stream()
+        .mapToInt(StoredView::shares)
+        .filter(shares -> shares > 1)
+        .sum();
+  }
+
+  /** While a cut is about to make room, the view gives way to it and tries again afterwards. */
+  private void fitDisks(NextControllerState pendingState, String id) {
+    ClusterMetadata metadata = pendingState.metadata();
+    Forest forest = metadata.forest(id);
+    for (ForestGeneration generation : forest.generations()) {
+      Optional<Integer> full = longBlockedBy(generation);
+      if (full.isPresent()) {
+        StoredView view = metadata.view(id);
+        Forest rest = metadata.serves(generation) ? Forest.NONE : forest.withBuilding(null);
+        pendingState.revise(
+            metadata.jobs().stream()
+                .filter(job -> job.kind() == Job.Kind.CUT && !job.isSettled())
+                .findFirst()
+                .map(cut -> metadata.withView(id, view.pausedFor(cut.number()), rest))
+                .orElseGet(
+                    () ->
+                        metadata.withView(
+                            id,
+                            view.failed(lackOfDisk(metadata, generation, full.get())),
+                            Forest.NONE)));
+        return;
+      }
+    }
+  }
+
+  private Optional<Integer> longBlockedBy(ForestGeneration generation) {
+    Optional<Integer> node =
+        builds
+            .nodeWithoutRoom(generation)
+            .or(() -> new PausedForests(liveness).blockingNode(generation));
+    if (node.isEmpty()) {
+      blockedSinceMillis.remove(generation.id());
+      return node;
+    }
+    long now = clock.getAsLong();
+    long since = blockedSinceMillis.computeIfAbsent(generation.id(), _ -> now);
+    return node.filter(_ -> now - since >= NO_ROOM_MILLIS);
+  }
+
+  private String lackOfDisk(ClusterMetadata metadata, ForestGeneration generation, int node) {
+    NodeReport.Disk disk = liveness.lastNodeReport(node).orElseThrow().disk();
+    long own = Math.max(builds.expectedSpillBytes(generation), liveness.bytesOf(generation));
+    long bytes =
+        Math.max(0, DiskLedger.MARGINS_BEYOND_VIEWS * disk.marginBytes() - disk.freeBytes())
+            + own / metadata.workers().size();
+    return String.format(
+        Locale.ROOT,
+        "It needs about %,d MiB more on the disk of node %d. Free that much, order a cut, or narrow its predicate. Then delete it and create it again.",
+        Math.max(1, Math.ceilDiv(bytes, 1 << 20)),
+        node);
+  }
+}

@@ -1,0 +1,79 @@
+package io.ringstream.controller.view;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.View;
+import io.ringstream.controller.protocol.ViewMessages.CreateView;
+import io.ringstream.controller.protocol.ViewMessages.RefreshView;
+import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.Forest;
+import io.ringstream.metadata.StoredView;
+import io.ringstream.metadata.ViewMemory;
+import io.ringstream.platform.codec.CborCodec;
+
+/** Creates, refreshes and deletes the definitions of views. */
+public final class ViewUpdater {
+  /** Failed views count too. */
+  static final int MAX_VIEWS = 64;
+
+  /** Every update of the metadata carries each predicate up to three times. */
+  private static final int MAX_TOTAL_KIB = 128;
+
+  private ViewUpdater() {}
+
+  public static void create(NextControllerState pendingState, CreateView request) {
+    ClusterMetadata metadata = pendingState.metadata();
+    View.Definition definition = request.definition();
+    StoredView known = metadata.views().get(request.id());
+    if (known != null) {
+      if (!definition.equals(new View.Definition(known.where(), known.refreshSeconds()))) {
+        throw new Refusal(
+            Code.CONFLICT,
+            "The id %s is taken by a different view: choose another, or delete that one first."
+                .formatted(request.id()));
+      }
+      return;
+    }
+    var view =
+        new StoredView(
+            definition.where(),
+            definition.refreshSeconds(),
+            request.by(),
+            request.selection().nowMillis(),
+            request.selection(),
+            1,
+            0,
+            null);
+    if (new ViewMemory(metadata).freeShares() == 0) {
+      view = view.failed(ViewRoom.lackOfMemory(1, 0));
+    }
+    ClusterMetadata next = metadata.withView(request.id(), view, Forest.NONE);
+    if (next.views().size() > MAX_VIEWS
+        || CborCodec.encode(next.views()).length > MAX_TOTAL_KIB << 10) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "There may be %d views, whose predicates take %d KiB in all: delete one, or shorten this one."
+              .formatted(MAX_VIEWS, MAX_TOTAL_KIB));
+    }
+    pendingState.reviseIfItFits(next);
+  }
+
+  public static void refresh(NextControllerState pendingState, RefreshView request) {
+    ClusterMetadata metadata = pendingState.metadata();
+    StoredView view = metadata.views().get(request.id());
+    if (view != null
+        && view.where().equals(request.where())
+        && view.isDueForRefresh(request.selection().nowMillis())) {
+      pendingState.revise(
+          metadata.withView(
+              request.id(), view.with(request.selection()), metadata.forest(request.id())));
+    }
+  }
+
+  public static void delete(NextControllerState pendingState, String id) {
+    if (pendingState.metadata().views().containsKey(id)) {
+      pendingState.revise(pendingState.metadata().withoutView(id));
+    }
+  }
+}

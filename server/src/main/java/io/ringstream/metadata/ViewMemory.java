@@ -1,0 +1,105 @@
+package io.ringstream.metadata;
+
+import io.ringstream.api.View;
+import io.ringstream.platform.config.MemoryBudget;
+
+/**
+ * Divides each node's memory for forests between the main forest and the views. Each share that a
+ * view holds has room for two generations, and comes out of the main forest's filter caches and out
+ * of the greatest length of its rings. Without views, the main forest has all of it.
+ */
+public record ViewMemory(ClusterMetadata metadata) {
+  /** So many builds of views may be past their first step at once. */
+  public static final int BUILDS_AT_ONCE = 2;
+
+  /** What each of those gets, as a part of the main forest's build memory. */
+  public static final double BUILD_PART = 0.1;
+
+  /** The parts of a filter cache that those builds take, and that the caches of all shares do. */
+  private static final double CACHE_FOR_BUILDS = 0.125;
+
+  private static final double CACHE_FOR_SHARES = 0.5;
+
+  /** How many full-size stages of each node all shares take. */
+  private static final double STAGES_FOR_SHARES = 2;
+
+  /**
+   * One or two nodes have no stage to spare. This part of both filter caches makes room for one.
+   */
+  private static final double CACHE_FOR_A_STAGE = 1.0 / 3;
+
+  private static final int MIN_STAGE_BLOCKS = 1_024;
+
+  public int freeShares() {
+    return View.MEMORY_SHARES
+        - metadata.views().values().stream().mapToInt(StoredView::shares).sum();
+  }
+
+  /** A generation's filter cache. {@code fullBytes} is the main forest's when there is no view. */
+  public long filterCacheBytes(ForestGeneration generation, long fullBytes) {
+    return (long)
+        (fullBytes * (generation.isOfView() ? cachePart(generation) * 3 / 4 : mainCachePart()));
+  }
+
+  /** The same for the cache of labels, which is at most a third of the size of that of filters. */
+  public long labelCacheBytes(ForestGeneration generation, long fullBytes) {
+    return generation.isOfView() ? filterCacheBytes(generation, fullBytes) : fullBytes;
+  }
+
+  /** The part of its filter caches that the main forest keeps. */
+  public double mainCachePart() {
+    return usedPart() == 0
+        ? 1
+        : 1
+            - CACHE_FOR_BUILDS
+            - usedPart() * (CACHE_FOR_SHARES + (sparesStages() ? 0 : CACHE_FOR_A_STAGE));
+  }
+
+  /** With more entities than this for each share, under a fifth of a view's filters would fit. */
+  public long entitiesPerShare(long fullFilterCacheBytes) {
+    double bytes = fullFilterCacheBytes * CACHE_FOR_SHARES / View.MEMORY_SHARES;
+    return (long) (2 * bytes * metadata.workers().size());
+  }
+
+  public int stageCapacity(ForestGeneration generation, int fullCapacity) {
+    return Math.max(
+        Math.min(fullCapacity, MIN_STAGE_BLOCKS), (int) (fullCapacity * stagePart(generation)));
+  }
+
+  /**
+   * The size of a generation's stages, as a part of the main forest's. All fit with a node lost.
+   */
+  public double stagePart(ForestGeneration generation) {
+    if (!generation.isOfView()) {
+      return 1;
+    }
+    double stages = sparesStages() ? STAGES_FOR_SHARES * (metadata.workers().size() - 1) : 1;
+    return Math.min(1, stages * partOf(generation) / (2 * maxStagesOfView()));
+  }
+
+  int maxStagesOfView() {
+    return sparesStages() ? 3 : 2;
+  }
+
+  double mainStagesPerNode() {
+    return MemoryBudget.STAGES_PER_NODE - (sparesStages() ? STAGES_FOR_SHARES * usedPart() : 0);
+  }
+
+  private double cachePart(ForestGeneration generation) {
+    return CACHE_FOR_SHARES * partOf(generation);
+  }
+
+  private double partOf(ForestGeneration generation) {
+    // The caller may have the generation from an earlier version of the metadata.
+    StoredView view = metadata.views().get(generation.scope().id());
+    return (view == null ? 1 : Math.max(1, view.shares())) / (double) View.MEMORY_SHARES;
+  }
+
+  private double usedPart() {
+    return 1 - freeShares() / (double) View.MEMORY_SHARES;
+  }
+
+  private boolean sparesStages() {
+    return metadata.workers().size() >= ClusterMetadata.REPLICAS;
+  }
+}
