@@ -6,8 +6,10 @@ import io.ringstream.api.Refusal;
 import io.ringstream.cli.access.AuditCommand;
 import io.ringstream.cli.access.InitCommand;
 import io.ringstream.cli.access.TokenCommand;
+import io.ringstream.cli.admin.AssetsCommand;
 import io.ringstream.cli.admin.BackupCommand;
 import io.ringstream.cli.admin.CheckCommand;
+import io.ringstream.cli.admin.MappingCommand;
 import io.ringstream.cli.admin.NodesCommand;
 import io.ringstream.cli.admin.RealmCommand;
 import io.ringstream.cli.admin.RestoreCommand;
@@ -118,6 +120,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       RestoreCommand.class,
       TokenCommand.class,
       RealmCommand.class,
+      MappingCommand.class,
+      AssetsCommand.class,
       AuditCommand.class,
       InitCommand.class,
       LocalCommand.class,
