@@ -197,8 +197,7 @@ final class ActiveController implements CommitBatcher.Listener {
     this.slowNodes = new SlowNodeDetector(liveness, loop::nowMillis);
     this.recovery = new ShardQuorumRecovery(liveness);
     this.reported = new ArrayList<>(Collections.nCopies(shards, ShardProgress.NONE));
-    this.rounds =
-        new CommitBatcher(log, machine, loop, MinAppendInterval.controllerMillis(shards), this);
+    this.rounds = new CommitBatcher(log, machine, loop, MinAppendInterval.CONTROLLER_MILLIS, this);
     this.detector =
         new FailureDetector(endpoint, liveness, () -> rounds.state().metadata().memberIds());
 
@@ -584,7 +583,6 @@ final class ActiveController implements CommitBatcher.Listener {
     if (shards > reported.size()) {
       reported.addAll(Collections.nCopies(shards - reported.size(), ShardProgress.NONE));
       throttle.growTo(shards);
-      rounds.setPace(MinAppendInterval.controllerMillis(shards));
     }
     diskRoom = null;
     liveness.committed(state.metadata());

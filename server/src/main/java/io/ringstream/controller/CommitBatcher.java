@@ -36,6 +36,7 @@ final class CommitBatcher {
   private final ReplicatedLog<Boolean> log;
   private final ControllerStateMachine machine;
   private final EventLoop loop;
+  private final long paceMillis;
   private final AppendPacer pacer;
   private final Listener listener;
   private List<PendingRequest<?>> pendingRequests = new ArrayList<>();
@@ -108,6 +109,7 @@ final class CommitBatcher {
     this.log = log;
     this.machine = machine;
     this.loop = loop;
+    this.paceMillis = paceMillis;
     this.pacer = new AppendPacer(paceMillis, MANY_REQUESTS);
     this.listener = listener;
     loop.execute(this::tick);
@@ -149,10 +151,6 @@ final class CommitBatcher {
     reads.add(read);
     scheduleConfirmation();
     return read.reply;
-  }
-
-  void setPace(long millis) {
-    pacer.setInterval(millis);
   }
 
   boolean hasEnded() {
@@ -199,6 +197,7 @@ final class CommitBatcher {
       }
       return;
     }
+    pacer.setInterval(Math.max(paceMillis, MinAppendInterval.afterRoundMillis(batch.size())));
     pacer.noteAppend(loop.nowMillis(), batch.size());
     loop.when(
         log.append(CborCodec.encode(pendingState.toRound())),

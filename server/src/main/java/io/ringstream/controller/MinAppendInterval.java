@@ -8,13 +8,16 @@ package io.ringstream.controller;
 public final class MinAppendInterval {
   public static final long SHARD_MILLIS = 60;
 
+  /** Every question waits for a round of the controller, and every shard's report goes into one. */
+  static final long CONTROLLER_MILLIS = 25;
+
   private MinAppendInterval() {}
 
   /**
-   * The controller's interval. Every question waits for a round, and every shard's report goes into
-   * one.
+   * Each reply brings that shard's next report. So after a round of many requests, the controller
+   * waits long enough to keep them to 400 a second, on up to 160 shards.
    */
-  static long controllerMillis(int shards) {
-    return 25L + shards / 8;
+  static long afterRoundMillis(int requests) {
+    return Math.min(requests * 5L / 2, 400);
   }
 }

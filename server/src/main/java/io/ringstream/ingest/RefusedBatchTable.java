@@ -26,6 +26,11 @@ public final class RefusedBatchTable implements ClusterApi.RefusedBatches {
 
   static final long SHARE_AFTER_MILLIS = 500;
 
+  /**
+   * A large cluster shares less often, so that no node sends over 20 of these messages a second.
+   */
+  private static final long SHARE_MILLIS_PER_NODE = 50;
+
   /** About 6 MB, and more than one for each of 40,000 sensors. */
   private static final int MAX_BATCHES = 1 << 16;
 
@@ -89,7 +94,8 @@ public final class RefusedBatchTable implements ClusterApi.RefusedBatches {
 
   private synchronized void shareLater(long batch) {
     if (unshared.isEmpty()) {
-      endpoint.loop().after(SHARE_AFTER_MILLIS, this::share);
+      long millis = Math.max(SHARE_AFTER_MILLIS, SHARE_MILLIS_PER_NODE * nodes.get().size());
+      endpoint.loop().after(millis, this::share);
     }
     if (unshared.size() < MAX_BATCHES_PER_MESSAGE) {
       unshared.add(batch);

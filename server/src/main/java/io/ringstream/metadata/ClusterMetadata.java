@@ -233,6 +233,15 @@ public record ClusterMetadata(
     return memberIds().stream().filter(id -> !draining.contains(id)).toList();
   }
 
+  public boolean isWorker(int node) {
+    for (NodeAddress member : members) {
+      if (member.id() == node) {
+        return !draining.contains(node);
+      }
+    }
+    return false;
+  }
+
   /** Whether work is kept away from that node, because it lags or is about to stop. */
   public boolean isSlow(int node) {
     return stopping.contains(node) || slow.stream().anyMatch(lagging -> lagging.node() == node);

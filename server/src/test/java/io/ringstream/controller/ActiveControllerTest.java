@@ -357,6 +357,6 @@ class ActiveControllerTest {
   }
 
   private void runRound() {
-    loop.runFor(MinAppendInterval.controllerMillis(SHARDS));
+    loop.runFor(MinAppendInterval.CONTROLLER_MILLIS);
   }
 }

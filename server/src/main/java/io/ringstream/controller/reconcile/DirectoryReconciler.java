@@ -234,9 +234,7 @@ public final class DirectoryReconciler {
     Optional<Integer> leaver =
         target.stream()
             .filter(
-                node ->
-                    !metadata.workers().contains(node)
-                        || liveness.isAwayFor(node, replaceAfterMillis))
+                node -> !metadata.isWorker(node) || liveness.isAwayFor(node, replaceAfterMillis))
             .findFirst();
     if (leaver.isEmpty() && target.size() == ClusterMetadata.REPLICAS) {
       if (!target.stream().allMatch(node -> liveness.isCurrent(node, generation, partition))) {

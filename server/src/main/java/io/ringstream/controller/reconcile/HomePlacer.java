@@ -207,7 +207,7 @@ final class HomePlacer {
     if (isSlow(metadata, node)) {
       return Fitness.SLOW;
     }
-    return metadata.workers().contains(node) ? Fitness.FIT : Fitness.LEAVING;
+    return metadata.isWorker(node) ? Fitness.FIT : Fitness.LEAVING;
   }
 
   private boolean isSlow(ClusterMetadata metadata, int node) {

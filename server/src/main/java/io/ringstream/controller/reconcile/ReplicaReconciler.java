@@ -118,7 +118,7 @@ public final class ReplicaReconciler {
    */
   private boolean mustGo(ClusterMetadata metadata, ReplicaPlacement placement, int node) {
     return liveness.isAwayFor(node, replaceAfterMillis)
-        || (!metadata.workers().contains(node) && (placement.isAtRest() || liveness.isDown(node)));
+        || (!metadata.isWorker(node) && (placement.isAtRest() || liveness.isDown(node)));
   }
 
   /** {@link ShardQuorumRecovery} cannot help a shard that is moving to two new nodes at once. */

@@ -17,7 +17,8 @@ public enum Metric {
   STALE_ANSWERS_TOTAL("Answers that this node has marked stale."),
   LINKS_ACKNOWLEDGED_TOTAL("Links in the batches that this node has acknowledged, retries too."),
   RECORDS_SKIPPED_TOTAL("Records in those batches that gave no link.", "reason"),
-  PEER_SENT_BYTES_TOTAL("Bodies of this node's answered requests to other nodes.", "kind", "peer"),
+  PEER_SENT_REQUESTS_TOTAL("This node's answered requests to other nodes.", "kind"),
+  PEER_SENT_BYTES_TOTAL("Bodies of those requests.", "kind", "peer"),
   PEER_RECEIVED_BYTES_TOTAL("Bodies of the replies to those requests.", "kind", "peer"),
   PEER_RELAYED_REQUESTS_TOTAL(
       "Requests that this node has sent through a third, because the direct connection is broken."),

@@ -18,7 +18,8 @@ final class InboundConnection extends FramedConnection {
   private final Executor network;
   private final BiFunction<String, EncodedMessage, CompletableFuture<?>> handler;
   private final Set<Long> serving = new HashSet<>();
-  private long lastSentNanos = System.nanoTime();
+  private boolean hasUnansweredBytes;
+  private long unansweredSinceNanos;
   private int ticksUngreeted;
   private boolean greeted;
   private boolean open = true;
@@ -43,10 +44,16 @@ final class InboundConnection extends FramedConnection {
     }
   }
 
-  /** On a slow line a ping may be stuck behind a long request, so any progress earns a pong. */
+  /**
+   * On a slow line a ping may be stuck behind a long request, so bytes that go on arriving earn a
+   * pong too. The first do not, since their reply usually follows at once.
+   */
   @Override
   void heard() {
-    if (greeted && System.nanoTime() - lastSentNanos > PONG_EVERY_NANOS) {
+    if (!hasUnansweredBytes) {
+      hasUnansweredBytes = true;
+      unansweredSinceNanos = System.nanoTime();
+    } else if (greeted && System.nanoTime() - unansweredSinceNanos > PONG_EVERY_NANOS) {
       reply(Frame.PONG);
     }
   }
@@ -61,6 +68,8 @@ final class InboundConnection extends FramedConnection {
       send(hello.hello());
     } else if (frame.kind() == Frame.Kind.HELLO) {
       hello.accept(frame);
+    } else if (frame.kind() == Frame.Kind.PING) {
+      reply(Frame.PONG);
     } else if (frame.kind() == Frame.Kind.REQUEST) {
       hello.requireCompatible();
       long call = frame.call();
@@ -102,7 +111,7 @@ final class InboundConnection extends FramedConnection {
 
   private void reply(Frame frame) {
     if (open) {
-      lastSentNanos = System.nanoTime();
+      hasUnansweredBytes = false;
       hello.announceIfChanged(this::send);
       send(frame);
     }
