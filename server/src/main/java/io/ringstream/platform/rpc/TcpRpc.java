@@ -188,6 +188,7 @@ public final class TcpRpc implements Rpc, AutoCloseable {
         message -> {
           // A request that brought no reply may never have left, so only these are counted.
           String kind = type.metricLabel();
+          counters.add(Metric.PEER_SENT_REQUESTS_TOTAL, 1, kind);
           counters.add(Metric.PEER_SENT_BYTES_TOTAL, sentBytes, kind, node);
           counters.add(Metric.PEER_RECEIVED_BYTES_TOTAL, message.bytes(), kind, node);
           return (R) message.decode(type.reply());
