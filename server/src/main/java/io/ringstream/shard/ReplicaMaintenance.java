@@ -334,7 +334,11 @@ final class ReplicaMaintenance {
         maintenance.loop().execute(this::step);
       }
       case LACKS_ROOM -> maintenance.loop().after(NO_ROOM_MILLIS, this::step);
-      case WAITS -> rest();
+      case WAITS -> {
+        // If the copies fail to come, it is the other replica's purge that has stalled.
+        purgeSteps.addAndGet(machine.index().awaitsCopies() ? 1 : 0);
+        rest();
+      }
       case DONE -> finishPurge(now, metadata);
     }
   }

@@ -24,15 +24,21 @@ import org.slf4j.LoggerFactory;
  * Copies runs from other replicas, so that a shard's links are indexed once. The replica that
  * questions go to first does the indexing, and the others follow it. They index for themselves
  * while it is silent or stuck. It copies from them in turn when it lacks much, as after a repair.
+ * After a cut, the followers also copy the runs that it had to index again.
  */
 public final class IndexCopier implements Indexer.Copies {
   private static final Logger LOG = LoggerFactory.getLogger(IndexCopier.class);
   private static final long POLL_MILLIS = 1_000;
   private static final long CAUGHT_UP_POLL_MILLIS = 10_000;
+  private static final long PURGING_POLL_MILLIS = 250;
   private static final long CALL_MILLIS = 3_000;
   private static final long DISTRUST_MILLIS = 600_000;
 
+  /** A purge waits for another replica as long as indexing takes on a busy node. */
+  private static final long SLOWEST_LINKS_PER_MILLI = 20;
+
   private final Replica replica;
+  private final AwaitedCopies awaited;
   private final LinkIndex index;
   private final LoopRpc rpc;
   private final EventLoop loop;
@@ -45,6 +51,7 @@ public final class IndexCopier implements Indexer.Copies {
   private List<IndexRun> lastListing = List.of();
   private long progressMillis;
   private long polledMillis;
+  private long awaitedSinceMillis;
 
   /**
    * The replica that the runs are for.
@@ -64,6 +71,7 @@ public final class IndexCopier implements Indexer.Copies {
       DiskLedger ledger) {
     this.replica = replica;
     this.index = replica.index();
+    this.awaited = index.awaitedCopies();
     this.rpc = rpc;
     this.loop = rpc.loop();
     this.metadataCache = metadataCache;
@@ -95,15 +103,30 @@ public final class IndexCopier implements Indexer.Copies {
             .filter(node -> distrustedUntilMillis.getOrDefault(node, nowMillis) <= nowMillis)
             .toList();
     boolean leads = sources.isEmpty() || sources.getFirst() == rpc.self();
+    reviewAwaited(leads, nowMillis);
     if (lag > 4 * settings.tailLinks()) {
       list(sources.stream().filter(node -> node != rpc.self()).toList(), !leads, false);
     } else if (leads) {
       settle(false, List.of());
       rest();
-    } else if (lag > 0 || nowMillis - polledMillis >= CAUGHT_UP_POLL_MILLIS) {
+    } else if (lag > 0 || index.awaitsCopies() || nowMillis - polledMillis >= CAUGHT_UP_POLL_MILLIS) {
       list(sources.subList(0, 1), true, false);
     } else {
       rest();
+    }
+  }
+
+  private void reviewAwaited(boolean leads, long nowMillis) {
+    long before = awaited.positions();
+    awaited.forgetIf(run -> !index.runs().contains(run) || !index.isObsolete(run));
+    if (before == 0 || awaited.positions() < before) {
+      awaitedSinceMillis = nowMillis;
+    }
+    long patienceMillis = settings.tailMillis() + CALL_MILLIS + before / SLOWEST_LINKS_PER_MILLI;
+    if (leads || nowMillis - awaitedSinceMillis > patienceMillis) {
+      awaited.giveUp();
+    } else {
+      awaited.acceptFrom(settings.tailLinks());
     }
   }
 
@@ -139,7 +162,12 @@ public final class IndexCopier implements Indexer.Copies {
                 .ifPresentOrElse(run -> start(new Offer(nodes.getFirst(), epoch, run)), this::rest);
           }
         },
-        _ -> list(others, false, follows));
+        _ -> {
+          if (isIndexer) {
+            awaited.giveUp();
+          }
+          list(others, false, follows);
+        });
   }
 
   private void settle(boolean follows, List<IndexRun> wanted) {
@@ -161,15 +189,16 @@ public final class IndexCopier implements Indexer.Copies {
         && replica.isReadableIn().test(epoch);
   }
 
-  /** The runs that fill holes, or else those that would replace several of this replica's. */
+  /** The runs that fill holes or are awaited, or else those that would replace several of this replica's. */
   private List<IndexRun> wanted(List<IndexRun> offered, boolean withMerged) {
     long end = replica.store().end();
     long closedEnd = replica.store().closedEnd();
     List<IndexRun> own = index.runs();
     List<PositionRange> holes = LinkIndex.holes(own, end);
     List<IndexRun> stored = offered.stream().filter(run -> run.span().to() <= end).toList();
+    List<IndexRun> replacements = awaited.replacementsAmong(offered);
     List<IndexRun> filling =
-        stored.stream().filter(run -> holes.stream().anyMatch(run.span()::overlaps)).toList();
+        stored.stream().filter(run -> replacements.contains(run) || holes.stream().anyMatch(run.span()::overlaps)).toList();
     if (!filling.isEmpty() || !withMerged) {
       return filling;
     }
@@ -215,6 +244,7 @@ public final class IndexCopier implements Indexer.Copies {
             "Node {} sent a damaged part of the index of shard {}", offer.node(), replica.shard());
         distrustedUntilMillis.put(offer.node(), loop.nowMillis() + DISTRUST_MILLIS);
       }
+      awaited.giveUp();
       download.close();
       rest();
     }
@@ -235,6 +265,6 @@ public final class IndexCopier implements Indexer.Copies {
   }
 
   private void rest() {
-    loop.after(POLL_MILLIS, this::poll);
+    loop.after(index.awaitsCopies() ? PURGING_POLL_MILLIS : POLL_MILLIS, this::poll);
   }
 }

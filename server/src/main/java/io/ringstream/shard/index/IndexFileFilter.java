@@ -46,22 +46,27 @@ final class IndexFileFilter implements AutoCloseable {
     this.run = draft.run();
     this.layer = layer;
     this.survivors = survivors;
-    long linksBefore = 0;
-    long untouchedLinks = 0;
+    keepsOldFile = isWorthKeeping(before, survivors);
     for (int bucket = 0; bucket < run.buckets(); bucket++) {
-      int links = before.perBucket()[bucket];
-      changed.set(bucket, links != survivors.perBucket()[bucket]);
-      linksBefore += links;
-      untouchedLinks += changed.get(bucket) ? 0 : links;
-    }
-    keepsOldFile = FILTERED_PER_INDEXED * untouchedLinks > linksBefore;
-    for (int bucket = 0; bucket < run.buckets(); bucket++) {
+      changed.set(bucket, before.perBucket()[bucket] != survivors.perBucket()[bucket]);
       toIndex.set(
           bucket, survivors.perBucket()[bucket] > 0 && (changed.get(bucket) || !keepsOldFile));
     }
     scan = new StretchScan(context.store(), survivors.stretches());
     added = new SpilledKeys(index, draft, context.seed(), context.heapBytes());
     deleted = new SpilledKeys(index, draft, context.seed(), context.heapBytes());
+  }
+
+  /** False if so few of a file's buckets are unchanged that all its links are indexed again. */
+  static boolean isWorthKeeping(LinkCounts before, LinkCounts survivors) {
+    long linksBefore = 0;
+    long untouchedLinks = 0;
+    for (int bucket = 0; bucket < before.perBucket().length; bucket++) {
+      int links = before.perBucket()[bucket];
+      linksBefore += links;
+      untouchedLinks += links == survivors.perBucket()[bucket] ? links : 0;
+    }
+    return FILTERED_PER_INDEXED * untouchedLinks > linksBefore;
   }
 
   /** Does some more of the work. True once the draft has the new file. */

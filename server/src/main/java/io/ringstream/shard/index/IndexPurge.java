@@ -41,6 +41,10 @@ public final class IndexPurge implements AutoCloseable {
     boolean isUnchanged() {
       return Arrays.equals(before.perBucket(), survivors.perBucket());
     }
+
+    boolean isIndexedAgain() {
+      return !isUnchanged() && !IndexFileFilter.isWorthKeeping(before, survivors);
+    }
   }
 
   private record Filtering(IndexFileFilter filter, RunDraft draft, Reservation room) {}
@@ -52,11 +56,12 @@ public final class IndexPurge implements AutoCloseable {
   }
 
   /**
-   * The purge of the oldest run that {@link LinkIndex#purge} has made obsolete, if there is one.
+   * The purge of the oldest run that {@link LinkIndex#purge} has made obsolete, and for which no copy is awaited.
    */
   public static Optional<IndexPurge> next(Context context) {
     return context.index().runs().stream()
         .filter(context.index()::isObsolete)
+        .filter(run -> !context.index().awaitedCopies().contains(run))
         .findFirst()
         .map(run -> new IndexPurge(context, run));
   }
@@ -67,7 +72,7 @@ public final class IndexPurge implements AutoCloseable {
   }
 
   /**
-   * Does some more of the work. True once the run holds no dropped name. A run that cannot be
+   * Does some more of the work. True once the run holds no dropped name, or is left to the {@link AwaitedCopies}. A run that cannot be
    * filtered, for damage, a gap or a full disk, is deleted.
    */
   public boolean step() {
@@ -78,6 +83,8 @@ public final class IndexPurge implements AutoCloseable {
         counting.readPage(run.span().to(), this::count);
       } else if (filtering != null) {
         filterSome(filtering);
+      } else if (isCheaperToCopy() && index.awaitedCopies().await(run)) {
+        return true;
       } else if (!layersLeft.isEmpty()) {
         startFilter(layersLeft.remove());
       } else {
@@ -114,6 +121,11 @@ public final class IndexPurge implements AutoCloseable {
       layersLeft.add(new Layer(layer, before, before.withoutLinks()));
     }
     return new StretchScan(context.store(), layersLeft.element().before().stretches());
+  }
+
+  private boolean isCheaperToCopy() {
+    return layersLeft.stream()
+        .anyMatch(layer -> layer.name() == IndexLayer.MAIN && layer.isIndexedAgain());
   }
 
   private void count(LayerRows rows) {

@@ -33,6 +33,7 @@ public final class LinkIndex implements AutoCloseable {
   private final Set<RunDraft> drafts = new HashSet<>();
   private final Map<IndexRun, Integer> filteredThrough = new ConcurrentHashMap<>();
   private final UnindexedChunks unindexedChunks = new UnindexedChunks();
+  private final AwaitedCopies awaitedCopies = new AwaitedCopies();
   private volatile List<IndexRun> runs = List.of();
   private volatile Purge purge;
   private long lastSerial;
@@ -136,6 +137,15 @@ public final class LinkIndex implements AutoCloseable {
   public synchronized void close() {
     closed = true;
     runs = List.of();
+  }
+
+  /** Whether a purge waits for runs that another replica is filtering. That wait is bounded. */
+  public boolean awaitsCopies() {
+    return awaitedCopies.positions() > 0;
+  }
+
+  AwaitedCopies awaitedCopies() {
+    return awaitedCopies;
   }
 
   UnindexedChunks unindexedChunks() {
