@@ -64,6 +64,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
@@ -146,11 +147,9 @@ public final class Main {
     boolean version;
   }
 
-  /** Setting up all the other commands would delay a node's start by a second. */
-  @Command(
-      name = "ringstream",
-      subcommands = {LocalCommand.class, NodeCommand.class})
-  static final class NodeCommands {
+  /** Setting up all the other commands would delay the one that is named by most of a second. */
+  @Command(name = "ringstream")
+  static final class OneCommand {
     @Mixin Options options = new Options();
   }
 
@@ -166,10 +165,7 @@ public final class Main {
               new StandardOutput(new FileOutputStream(FileDescriptor.out), System.err::println),
               true,
               UTF_8);
-      code =
-          commands(startsNodes(arguments) ? new NodeCommands() : new Main())
-              .setOut(out)
-              .execute(arguments);
+      code = commandsFor(arguments.length == 0 ? "" : arguments[0]).setOut(out).execute(arguments);
     } catch (Error fatal) {
       fatal.printStackTrace();
     } finally {
@@ -178,16 +174,21 @@ public final class Main {
     }
   }
 
-  private static boolean startsNodes(String[] arguments) {
-    return arguments.length > 0 && List.of("node", "local").contains(arguments[0]);
+  private static CommandLine commandsFor(String name) {
+    List<Class<?>> needOthers = List.of(DemoCommand.class, CompletionCommand.class);
+    return Stream.of(Main.class.getAnnotation(Command.class).subcommands())
+        .filter(command -> !needOthers.contains(command))
+        .filter(command -> command.getAnnotation(Command.class).name().equals(name))
+        .findFirst()
+        .map(command -> configure(new CommandLine(new OneCommand()).addSubcommand(command)))
+        .orElseGet(Main::commands);
   }
 
   public static CommandLine commands() {
-    return commands(new Main());
+    return configure(new CommandLine(new Main()));
   }
 
-  private static CommandLine commands(Object root) {
-    var commands = new CommandLine(root);
+  private static CommandLine configure(CommandLine commands) {
     commands.getCommandSpec().version(Main.class.getPackage().getImplementationVersion());
     return commands
         .setExpandAtFiles(false) // An entity's name may start with @.
