@@ -49,7 +49,10 @@ final class ReplicaPurge implements AutoCloseable {
   enum Outcome {
     WORKED,
     LACKS_ROOM,
-    /** The core is busy, a filtered run has yet to be copied, or the indexer has yet to delete an unfinished run with dropped names. */
+    /**
+     * The core is busy, a filtered run has yet to be copied, or the indexer has yet to delete an
+     * unfinished run with dropped names.
+     */
     WAITS,
     DONE
   }

@@ -109,7 +109,9 @@ public final class IndexCopier implements Indexer.Copies {
     } else if (leads) {
       settle(false, List.of());
       rest();
-    } else if (lag > 0 || index.awaitsCopies() || nowMillis - polledMillis >= CAUGHT_UP_POLL_MILLIS) {
+    } else if (lag > 0
+        || index.awaitsCopies()
+        || nowMillis - polledMillis >= CAUGHT_UP_POLL_MILLIS) {
       list(sources.subList(0, 1), true, false);
     } else {
       rest();
@@ -189,7 +191,10 @@ public final class IndexCopier implements Indexer.Copies {
         && replica.isReadableIn().test(epoch);
   }
 
-  /** The runs that fill holes or are awaited, or else those that would replace several of this replica's. */
+  /**
+   * The runs that fill holes or are awaited, or else those that would replace several of this
+   * replica's.
+   */
   private List<IndexRun> wanted(List<IndexRun> offered, boolean withMerged) {
     long end = replica.store().end();
     long closedEnd = replica.store().closedEnd();
@@ -198,7 +203,10 @@ public final class IndexCopier implements Indexer.Copies {
     List<IndexRun> stored = offered.stream().filter(run -> run.span().to() <= end).toList();
     List<IndexRun> replacements = awaited.replacementsAmong(offered);
     List<IndexRun> filling =
-        stored.stream().filter(run -> replacements.contains(run) || holes.stream().anyMatch(run.span()::overlaps)).toList();
+        stored.stream()
+            .filter(
+                run -> replacements.contains(run) || holes.stream().anyMatch(run.span()::overlaps))
+            .toList();
     if (!filling.isEmpty() || !withMerged) {
       return filling;
     }

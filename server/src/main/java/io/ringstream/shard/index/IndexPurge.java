@@ -56,7 +56,8 @@ public final class IndexPurge implements AutoCloseable {
   }
 
   /**
-   * The purge of the oldest run that {@link LinkIndex#purge} has made obsolete, and for which no copy is awaited.
+   * The purge of the oldest run that {@link LinkIndex#purge} has made obsolete, and for which no
+   * copy is awaited.
    */
   public static Optional<IndexPurge> next(Context context) {
     return context.index().runs().stream()
@@ -72,8 +73,8 @@ public final class IndexPurge implements AutoCloseable {
   }
 
   /**
-   * Does some more of the work. True once the run holds no dropped name, or is left to the {@link AwaitedCopies}. A run that cannot be
-   * filtered, for damage, a gap or a full disk, is deleted.
+   * Does some more of the work. True once the run holds no dropped name, or is left to the {@link
+   * AwaitedCopies}. A run that cannot be filtered, for damage, a gap or a full disk, is deleted.
    */
   public boolean step() {
     try {

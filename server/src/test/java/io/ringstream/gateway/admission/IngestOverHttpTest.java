@@ -37,14 +37,7 @@ class IngestOverHttpTest extends GatewayFixture {
   void aNewcomerIsParsedBeforeTheBacklogOfAFloodAndQuestionsDoNotWait() throws Exception {
     start();
     CompletableFuture<Void> shards = closeTheWindow();
-    List<RawHttpClient> waiting = new ArrayList<>();
-    for (String producer : List.of("flood", "flood", "flood", "flood", "newcomer")) {
-      long held = gateway.heldBytes();
-      waiting.add(send(producer, LARGE));
-      await(
-          "the body has arrived",
-          () -> gateway.heldBytes() >= held + LARGE.length() + AdmissionControl.REQUEST_BYTES);
-    }
+    List<RawHttpClient> waiting = queueBodiesOf("flood", "flood", "newcomer");
     assertThat(connect().get("/v1/summary").status()).isEqualTo(200);
     assertThat(cluster.batches).isEmpty();
 
@@ -54,7 +47,34 @@ class IngestOverHttpTest extends GatewayFixture {
     }
     assertThat(cluster.batches)
         .extracting(batch -> batch.sender().client())
-        .containsExactly("flood", "newcomer", "flood", "flood", "flood");
+        .containsExactly("flood", "newcomer", "flood");
+  }
+
+  @Test
+  void aQuietProducerPassesALongBacklogAndGoesFirstAtItsShard() throws Exception {
+    start();
+    closeTheWindow();
+    queueBodiesOf("flood", "flood", "flood", "flood");
+
+    send("quiet", LARGE);
+
+    await("a body is parsed", () -> !cluster.batches.isEmpty());
+    assertThat(cluster.batches)
+        .allMatch(batch -> batch.waitedMillis() > 60_000)
+        .extracting(batch -> batch.sender().client())
+        .containsExactly("quiet");
+  }
+
+  private List<RawHttpClient> queueBodiesOf(String... producers) throws Exception {
+    List<RawHttpClient> waiting = new ArrayList<>();
+    for (String producer : producers) {
+      long held = gateway.heldBytes();
+      waiting.add(send(producer, LARGE));
+      await(
+          "the body has arrived",
+          () -> gateway.heldBytes() >= held + LARGE.length() + AdmissionControl.REQUEST_BYTES);
+    }
+    return waiting;
   }
 
   @Test
