@@ -32,6 +32,8 @@
     <kafka.version>4.4.0</kafka.version>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- One JVM for every four cores. The Raft tests spend minutes waiting for timeouts. -->
+    <unit.tests.at.once>0.25C</unit.tests.at.once>
   </properties>
 
   <dependencyManagement>
@@ -241,7 +243,10 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <forkCount>${unit.tests.at.once}</forkCount>
             <systemPropertyVariables>
+              <!-- Each JVM rewrites this file, so they must not share one. -->
+              <jqwik.database>target/jqwik-database-${surefire.forkNumber}</jqwik.database>
               <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
               <!-- Its tests damage hundreds of files on purpose. -->
               <org.slf4j.simpleLogger.log.io.ringstream.shard.store>off</org.slf4j.simpleLogger.log.io.ringstream.shard.store>

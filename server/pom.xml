@@ -13,11 +13,6 @@
   <artifactId>ringstream-server</artifactId>
   <description>The node.</description>
 
-  <properties>
-    <!-- One JVM for every eight cores. The Raft tests spend minutes waiting for timeouts. -->
-    <unit.tests.at.once>0.125C</unit.tests.at.once>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.ringstream</groupId>
@@ -114,19 +109,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <forkCount>${unit.tests.at.once}</forkCount>
-          <systemPropertyVariables>
-            <!-- Each JVM rewrites this file, so they must not share one. -->
-            <jqwik.database>target/jqwik-database-${surefire.forkNumber}</jqwik.database>
-          </systemPropertyVariables>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

@@ -33,7 +33,7 @@ final class Seeds {
     }
   }
 
-  /** {@code SEED} tells the story of one run; {@code FIRST LAST} runs many and reports. */
+  /** {@code SEED} tells the story of one run; each {@code FIRST LAST} runs many and reports. */
   public static void main(String[] args) {
     if (args.length == 1) {
       Simulation.Outcome outcome = Simulation.run(Long.parseLong(args[0]), System.out::println);
@@ -42,8 +42,14 @@ final class Seeds {
           outcome.histogram(), outcome.trace());
       return;
     }
-    long first = Long.parseLong(args[0]);
-    long last = Long.parseLong(args[1]);
+    boolean passed = true;
+    for (int pair = 0; pair < args.length; pair += 2) {
+      passed &= runAndReport(Long.parseLong(args[pair]), Long.parseLong(args[pair + 1]));
+    }
+    System.exit(passed ? 0 : 1);
+  }
+
+  private static boolean runAndReport(long first, long last) {
     var seeds = new Seeds(first, last);
 
     System.out.printf(
@@ -59,7 +65,7 @@ final class Seeds {
     if (toothless) {
       System.out.println("These never happened, so they went untested: " + untested);
     }
-    System.exit(seeds.failures().isEmpty() && !toothless ? 0 : 1);
+    return seeds.failures().isEmpty() && !toothless;
   }
 
   EventCounts histogram() {
