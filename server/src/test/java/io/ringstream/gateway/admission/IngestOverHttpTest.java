@@ -1,6 +1,7 @@
 package io.ringstream.gateway.admission;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Collections.nCopies;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -53,26 +54,24 @@ class IngestOverHttpTest extends GatewayFixture {
   @Test
   void aQuietProducerPassesALongBacklogAndGoesFirstAtItsShard() throws Exception {
     start();
-    closeTheWindow();
-    queueBodiesOf("flood", "flood", "flood", "flood");
+    CompletableFuture<Void> shards = closeTheWindow();
+    List<RawHttpClient> waiting = queueBodiesOf(nCopies(6, "flood").toArray(String[]::new));
 
-    send("quiet", LARGE);
+    assertThat(send("quiet", LARGE).read().status()).isEqualTo(200);
 
-    await("a body is parsed", () -> !cluster.batches.isEmpty());
     assertThat(cluster.batches)
-        .allMatch(batch -> batch.waitedMillis() > 60_000)
-        .extracting(batch -> batch.sender().client())
-        .containsExactly("quiet");
+        .first()
+        .matches(batch -> batch.sender().client().equals("quiet") && batch.waitedMillis() > 60_000);
+    shards.complete(null);
+    for (RawHttpClient wire : waiting) {
+      assertThat(wire.read().status()).isEqualTo(200);
+    }
   }
 
   private List<RawHttpClient> queueBodiesOf(String... producers) throws Exception {
     List<RawHttpClient> waiting = new ArrayList<>();
     for (String producer : producers) {
-      long held = gateway.heldBytes();
-      waiting.add(send(producer, LARGE));
-      await(
-          "the body has arrived",
-          () -> gateway.heldBytes() >= held + LARGE.length() + AdmissionControl.REQUEST_BYTES);
+      waiting.add(arrive(producer));
     }
     return waiting;
   }
