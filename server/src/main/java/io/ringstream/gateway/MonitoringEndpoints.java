@@ -132,7 +132,7 @@ final class MonitoringEndpoints {
   private HttpReply readiness() {
     if (cluster.isSlow()) {
       return HttpReply.problem(
-          Refusal.unavailable("This node is slow, so use another: see its status."));
+          Refusal.unavailable("This node is slow or stopping, so use another: see its status."));
     }
     return cluster.isReady()
         ? YES

@@ -61,7 +61,7 @@ final class Host implements ReplicatedLog.Factory {
             shape.replaceAfter(),
             shape.scrubEvery(),
             world.hasHomes(),
-            "");
+            world.hasZones() ? ZoneFaults.zoneOf(id, shape.nodes()) : "");
   }
 
   int id() {

@@ -24,7 +24,9 @@ record Shape(
     double stallChance) {
 
   static Shape draw(World world) {
-    int nodes = world.oneOf(List.of(1, 2, 3, 3, 4, 4, 5, 5, 5, 6, 7));
+    int nodes =
+        world.oneOf(
+            world.hasZones() ? List.of(5, 6, 7, 8) : List.of(1, 2, 3, 3, 4, 4, 5, 5, 5, 6, 7));
     int capacity = world.between(4, world.oneOf(List.of(8, 30, 30, 100, 300)));
     int percentOfRoom = world.oneOf(List.of(30, 45, 45, 70, 100, 200));
     return new Shape(
@@ -33,7 +35,7 @@ record Shape(
         capacity,
         Math.max(2, Math.max(1, nodes - 1) * capacity * percentOfRoom / 100),
         world.oneOf(List.of(4, 20, 100, 10_000)),
-        Duration.ofSeconds(world.oneOf(List.of(3, 8, 120))),
+        Duration.ofSeconds(world.oneOf(List.of(3, 8, world.hasZones() ? 20 : 120))),
         Duration.ofSeconds(world.oneOf(List.of(2, 10))),
         world.oneOf(List.of(20L, 200L, 1_000L)),
         world.oneOf(List.of(0.0, 0.0002, 0.002)));

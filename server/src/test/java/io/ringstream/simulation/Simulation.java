@@ -13,6 +13,7 @@ import io.ringstream.api.Job;
 import io.ringstream.api.Link;
 import io.ringstream.api.Status;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.node.PlannedStop;
 import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.shard.index.IndexFiles;
@@ -22,8 +23,11 @@ import java.nio.file.FileSystem;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,6 +48,7 @@ final class Simulation {
   private final FencedChanges changes;
   private final PolicySetter policies;
   private final ViewUsers views;
+  private final ZoneFaults zoneFaults;
   private Object lastWord;
 
   /** {@code trace} digests every message and reply, with its time. */
@@ -59,6 +64,7 @@ final class Simulation {
     this.policies = new PolicySetter(world, fleet, changes);
     this.operators = new Operators(world, fleet, oracle, policies::criterionOf);
     this.watchers = new Watchers(world, fleet, oracle);
+    this.zoneFaults = new ZoneFaults(world, fleet);
     this.holds = new HoldSetter(world, fleet, changes);
     this.views = new ViewUsers(world, fleet, oracle);
   }
@@ -82,6 +88,9 @@ final class Simulation {
     fleet.hosts().forEach(host -> world.after(world.around(100 * MILLI), host::start));
     new Storm(world, fleet, sensors).start();
     new ForestInspector(world, fleet).start();
+    if (world.hasZones()) {
+      zoneFaults.start();
+    }
     sensors.start();
     analysts.start();
     investigators.start();
@@ -116,7 +125,10 @@ final class Simulation {
                 roll -> tell(met, roll, true),
                 refusal -> tell(met, refusal, false)));
     settle();
-    if (fleet.shape().nodes() >= ClusterMetadata.REPLICAS && world.chance(0.5)) {
+    if (world.hasZones()) {
+      restartInGoodOrder(world.oneOf(fleet.hosts()));
+      goOnWithoutAZone(zoneFaults.anyZone());
+    } else if (fleet.shape().nodes() >= ClusterMetadata.REPLICAS && world.chance(0.5)) {
       goOnWithout(world.oneOf(fleet.hosts()));
     }
     if (fleet.shape().nodes() >= ControllerRollBack.LEAST_NODES) {
@@ -187,6 +199,76 @@ final class Simulation {
     demandAFreshAnswer();
     lost.start();
     settle();
+  }
+
+  private void restartInGoodOrder(Host host) {
+    demandThatAllIsSpread();
+    CompletableFuture<PlannedStop.Outcome> outcome = zoneFaults.restart(host);
+    IntStream.range(0, 5).forEach(_ -> sensors.sendNext());
+    demand("node " + host.id() + " stops", met -> met.accept(outcome.isDone()));
+    assertThat(outcome).isCompletedWithValue(PlannedStop.Outcome.HANDED_OVER);
+    settle();
+  }
+
+  /** The zone is lost with its disks during a cut, and later all other nodes lose power. */
+  private void goOnWithoutAZone(List<Host> zone) {
+    demandThatAllIsSpread();
+    demandAFreshAnswer();
+    operators.place(Job.Kind.CUT, Criterion.draw(world));
+    IntStream.range(0, 5).forEach(_ -> sensors.sendNext());
+    world.runFor(world.around(300 * MILLI));
+    world.happened(Event.LOST_FOR_GOOD, "the zone of node " + zone.getFirst().id());
+    for (Host host : zone) {
+      host.kill(true);
+      host.disk().wipe();
+    }
+    long lostMicros = world.nowMicros();
+    demandAFreshAnswer();
+    assertThat(world.nowMicros() - lostMicros)
+        .as("microseconds without a fresh answer")
+        .isLessThan(10 * SECOND);
+    demand("every batch is acknowledged without the zone", met -> met.accept(sensors.areSettled()));
+    demand("every order ends without the zone", met -> operators.review(Operators::hasEnded, met));
+    demandReply(
+        "the zone's replicas are made up elsewhere",
+        node -> node.nodes().roll(),
+        roll -> zone.stream().allMatch(host -> roll.node(host.id()).orElseThrow().holds() == 0));
+
+    world.happened(Event.POWER_CUT_AFTER_LOSS, "");
+    fleet.hosts().stream()
+        .filter(host -> !zone.contains(host))
+        .forEach(host -> zoneFaults.crash(host, true));
+    learnHolds();
+    demandAFreshAnswer();
+    assertThat(zone).noneMatch(Host::isUp);
+
+    zone.forEach(Host::start);
+    world.runFor(world.around(2 * SECOND));
+    zoneFaults.crash(world.oneOf(fleet.hosts()), true);
+    demandThatAllIsSpread();
+    settle();
+  }
+
+  private void demandThatAllIsSpread() {
+    demandReply(
+        "everything is spread over the zones",
+        ClusterApi::status,
+        status ->
+            status.whole()
+                && status.spread()
+                && status.nodes().stream().noneMatch(Status.Node::slow)
+                && fleet.hosts().stream().allMatch(Host::isUp));
+  }
+
+  private <T> void demandReply(
+      String what, Function<ClusterApi, CompletableFuture<T>> request, Predicate<T> wanted) {
+    demand(
+        what,
+        met ->
+            fleet.ask(
+                request,
+                reply -> tell(met, reply, wanted.test(reply)),
+                refusal -> tell(met, refusal, false)));
   }
 
   /**

@@ -29,6 +29,9 @@ final class World {
   /** In a million seeds from this one, clients use views. The even ones have homes. */
   private static final long FIRST_SEED_WITH_VIEWS = 4_000_001;
 
+  /** In a million seeds from this one, nodes have zones. Every other of them has homes. */
+  private static final long FIRST_SEED_WITH_ZONES = 7_000_001;
+
   private final long seed;
   private final SplittableRandom random;
   private final Consumer<String> narrator;
@@ -76,11 +79,12 @@ final class World {
     return hasViews(seed);
   }
 
+  boolean hasZones() {
+    return seed >= FIRST_SEED_WITH_ZONES && seed < FIRST_SEED_WITH_ZONES + 1_000_000;
+  }
+
   boolean hasHomes() {
-    if (hasViews()) {
-      return seed % 2 == 0;
-    }
-    if (addsShards()) {
+    if (hasViews() || hasZones() || addsShards()) {
       return seed % 2 == 0;
     }
     return seed >= FIRST_SEED_WITH_HOMES && seed < FIRST_SEED_WITH_HOMES + 1_000_000;
