@@ -73,6 +73,7 @@ import io.ringstream.controller.view.ViewReconciler;
 import io.ringstream.metadata.AccessTokens;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.HomeAssignment;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.platform.config.NodeAddress;
@@ -592,6 +593,8 @@ final class ActiveController implements CommitBatcher.Listener {
     watches.committed();
     builds.drive(state.metadata());
     ForestGeneration serving = state.metadata().serving();
+    HomeAssignment homes = serving.ring().homes();
+    throttle.setLargeRounds(homes != null && homes.usesGrid());
     ringProgress
         .progress(serving)
         .filter(_ -> !rebuilder.isLost(serving))

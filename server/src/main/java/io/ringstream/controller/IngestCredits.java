@@ -22,6 +22,11 @@ final class IngestCredits {
    */
   private static final double MAX_RUN_SECONDS = 1.5;
 
+  /** The same two for a ring with homes, which lags by up to three rounds even when it keeps up. */
+  private static final long ROUNDS_LINKS = 150_000;
+
+  private static final double MAX_ROUNDS_SECONDS = 2;
+
   private static final long LAG_MILLIS = 1_000;
 
   private static final double SHARE_WHILE_BEHIND = 0.25;
@@ -37,6 +42,7 @@ final class IngestCredits {
   private long lastMillis;
   private double recentLinks;
   private double allowance;
+  private boolean hasLargeRounds;
   private long credit = UNLIMITED;
 
   IngestCredits(int shards) {
@@ -71,6 +77,10 @@ final class IngestCredits {
     claims[shard] = LEAST_CLAIM_LINKS + links;
   }
 
+  void setLargeRounds(boolean large) {
+    hasLargeRounds = large;
+  }
+
   void ringStands() {
     lastFed = -1;
     burst.ringStands();
@@ -84,7 +94,10 @@ final class IngestCredits {
         recentLinks * Math.exp(-(double) Math.max(0, nowMillis - lastMillis) / LAG_MILLIS)
             + progress;
     burst.ringMoves(fed, saved, nowMillis);
-    long runs = Math.min(RUN_LINKS * claims.length, (long) (MAX_RUN_SECONDS * recentLinks));
+    long runs =
+        hasLargeRounds
+            ? Math.min(ROUNDS_LINKS * claims.length, (long) (MAX_ROUNDS_SECONDS * recentLinks))
+            : Math.min(RUN_LINKS * claims.length, (long) (MAX_RUN_SECONDS * recentLinks));
     long limit = Math.max(burst.links(), Math.max(runs, (long) recentLinks));
     long headroom = limit - (saved - fed);
     allowance =

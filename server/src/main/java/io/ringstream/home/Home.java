@@ -69,7 +69,7 @@ final class Home {
         ClaimCodec.putState(out, ClaimCodec.WON, (int) (entry - eraStart));
       }
     }
-    return new NameStates(ClaimCodec.written(out));
+    return new NameStates(ClaimCodec.written(out), null);
   }
 
   /** Returns the states of the awaited names. */

@@ -1,7 +1,11 @@
 package io.ringstream.home;
 
+import static java.util.Objects.requireNonNull;
+
 import io.ringstream.metadata.RingEpochId;
+import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The requests that a home serves. {@code ClaimCodec} has the layouts of their bytes. */
@@ -29,22 +33,79 @@ public final class HomeMessages {
    */
   public record BindNames(
       RingEpochId ringEpoch, int era, byte[] binds, int[] awaited, long[] sets, int retired)
-      implements RpcRequest<Bound> {
+      implements RpcRequest<NameStates> {
     @Override
     public boolean bulk() {
       return binds.length > BULK_BYTES;
     }
   }
 
-  public record NameStates(byte[] states) {}
-
   /**
-   * The reply to a bind.
+   * The reply to a claim or a bind.
    *
    * @param sets the encoded {@link io.ringstream.forest.LabelLookupResults}, or null if the home
    *     was asked for none or lacks a stage
    */
-  public record Bound(byte[] states, byte @Nullable [] sets) {}
+  public record NameStates(byte[] states, byte @Nullable [] sets) {
+    static final NameStates NONE = new NameStates(new byte[0], null);
+  }
+
+  /** At most one request, for the home on that node. */
+  public record Letter(int home, @Nullable ClaimNames claim, @Nullable BindNames bind) {
+    boolean hasNothing() {
+      return claim == null && bind == null;
+    }
+
+    RpcRequest<NameStates> request() {
+      return claim != null ? claim : requireNonNull(bind);
+    }
+  }
+
+  /** The claims of a round are its step 0. Binds and lookups of sets follow. */
+  public record RoundStep(RingEpochId ringEpoch, long round, int number) {}
+
+  /**
+   * Asks a relay to pass letters on to the homes of its column, together with those of the other
+   * senders of its row.
+   */
+  public record RelayLetters(RoundStep step, int senders, List<Letter> letters)
+      implements RpcRequest<LetterReplies> {
+    @Override
+    public boolean bulk() {
+      return true;
+    }
+  }
+
+  /** The letters of several windows for one home. */
+  public record DeliverLetters(List<Letter> letters) implements RpcRequest<LetterReplies> {
+    @Override
+    public boolean bulk() {
+      return true;
+    }
+  }
+
+  /**
+   * A reply for each letter, unless one failed.
+   *
+   * @param lastNode the node that failed, or else the one that answered last, or {@code NOBODY}
+   * @param lateMillis how long after all others that one answered
+   */
+  public record LetterReplies(
+      boolean failed, List<NameStates> states, int lastNode, long lateMillis) {
+    static LetterReplies of(List<NameStates> states) {
+      return new LetterReplies(false, states, RpcException.NOBODY, 0);
+    }
+
+    static LetterReplies failedAt(int node) {
+      return new LetterReplies(true, List.of(), node, 0);
+    }
+
+    LetterReplies between(int from, int to) {
+      return failed
+          ? this
+          : new LetterReplies(false, List.copyOf(states.subList(from, to)), lastNode, lateMillis);
+    }
+  }
 
   /**
    * Asks for the records of the names that a link up to {@code watermark} has. The reply is

@@ -7,10 +7,13 @@ import io.ringstream.directory.DirectoryServer;
 import io.ringstream.directory.ForestFolders;
 import io.ringstream.forest.StageLookupRange;
 import io.ringstream.home.HomeMessages.BindNames;
-import io.ringstream.home.HomeMessages.Bound;
 import io.ringstream.home.HomeMessages.ClaimNames;
+import io.ringstream.home.HomeMessages.DeliverLetters;
+import io.ringstream.home.HomeMessages.LetterReplies;
 import io.ringstream.home.HomeMessages.LookUpAtHome;
 import io.ringstream.home.HomeMessages.NameRecords;
+import io.ringstream.home.HomeMessages.NameStates;
+import io.ringstream.home.HomeMessages.RelayLetters;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.HomeAssignment;
@@ -20,6 +23,7 @@ import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.platform.rpc.RpcException;
 import java.nio.file.Files;
@@ -78,10 +82,10 @@ public final class HomeServer {
     if (Files.isDirectory(folder)) {
       ForestFolders.list(folder).forEach(ForestFolders::delete);
     }
-    endpoint.serve(
-        ClaimNames.class,
-        ask -> withHome(ask.ringEpoch(), AWAIT_TRIES, home -> completedFuture(home.claim(ask))));
-    endpoint.serve(BindNames.class, ask -> withHome(ask.ringEpoch(), 0, home -> bind(home, ask)));
+    endpoint.serve(ClaimNames.class, this::claim);
+    endpoint.serve(BindNames.class, this::bind);
+    endpoint.serve(DeliverLetters.class, this::deliver);
+    endpoint.serve(RelayLetters.class, new HomeRelay(endpoint)::relay);
     endpoint.serve(
         LookUpAtHome.class,
         ask ->
@@ -92,10 +96,31 @@ public final class HomeServer {
     metadataCache.watch(endpoint.loop(), this::arrange);
   }
 
-  private CompletableFuture<Bound> bind(Home home, BindNames request) {
-    CompletableFuture<byte[]> awaited = home.bind(request);
-    byte[] sets = lookUpSets(request);
-    return awaited.thenApply(states -> new Bound(states, sets));
+  private CompletableFuture<LetterReplies> deliver(DeliverLetters request) {
+    return Futures.all(
+            request.letters().stream()
+                .map(
+                    letter ->
+                        letter.claim() != null
+                            ? claim(letter.claim())
+                            : bind(requireNonNull(letter.bind())))
+                .toList())
+        .thenApply(LetterReplies::of);
+  }
+
+  private CompletableFuture<NameStates> claim(ClaimNames request) {
+    return withHome(request.ringEpoch(), AWAIT_TRIES, home -> completedFuture(home.claim(request)));
+  }
+
+  private CompletableFuture<NameStates> bind(BindNames request) {
+    return withHome(
+        request.ringEpoch(),
+        0,
+        home -> {
+          CompletableFuture<byte[]> awaited = home.bind(request);
+          byte[] sets = lookUpSets(request);
+          return awaited.thenApply(states -> new NameStates(states, sets));
+        });
   }
 
   private byte @Nullable [] lookUpSets(BindNames request) {

@@ -1,6 +1,7 @@
 package io.ringstream.home;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.function.Predicate.not;
 
 import io.ringstream.directory.LabelLookupClient;
 import io.ringstream.forest.Bundle;
@@ -9,6 +10,9 @@ import io.ringstream.forest.StageLookupRange;
 import io.ringstream.forest.WindowBundleBuilder;
 import io.ringstream.home.HomeMessages.BindNames;
 import io.ringstream.home.HomeMessages.ClaimNames;
+import io.ringstream.home.HomeMessages.Letter;
+import io.ringstream.home.HomeMessages.LetterReplies;
+import io.ringstream.home.HomeMessages.RoundStep;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.MetadataCache;
@@ -16,13 +20,14 @@ import io.ringstream.metadata.RingEpochId;
 import io.ringstream.metadata.ViewMemory;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.RpcException;
-import io.ringstream.platform.rpc.RpcRequest;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,12 +37,13 @@ import org.jspecify.annotations.Nullable;
  * names hears nothing of it.
  */
 public final class WindowFeeder {
-  private static final long TIMEOUT_MILLIS = 20_000;
+  static final long TIMEOUT_MILLIS = 20_000;
   private static final long RETRY_MILLIS = 50;
 
   private final LoopRpc endpoint;
   private final MetadataCache metadataCache;
   private final LabelLookupClient directory;
+  private final HomeRelay relay;
   private final long cacheBytes;
   private final Map<Long, FeederCache> caches = new TreeMap<>();
 
@@ -53,6 +59,7 @@ public final class WindowFeeder {
     this.endpoint = endpoint;
     this.metadataCache = metadataCache;
     this.directory = new LabelLookupClient(endpoint, metadataCache, true);
+    this.relay = new HomeRelay(endpoint);
     this.cacheBytes = cacheBytes;
     metadataCache.watch(endpoint.loop(), this::follow);
   }
@@ -60,8 +67,11 @@ public final class WindowFeeder {
   /**
    * It must be called on the endpoint's loop. It declines only before it has claimed anything, and
    * its result never fails.
+   *
+   * @param route null if requests go straight to the homes
    */
-  public CompletableFuture<WindowOutcome> feed(Context context, Bundle contracted) {
+  public CompletableFuture<WindowOutcome> feed(
+      Context context, Bundle contracted, @Nullable GridRoute route) {
     ForestGeneration generation =
         metadataCache
             .metadata()
@@ -76,7 +86,7 @@ public final class WindowFeeder {
                     new ViewMemory(metadataCache.metadata())
                         .labelCacheBytes(generation, cacheBytes)));
     cache.follow(generation.ringEpoch(), generation.directory().retired());
-    var exchange = new Exchange(context, generation, cache, contracted);
+    var exchange = new Exchange(context, generation, cache, contracted, route);
     exchange.claim();
     return exchange.outcome;
   }
@@ -103,20 +113,26 @@ public final class WindowFeeder {
     private final Window window;
     private final WindowClaims claims;
 
-    /** The replies that the next step needs. */
-    private int awaited;
-
+    private final HomeGrid grid;
+    private final @Nullable GridRoute route;
+    private int steps;
     private int requests;
     private int lastHome = RpcException.NOBODY;
-    private long lastReplyMillis;
     private long lateMillis;
     private final long beganMillis = endpoint.loop().nowMillis();
     private long claimedMillis;
     private long boundMillis;
 
-    Exchange(Context context, ForestGeneration generation, FeederCache cache, Bundle contracted) {
+    Exchange(
+        Context context,
+        ForestGeneration generation,
+        FeederCache cache,
+        Bundle contracted,
+        @Nullable GridRoute route) {
       this.context = context;
       this.cache = cache;
+      this.route = route;
+      this.grid = new HomeGrid(requireNonNull(generation.ring().homes()));
       this.router = new HomeRouter(requireNonNull(generation.ring().homes()));
       this.stages = WindowSets.stages(generation, context.retired());
       this.window = new Window(contracted, new WindowSets(cache.sets, context.retired()));
@@ -124,82 +140,76 @@ public final class WindowFeeder {
     }
 
     void claim() {
-      lastReplyMillis = endpoint.loop().nowMillis();
-      IntStream.range(0, router.homes()).forEach(this::claimAt);
-      if (awaited == 0) {
-        bind(true);
-      }
+      exchange(
+          this::claimAt,
+          replies -> {
+            lastHome = replies.lastNode();
+            lateMillis = replies.lateMillis();
+            for (int home = 0; home < router.homes(); home++) {
+              claims.acceptClaimed(home, replies.states().get(home));
+            }
+            claimedMillis = endpoint.loop().nowMillis();
+            bind(true);
+          });
     }
 
-    private void claimAt(int home) {
+    private Letter claimAt(int home) {
       byte[] names = claims.claims(home);
-      if (names.length == 0) {
-        return;
-      }
-      awaited++;
-      call(
-          home,
-          new ClaimNames(context.ringEpoch(), context.era(), context.watermark(), names),
-          reply -> {
-            lastHome = router.node(home);
-            lateMillis = endpoint.loop().nowMillis() - lastReplyMillis;
-            lastReplyMillis += lateMillis;
-            claims.acceptClaimed(home, reply);
-            if (--awaited == 0) {
-              bind(true);
+      var request = new ClaimNames(context.ringEpoch(), context.era(), context.watermark(), names);
+      return new Letter(router.node(home), names.length == 0 ? null : request, null);
+    }
+
+    /**
+     * The sets that are known so far are looked up with the binds, at no further request. On the
+     * grid, a first bind never waits for a leaf, whose own window may need the same reply.
+     */
+    private void bind(boolean leavesWait) {
+      boolean isLast = window.place(leavesWait) && !(leavesWait && route != null);
+      var lookup = new SetLookup();
+      int[][] pending = new int[router.homes()][];
+      Arrays.setAll(pending, home -> claims.pending(home, isLast));
+      exchange(
+          home -> bindAt(home, claims.takeBinds(home), pending[home], lookup),
+          replies -> {
+            for (int home = 0; home < pending.length; home++) {
+              claims.accept(pending[home], replies.states().get(home).states());
+            }
+            boolean homesAnswer = lookup.accept(replies);
+            if (isLast) {
+              boundMillis = endpoint.loop().nowMillis();
+              resolveAtHomes(homesAnswer);
+            } else {
+              bind(false);
             }
           });
     }
 
-    /** The sets that are known so far are looked up with the binds, at no further request. */
-    private void bind(boolean leavesWait) {
-      claimedMillis = leavesWait ? endpoint.loop().nowMillis() : claimedMillis;
-      boolean isLast = window.place(leavesWait);
-      var lookup =
-          new SetLookup(
-              stages.isEmpty() ? new long[0] : window.sets.nextLookup(window.neededSets()));
-      Runnable next =
-          () -> {
-            lookup.finish();
-            if (isLast) {
-              boundMillis = endpoint.loop().nowMillis();
-              resolve(window.neededSets());
-            } else {
-              bind(false);
-            }
-          };
-      for (int home = 0; home < router.homes(); home++) {
-        bindAt(home, isLast, lookup, next);
-      }
-      if (awaited == 0) {
-        next.run();
-      }
-    }
-
-    private void bindAt(int home, boolean isLast, SetLookup lookup, Runnable next) {
-      byte[] binds = claims.takeBinds(home);
-      int[] pending = claims.pending(home, isLast);
+    private Letter bindAt(int home, byte[] binds, int[] pending, SetLookup lookup) {
       long[] sets = HomeRouter.select(lookup.labels, lookup.byHome[home]);
-      if (binds.length + pending.length + sets.length == 0) {
-        return;
-      }
-      awaited++;
-      call(
-          home,
+      var request =
           new BindNames(
               context.ringEpoch(),
               context.era(),
               binds,
               claims.entriesOf(pending),
               sets,
-              context.retired()),
-          reply -> {
-            claims.accept(pending, reply.states());
-            lookup.accept(home, reply.sets());
-            if (--awaited == 0) {
-              next.run();
-            }
-          });
+              context.retired());
+      return new Letter(
+          router.node(home),
+          null,
+          binds.length + pending.length + sets.length == 0 ? null : request);
+    }
+
+    /** It leaves a few labels to the directory, which any replica serves, and in half the hops. */
+    private void resolveAtHomes(boolean homesAnswer) {
+      var lookup = new SetLookup();
+      if (route == null || !homesAnswer || lookup.labels.length <= grid.columns()) {
+        resolve(window.neededSets());
+      } else {
+        exchange(
+            home -> bindAt(home, new byte[0], new int[0], lookup),
+            replies -> resolveAtHomes(lookup.accept(replies)));
+      }
     }
 
     /** A lookup changes nothing, so it is repeated until it succeeds or the ring epoch ends. */
@@ -216,7 +226,7 @@ public final class WindowFeeder {
               found ->
                   goOn(
                       () -> {
-                        window.sets.accept(found);
+                        window.sets.accept(found, _ -> true);
                         resolve(needed);
                       }),
               _ -> endpoint.loop().after(RETRY_MILLIS, () -> goOn(() -> resolve(needed))));
@@ -227,7 +237,7 @@ public final class WindowFeeder {
       int joins = window.addTo(bundle);
       int blocks = bundle.blocks();
       byte[] bytes = bundle.isEmpty() ? new byte[0] : bundle.finish();
-      var steps =
+      var took =
           new WindowOutcome.StepMillis(
               claimedMillis - beganMillis,
               boundMillis - claimedMillis,
@@ -242,17 +252,33 @@ public final class WindowFeeder {
               requests,
               lastHome,
               lateMillis,
-              steps));
+              took));
     }
 
-    private <R> void call(int home, RpcRequest<R> request, Consumer<R> replied) {
-      requests++;
-      endpoint
-          .loop()
-          .when(
-              endpoint.peers().call(router.node(home), request, TIMEOUT_MILLIS),
-              reply -> goOn(() -> replied.accept(reply)),
-              _ -> outcome.complete(WindowOutcome.failedAt(router.node(home))));
+    private void exchange(IntFunction<Letter> letterFor, Consumer<LetterReplies> replied) {
+      List<Letter> letters = IntStream.range(0, router.homes()).mapToObj(letterFor).toList();
+      CompletableFuture<LetterReplies> sent;
+      if (route == null) {
+        requests += (int) letters.stream().filter(not(Letter::hasNothing)).count();
+        sent = relay.sendDirectly(letters);
+      } else {
+        requests += 2 * grid.columns() / route.nodeWindows();
+        sent =
+            relay.send(
+                grid, route, new RoundStep(context.ringEpoch(), route.round(), steps++), letters);
+      }
+      Consumer<LetterReplies> accept =
+          replies -> {
+            if (replies.failed()) {
+              outcome.complete(WindowOutcome.failedAt(replies.lastNode()));
+            }
+            goOn(() -> replied.accept(replies));
+          };
+      if (sent.isDone()) {
+        accept.accept(sent.resultNow());
+      } else {
+        endpoint.loop().when(sent, accept, outcome::completeExceptionally);
+      }
     }
 
     private void goOn(Runnable step) {
@@ -263,31 +289,29 @@ public final class WindowFeeder {
       }
     }
 
-    /** Labels that go along with binds. If a home cannot answer, they are all looked up later. */
+    /** Labels that go along with binds. Those whose home lacks a stage are looked up later. */
     private final class SetLookup {
       final long[] labels;
       final int[][] byHome;
-      private final LabelLookupResults found;
-      private boolean isComplete = true;
 
-      SetLookup(long[] labels) {
-        this.labels = labels;
+      SetLookup() {
+        this.labels = stages.isEmpty() ? new long[0] : window.sets.nextLookup(window.neededSets());
         this.byHome = router.byHome(labels, IntStream.range(0, labels.length / 2).toArray());
-        this.found = new LabelLookupResults(labels.length / 2);
       }
 
-      void accept(int home, byte @Nullable [] entries) {
-        if (entries != null) {
-          found.merge(entries, byHome[home], stages);
-        } else if (byHome[home].length > 0) {
-          isComplete = false;
+      /** Returns whether all homes could answer. */
+      boolean accept(LetterReplies replies) {
+        var found = new LabelLookupResults(labels.length / 2);
+        var answered = new BitSet();
+        for (int home = 0; home < byHome.length; home++) {
+          byte[] entries = replies.states().get(home).sets();
+          if (entries != null) {
+            found.merge(entries, byHome[home], stages);
+            IntStream.of(byHome[home]).forEach(answered::set);
+          }
         }
-      }
-
-      void finish() {
-        if (isComplete && labels.length > 0) {
-          window.sets.accept(found);
-        }
+        window.sets.accept(found, answered::get);
+        return answered.cardinality() == labels.length / 2;
       }
     }
   }

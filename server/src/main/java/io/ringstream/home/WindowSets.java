@@ -9,6 +9,7 @@ import io.ringstream.model.Label;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 
 /**
  * Numbers the sets that one window meets, and follows them through the retired stages to their
@@ -99,8 +100,11 @@ final class WindowSets {
     return lookup;
   }
 
-  void accept(LabelLookupResults found) {
+  void accept(LabelLookupResults found, IntPredicate isAnswered) {
     for (int i = 0; i < asked.length; i++) {
+      if (!isAnswered.test(i)) {
+        continue;
+      }
       int set = asked[i];
       var label = new Label(labels.high(set), labels.low(set));
       if (found.isFound(i) && !found.isRoot(i)) {

@@ -20,6 +20,9 @@ public record HomeAssignment(List<Host> hosts, List<Integer> avoided, int stageC
   private static final int MIN_ROUND_LINKS = 64;
   private static final int MIN_ERA_NAMES = 8;
 
+  /** A request costs as much as relaying this many links' claims. It means from 16 nodes on. */
+  private static final int GRID_LINKS_PER_PAIR = 4_096;
+
   /** A node replays this many links of known names in under half a second. */
   private static final long ERA_LINKS_PER_NODE = 524_288;
 
@@ -79,8 +82,15 @@ public record HomeAssignment(List<Host> hosts, List<Integer> avoided, int stageC
 
   /** The most links that one round may have. */
   public int roundLinks() {
-    long most = Math.min((long) nodeCount() * MAX_ROUND_LINKS_PER_NODE, stageCapacity * 3L / 4);
+    long most = Math.min((long) nodeCount() * MAX_ROUND_LINKS_PER_NODE, stageCapacity * 3L / 2);
     return (int) Math.max(MIN_ROUND_LINKS, Math.min(most, eraNames()));
+  }
+
+  /**
+   * Whether even a full round has so little for each pair of nodes that relays should combine it.
+   */
+  public boolean usesGrid() {
+    return nodeCount() >= 4 && roundLinks() / nodeCount() / nodeCount() <= GRID_LINKS_PER_PAIR;
   }
 
   /**

@@ -7,9 +7,9 @@ import io.ringstream.forest.BundleBuilder;
 import io.ringstream.forest.NameLookupResults;
 import io.ringstream.forest.NameRecord;
 import io.ringstream.home.HomeMessages.BindNames;
-import io.ringstream.home.HomeMessages.Bound;
 import io.ringstream.home.HomeMessages.ClaimNames;
 import io.ringstream.home.HomeMessages.LookUpAtHome;
+import io.ringstream.home.HomeMessages.NameStates;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
 import io.ringstream.metadata.ForestGeneration;
@@ -184,7 +184,8 @@ class WindowFeederTest {
     int retired = generation.directory().retired();
     return feeder.feed(
         new WindowFeeder.Context(generation.ringEpochId(), retired, position, retired),
-        bundler.bundle());
+        bundler.bundle(),
+        null);
   }
 
   private WindowOutcome feedAndDeliver(String... ends) {
@@ -203,7 +204,8 @@ class WindowFeederTest {
       for (BindNames bind : network.waiting(BindNames.class).reversed()) {
         home.bind(bind)
             .thenAccept(
-                states -> network.reply(BindNames.class, bind::equals, new Bound(states, null)));
+                states ->
+                    network.reply(BindNames.class, bind::equals, new NameStates(states, null)));
       }
       loop.runFor(0);
     }

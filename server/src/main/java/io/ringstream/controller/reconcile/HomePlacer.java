@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.DirectoryAssignment;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.HomeAssignment;
 import io.ringstream.metadata.ViewMemory;
@@ -38,6 +39,9 @@ final class HomePlacer {
   static final long MIN_AVOID_MILLIS = 60_000;
 
   private static final long MAX_AVOID_MILLIS = 3_600_000;
+
+  /** From this many workers on, the head and the controller have enough to do without homes. */
+  private static final int SPARE_BUSY_FROM_WORKERS = 32;
 
   private final NodeLiveness liveness;
   private final LongSupplier clock;
@@ -157,16 +161,36 @@ final class HomePlacer {
 
   /** Among equals the first replica wins, because the directory spreads first places evenly. */
   private List<Integer> bestHomes(ClusterMetadata metadata, ForestGeneration generation) {
+    List<Integer> busy =
+        metadata.workers().size() < SPARE_BUSY_FROM_WORKERS
+            ? List.of()
+            : List.of(
+                generation.head(),
+                liveness
+                    .leaderOf(metadata, ClusterMetadata.CONTROLLER_GROUP)
+                    .orElse(generation.head()));
     return IntStream.range(0, generation.directory().partitions().size())
         .mapToObj(
             partition ->
                 Collections.min(
-                    generation.directory().replicas(partition),
+                    candidates(generation.directory(), partition, busy),
                     Comparator.comparing(
                             (Integer node) -> fitness(metadata, generation, partition, node))
                         .thenComparing(liveness::isSuspect)
-                        .thenComparing(node -> incarnation(generation, node).isEmpty())))
+                        .thenComparing(node -> incarnation(generation, node).isEmpty())
+                        .thenComparing(busy::contains)))
         .toList();
+  }
+
+  /** The partitions of a busy node go to its second and its last replica in turn. */
+  private static List<Integer> candidates(
+      DirectoryAssignment directory, int partition, List<Integer> busy) {
+    List<Integer> replicas = directory.replicas(partition);
+    int first = replicas.getFirst();
+    IntStream earlier =
+        IntStream.range(0, partition)
+            .filter(other -> directory.replicas(other).getFirst() == first);
+    return busy.contains(first) && earlier.count() % 2 == 1 ? replicas.reversed() : replicas;
   }
 
   /** A new controller goes by the last ring epoch until it hears from a node. */

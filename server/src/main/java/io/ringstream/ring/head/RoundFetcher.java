@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.ringstream.controller.protocol.ControllerMessages.AddStage;
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
 import io.ringstream.forest.ForestTotals;
+import io.ringstream.home.GridRoute;
+import io.ringstream.home.HomeGrid;
 import io.ringstream.home.WindowFeeder;
 import io.ringstream.home.WindowOutcome;
 import io.ringstream.metadata.ForestGeneration;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -46,10 +49,19 @@ final class RoundFetcher implements LinkFetcher {
   private static final int REFUSALS_BEFORE_AVOIDED = 6;
 
   /**
-   * A request costs its two nodes about 50 µs, so this keeps messages to a tenth of each core,
-   * however many nodes there are.
+   * Between virtual machines, a request can cost its two nodes 0.9 ms together. Rounds are this far
+   * apart for each request of a node, which keeps messages to a third of each core, however many
+   * nodes there are.
    */
-  private static final int REQUESTS_PER_NODE_AND_MILLI = 2;
+  private static final long MILLIS_PER_REQUEST = 3;
+
+  /** A window with fewer links for each column has too few homes to need the grid. */
+  private static final int GRID_LINKS_PER_COLUMN = 4;
+
+  /** The head holds a round's bundles, so it sizes a round by the last one's bytes a link. */
+  private static final long ROUND_BYTES = 32 << 20;
+
+  private static final int MAX_BYTES_PER_LINK = 96;
 
   /**
    * While a home is out of reach and cannot move, this keeps ring epochs from following each other
@@ -65,6 +77,7 @@ final class RoundFetcher implements LinkFetcher {
   private final int homeNodes;
   private final int roundLinks;
   private final EraFill eraFill;
+  private final @Nullable HomeGrid grid;
 
   private ForestGeneration generation;
   private @Nullable WatermarkResponse target;
@@ -79,6 +92,8 @@ final class RoundFetcher implements LinkFetcher {
   private long heldBytes;
 
   private int era;
+  private long roundNumber;
+  private long bytesPerLink = MAX_BYTES_PER_LINK;
   private RoundLog log;
   private long lastPullMillis;
   private boolean awaitsEra;
@@ -110,6 +125,7 @@ final class RoundFetcher implements LinkFetcher {
     this.startMillis = context.loop().nowMillis();
     this.homeNodes = homes.nodeCount();
     this.roundLinks = homes.roundLinks();
+    this.grid = homes.usesGrid() ? new HomeGrid(homes) : null;
     this.eraFill = new EraFill(homes);
     this.reached =
         point(RingCheckpoint.BETWEEN_WATERMARKS, base.positions(), base.links(), base.counts());
@@ -249,6 +265,7 @@ final class RoundFetcher implements LinkFetcher {
     private JobMatchCounts counts = reached.counts();
     private int windows;
     private int requests;
+    private long bundleBytes;
     private final long beganMillis = context.loop().nowMillis();
 
     RoundUnderway(WatermarkResponse goal, boolean serving, int retired) {
@@ -262,7 +279,8 @@ final class RoundFetcher implements LinkFetcher {
      * Cuts a long way into equal rounds, in which every shard gets the same fraction of its way.
      */
     void start() {
-      long room = Math.min(roundLinks, eraFill.room());
+      long room = Math.min(Math.min(roundLinks, ROUND_BYTES / bytesPerLink), eraFill.room());
+      var ranges = new ArrayList<Range>();
       long rounds = Math.ceilDiv(LongStream.of(goal.positions()).sum() - reached.fed(), room);
       for (int shard = 0; shard < ends.length; shard++) {
         long share = Math.min(room, Math.ceilDiv(goal.positions()[shard] - ends[shard], rounds));
@@ -271,20 +289,35 @@ final class RoundFetcher implements LinkFetcher {
         // The replicas of a shard that is far busier than a node's share take turns.
         boolean isHot = parts > 2 * Math.ceilDiv(roundLinks, homeNodes * Feed.MAX_LINKS);
         for (int part = 0; part < parts; part++) {
-          windows++;
-          feed(
+          ranges.add(
               new Range(
                   shard,
                   ends[shard] + share * part / parts,
                   ends[shard] + share * (part + 1) / parts,
-                  isHot ? part : 0),
-              0);
+                  isHot ? part : 0));
         }
         ends[shard] += share;
       }
+      windows = ranges.size();
+      List<Integer> sources = ranges.stream().map(range -> source(range, 0)).toList();
+      Map<Integer, GridRoute> routes = routes(sources);
+      for (int window = 0; window < ranges.size(); window++) {
+        feed(ranges.get(window), 0, sources.get(window), routes.get(sources.get(window)));
+      }
     }
 
-    private void feed(Range range, int refusals) {
+    private long size() {
+      return LongStream.of(ends).sum() - reached.fed();
+    }
+
+    /** A route for each node that has a window, or none if the round does without the grid. */
+    private Map<Integer, GridRoute> routes(List<Integer> sources) {
+      return grid == null || size() < (long) windows * grid.columns() * GRID_LINKS_PER_COLUMN
+          ? Map.of()
+          : grid.routes(roundNumber++, sources);
+    }
+
+    private void feed(Range range, int refusals, int source, @Nullable GridRoute route) {
       int shard = range.shard();
       boolean live = serving && goal.positions()[shard] - range.from() <= MAX_LIVE_LINKS;
       var read =
@@ -297,7 +330,6 @@ final class RoundFetcher implements LinkFetcher {
               shared.retired(),
               Integer.MAX_VALUE,
               live);
-      int source = source(range, refusals);
       context
           .loop()
           .when(
@@ -306,7 +338,7 @@ final class RoundFetcher implements LinkFetcher {
                   .peers()
                   .call(
                       source,
-                      new FeedWindow(read, shared.era(), shared.watermark()),
+                      new FeedWindow(read, shared.era(), shared.watermark(), route),
                       WINDOW_TIMEOUT_MILLIS),
               reply -> accept(range, refusals, reply),
               failure -> {
@@ -325,7 +357,7 @@ final class RoundFetcher implements LinkFetcher {
 
     private void feedUnlessClosed(Range range, int refusals) {
       if (!closed) {
-        feed(range, refusals);
+        feed(range, refusals, source(range, refusals), null);
       }
     }
 
@@ -356,6 +388,7 @@ final class RoundFetcher implements LinkFetcher {
       links += reply.links();
       counts = counts.plus(reply.counts());
       requests += outcome.requests();
+      bundleBytes += outcome.bundle().length;
       eraFill.add(reply.reached() - range.from(), outcome);
       log.windowEnded(reply.reached() - range.from(), outcome);
       slowHomes.windowEnded(outcome.lastHome(), outcome.lateMillis());
@@ -378,8 +411,9 @@ final class RoundFetcher implements LinkFetcher {
     private void finish() {
       round = null;
       slowHomes.roundEnded();
+      bytesPerLink = Math.clamp(bundleBytes / size() + 1, bytesPerLink / 2, MAX_BYTES_PER_LINK);
       arriveAt(ends, links, counts);
-      nextRoundMillis = beganMillis + requests / homeNodes / REQUESTS_PER_NODE_AND_MILLI;
+      nextRoundMillis = beganMillis + MILLIS_PER_REQUEST * requests / homeNodes;
       if (context.loop().nowMillis() < nextRoundMillis) {
         context
             .loop()

@@ -1,6 +1,7 @@
 package io.ringstream.shard.protocol;
 
 import io.ringstream.api.Link;
+import io.ringstream.home.GridRoute;
 import io.ringstream.home.WindowOutcome;
 import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.RingEpochId;
@@ -136,7 +137,7 @@ public final class ShardMessages {
    * Asks any replica to take the next links of {@code read} to their homes. If it declines, it has
    * claimed no name.
    */
-  public record FeedWindow(Feed read, int era, long watermark)
+  public record FeedWindow(Feed read, int era, long watermark, @Nullable GridRoute route)
       implements RpcRequest<WindowResponse> {
     @Override
     public boolean bulk() {

@@ -29,7 +29,7 @@ record WindowFeedService(
         .submit(() -> completedFuture(reader.apply(read)))
         .thenCompose(
             slice ->
-                feed.submit(() -> homes.feed(round, slice.bundle()))
+                feed.submit(() -> homes.feed(round, slice.bundle(), request.route()))
                     .thenApply(
                         outcome ->
                             new WindowResponse(
