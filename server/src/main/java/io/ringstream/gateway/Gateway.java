@@ -46,6 +46,7 @@ public final class Gateway implements AutoCloseable {
   private final IngestEndpoint ingest;
   private final MonitoringEndpoints watching;
   private final Routes routes;
+  private final AgentRoutes agents;
   private final ConnectionLimiter connections;
   private final Vertx vertx;
   private final DeferralPolicy deferral = new DeferralPolicy();
@@ -63,6 +64,7 @@ public final class Gateway implements AutoCloseable {
     this.authenticator = new Authenticator(cluster.tokens(), watching::forbiddenByRole);
     this.changes = new ChangeGate(cluster, System::nanoTime);
     this.routes = new Routes(cluster, ingest, watching);
+    this.agents = new AgentRoutes(ingest, watching);
     this.connections = new ConnectionLimiter(limits.connections(), tls, priorityBoost::crowded);
     this.vertx =
         Vertx.builder()
@@ -177,11 +179,11 @@ public final class Gateway implements AutoCloseable {
       watching.warnIfSlow(request);
       HttpExchange exchange =
           new HttpExchange(request, connection, limits, authenticator, changes, watching, deferral);
+      AgentRoutes.Match agent = agents.find(request);
       if (connection.requestBegan(exchange)
           && !watching.probe(request, exchange)
-          && !console.serve(request, exchange, connection)) {
-
-        exchange.begin(routes, admission, refusedBatches);
+          && (agent != null || !console.serve(request, exchange, connection))) {
+        exchange.begin(routes, agent, admission, refusedBatches);
       }
     }
   }

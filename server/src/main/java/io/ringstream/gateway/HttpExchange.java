@@ -15,6 +15,7 @@ import io.ringstream.gateway.request.AdmittedRequest;
 import io.ringstream.gateway.request.Authenticator;
 import io.ringstream.gateway.request.BatchAttempt;
 import io.ringstream.gateway.request.Caller;
+import io.ringstream.gateway.request.Dialect;
 import io.ringstream.gateway.request.HttpReply;
 import io.ringstream.gateway.request.RequestDeadline;
 import io.ringstream.gateway.request.Route;
@@ -25,6 +26,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.function.LongConsumer;
@@ -59,6 +61,7 @@ final class HttpExchange {
 
   private final long beganNanos = System.nanoTime();
   private final long idleMillis;
+  private Dialect dialect = Dialect.NATIVE;
   private boolean isBatch;
   private @Nullable BatchAttempt attempt;
   private String tokenName = BatchOutcomes.UNKNOWN_TOKEN;
@@ -89,17 +92,25 @@ final class HttpExchange {
     this.waitedMillis = connection.takeHandshakeMillis();
   }
 
-  void begin(Routes routes, AdmissionControl admission, RefusedBatches refused) {
+  void begin(
+      Routes routes,
+      AgentRoutes.@Nullable Match agent,
+      AdmissionControl admission,
+      RefusedBatches refused) {
     if (request.decoderResult().isFailure()) {
       refuseMalformed(request.decoderResult().cause());
       return;
     }
     request.handler(this::receive).endHandler(_ -> end());
     try {
-      Route route = routes.find(request.method(), request.path());
+      List<String> authorization = request.headers().getAll(HttpHeaders.AUTHORIZATION);
+      if (agent != null) {
+        dialect = agent.dialect();
+        authorization = authorization.stream().map(dialect::asBearer).toList();
+      }
+      Route route = agent == null ? routes.find(request.method(), request.path()) : agent.route();
       isBatch = route.cost() == AdmissionControl.Cost.BATCH;
-      CompletableFuture<Caller> token =
-          authenticator.admit(route, request.headers().getAll(HttpHeaders.AUTHORIZATION));
+      CompletableFuture<Caller> token = authenticator.admit(route, authorization);
       if (token.isDone()) {
         enter(route, token, admission, refused);
       } else {
@@ -375,7 +386,7 @@ final class HttpExchange {
         attempt.refused(refusal.code());
       }
     }
-    return HttpReply.problem(refusal);
+    return dialect.refusal(refusal);
   }
 
   /**

@@ -90,13 +90,17 @@ final class MonitoringEndpoints {
       counters.observe(Metric.QUESTION_SECONDS, took, name);
     }
     if (value instanceof Receipt receipt) {
-      counters.add(Metric.LINKS_ACKNOWLEDGED_TOTAL, receipt.links());
-      receipt
-          .skipped()
-          .forEach((why, records) -> counters.add(Metric.RECORDS_SKIPPED_TOTAL, records, why));
+      acknowledged(receipt);
     } else if (value instanceof Answer answer && answer.stale()) {
       counters.add(Metric.STALE_ANSWERS_TOTAL, 1);
     }
+  }
+
+  void acknowledged(Receipt receipt) {
+    counters.add(Metric.LINKS_ACKNOWLEDGED_TOTAL, receipt.links());
+    receipt
+        .skipped()
+        .forEach((why, records) -> counters.add(Metric.RECORDS_SKIPPED_TOTAL, records, why));
   }
 
   void forbidden(String token, Route route) {

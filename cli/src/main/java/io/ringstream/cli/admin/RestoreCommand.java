@@ -72,6 +72,7 @@ public final class RestoreCommand implements Callable<Integer> {
     try (Ringstream cluster = remote.locate(BackupCommand.TIMEOUT).connect()) {
       begin(cluster, contents.id());
       requireNoOtherMutes(cluster, contents.point());
+      IngestFileRestore.run(contents.point(), cluster, terminal);
       RealmRestore.run(contents.point().realms(), cluster.realms(), terminal);
       if (!contents.hasWatches()) {
         terminal.note(

@@ -61,24 +61,27 @@ public final class BodyParser {
       @Nullable String contentEncoding,
       ParseOptions reading,
       LongConsumer onPacked) {
-    return read(raw, contentEncoding, reading, onPacked, () -> {});
+    return read(raw, contentEncoding, reading, onPacked, () -> {}, null);
   }
 
   /**
    * The same, but {@code beforeEachRead} runs once for each buffer of the plain body, and may
    * refuse.
+   *
+   * @param agent the protocol in which the records are wrapped, if any
    */
   public ParsedBody read(
       InputStream raw,
       @Nullable String contentEncoding,
       ParseOptions reading,
       LongConsumer onPacked,
-      Runnable beforeEachRead) {
+      Runnable beforeEachRead,
+      @Nullable AgentBody agent) {
     beginHash(reading);
     refusedHash = OptionalLong.empty();
     var packer = new ParsedBodyBuilder(builder, reading, onPacked);
     try (var plain = new DecompressedBody(raw, contentEncoding, hash, beforeEachRead)) {
-      return readAll(plain, reading, packer);
+      return readAll(plain, reading, packer, agent);
     } catch (IOException e) {
       throw new Refusal(
           Code.INVALID_REQUEST,
@@ -96,12 +99,21 @@ public final class BodyParser {
     return refusedHash;
   }
 
-  private ParsedBody readAll(InputStream plain, ParseOptions reading, ParsedBodyBuilder packer)
+  private ParsedBody readAll(
+      InputStream plain, ParseOptions reading, ParsedBodyBuilder packer, @Nullable AgentBody agent)
       throws IOException {
     try {
       var window = new RecordBuffer(unwrapped(plain, reading.format()), buffer);
       window.skipByteOrderMark();
-      readRecords(window, reading, packer);
+      if (agent == null) {
+        readRecords(window, reading.format(), reading, packer);
+      } else {
+        var events =
+            new AgentEvents(
+                agent.formats, packer, (run, format) -> readRecords(run, format, reading, packer));
+        agent.readAll(window, events, packer);
+        events.flush();
+      }
       return packer.finish(hash.getAsLong());
     } catch (Refusal refusal) {
       boolean isByStoredMapping =
@@ -118,9 +130,9 @@ public final class BodyParser {
   }
 
   private static void readRecords(
-      RecordBuffer window, ParseOptions reading, ParsedBodyBuilder packer) throws IOException {
+      RecordBuffer window, BodyFormat format, ParseOptions reading, ParsedBodyBuilder packer)
+      throws IOException {
     var lines = new LineSplitter(window, packer);
-    BodyFormat format = reading.format();
     try (var objects = new JsonObjectParser()) {
       var json = new JsonRecordSplitter(window, packer, objects);
       LogFormat log = JSON_LOGS.get(format);

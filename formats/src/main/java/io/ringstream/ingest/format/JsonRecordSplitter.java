@@ -19,16 +19,16 @@ final class JsonRecordSplitter {
   }
 
   private final RecordBuffer window;
-  private final ParsedBodyBuilder packer;
+  private final RecordFaults faults;
   private final JsonObjectParser objects;
   private Place place = Place.OUTSIDE_ARRAY;
 
   /** Whether a whole object has ended on this line, so that the line is no plain text. */
   private boolean followsObject;
 
-  JsonRecordSplitter(RecordBuffer window, ParsedBodyBuilder packer, JsonObjectParser objects) {
+  JsonRecordSplitter(RecordBuffer window, RecordFaults faults, JsonObjectParser objects) {
     this.window = window;
-    this.packer = packer;
+    this.faults = faults;
     this.objects = objects;
   }
 
@@ -52,11 +52,11 @@ final class JsonRecordSplitter {
           punctuation(next);
         }
       } catch (BadRecordException e) {
-        packer.unreadable(line, e.detail());
+        faults.unreadable(line, e.detail());
       }
     }
     if (place != Place.OUTSIDE_ARRAY) {
-      packer.unreadable(line, "the array has no closing bracket");
+      faults.unreadable(line, "the array has no closing bracket");
     }
   }
 

@@ -27,7 +27,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the results of parsing one body: labelled links, skipped records and errors. */
-final class ParsedBodyBuilder {
+final class ParsedBodyBuilder implements RecordFaults {
   static final int PROBLEMS_SHOWN = 5;
   static final int NO_SENSOR = -1;
 
@@ -67,6 +67,7 @@ final class ParsedBodyBuilder {
   private final RealmNames realms;
   private final String site;
   private int links;
+  private @Nullable RecordFaults itemizedFaults;
 
   ParsedBodyBuilder(ChunkBuilder builder, ParseOptions reading, LongConsumer onPacked) {
     this.builder = builder;
@@ -80,6 +81,11 @@ final class ParsedBodyBuilder {
     if (reading.declared().get(Declarations.SITE).isPresent() && !reading.format().isLog()) {
       warnings.add(SITE_WARNING);
     }
+  }
+
+  /** The sender will hear of each bad record, so a body of nothing else need not be refused. */
+  void itemizeFaults(RecordFaults faults) {
+    itemizedFaults = faults;
   }
 
   RealmNames realms() {
@@ -147,7 +153,11 @@ final class ParsedBodyBuilder {
   }
 
   /** Counts a bad record, or refuses the whole body for it. */
-  void unreadable(int line, String detail) {
+  @Override
+  public void unreadable(int line, String detail) {
+    if (itemizedFaults != null) {
+      itemizedFaults.unreadable(line, detail);
+    }
     var problem = new Problem(line, detail);
     if (reading.format() == BodyFormat.LINKS && !reading.skipErrors()) {
       throw refusal("", problem);
@@ -161,7 +171,7 @@ final class ParsedBodyBuilder {
   }
 
   ParsedBody finish(long hash) {
-    if (links == 0 && skipped.size() == 1 && !problems.isEmpty()) {
+    if (links == 0 && skipped.size() == 1 && !problems.isEmpty() && itemizedFaults == null) {
       throw refusal("No record is readable. ", problems.getFirst());
     }
     if (builder.size() > 0) {

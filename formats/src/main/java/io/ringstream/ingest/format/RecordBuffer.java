@@ -32,6 +32,12 @@ final class RecordBuffer {
     this.bytes = bytes;
   }
 
+  /** For a body that is a part of another. Nothing must have been read yet. */
+  RecordBuffer startingAtLine(int first) {
+    line = first;
+    return this;
+  }
+
   void skipByteOrderMark() throws IOException {
     int length = BYTE_ORDER_MARK.length;
     boolean more = true;

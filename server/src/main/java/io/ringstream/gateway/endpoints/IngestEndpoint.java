@@ -2,12 +2,14 @@ package io.ringstream.gateway.endpoints;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.ringstream.api.Receipt;
 import io.ringstream.gateway.pipeline.CompiledFiles;
 import io.ringstream.gateway.pipeline.IngestPipeline;
 import io.ringstream.gateway.pipeline.Submission;
 import io.ringstream.gateway.request.AdmittedRequest;
 import io.ringstream.gateway.request.QueryParameters;
 import io.ringstream.gateway.request.StrictDecoding;
+import io.ringstream.ingest.format.AgentBody;
 import io.ringstream.ingest.format.BodyFormat;
 import io.ringstream.ingest.format.Declarations;
 import io.ringstream.ingest.format.Naming;
@@ -18,7 +20,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Serves {@code POST /v1/links}: reads its options, and hands its body to the pipeline. */
 public final class IngestEndpoint implements AutoCloseable {
@@ -28,6 +32,16 @@ public final class IngestEndpoint implements AutoCloseable {
                   "format", "on_error", "tag", "sensor", "default_sensor", "extra", "dry_run"),
               Declarations.NAMES.stream())
           .toList();
+
+  public static final List<String> AGENT_PARAMETERS =
+      List.of(
+          "format",
+          "tag",
+          "sensor",
+          "default_sensor",
+          "extra",
+          Declarations.SITE,
+          Declarations.TIME_ZONE);
 
   private final ClusterApi cluster;
   private final IngestPipeline pipeline;
@@ -41,7 +55,8 @@ public final class IngestEndpoint implements AutoCloseable {
 
   public CompletableFuture<?> save(AdmittedRequest call) {
     boolean isDryRun = call.query().isOn("dry_run", "true", "false");
-    return submission(call, Objects.requireNonNullElse(call.query().optional("format"), "links"))
+    return submission(
+            call, Objects.requireNonNullElse(call.query().optional("format"), "links"), null)
         .thenCompose(
             batch ->
                 isDryRun
@@ -49,8 +64,31 @@ public final class IngestEndpoint implements AutoCloseable {
                     : pipeline.save(batch).thenApply(Object.class::cast));
   }
 
+  /** Saves what an agent sent. {@code defaultFormat} holds if the query names none. */
+  public CompletableFuture<Receipt> saveEvents(
+      AdmittedRequest call, String defaultFormat, @Nullable AgentBody agent) {
+    cluster.requireMember();
+    return submission(
+            call, Objects.requireNonNullElse(call.query().optional("format"), defaultFormat), agent)
+        .thenCompose(pipeline::save);
+  }
+
+  /**
+   * The query's format wins over an event's index or source type. Tables need a header, so they are
+   * left out.
+   */
+  public Function<String, Optional<BodyFormat>> formatsOfEvents(
+      AdmittedRequest call, String defaultName) {
+    String stated = call.query().optional("format");
+    return name ->
+        files
+            .format(Objects.requireNonNullElse(stated, name.isEmpty() ? defaultName : name))
+            .filter(format -> format.isLog() || format == BodyFormat.LINKS);
+  }
+
   /** A mapping that this node does not know may be new, so it asks before the batch is refused. */
-  private CompletableFuture<Submission> submission(AdmittedRequest call, String formatName) {
+  private CompletableFuture<Submission> submission(
+      AdmittedRequest call, String formatName, @Nullable AgentBody agent) {
     if (call.isMultipart()) {
       throw StrictDecoding.invalid(
           "Content-Type", "must not be multipart: send the file as the body");
@@ -72,7 +110,8 @@ public final class IngestEndpoint implements AutoCloseable {
         new Submission(
             call.body(),
             call.header("Content-Encoding"),
-            reading(call, format),
+            reading(call, format, agent != null),
+            agent,
             call.sender(),
             call.producer(),
             sequence,
@@ -90,11 +129,11 @@ public final class IngestEndpoint implements AutoCloseable {
     pipeline.close();
   }
 
-  private ParseOptions reading(AdmittedRequest call, BodyFormat format) {
+  private ParseOptions reading(AdmittedRequest call, BodyFormat format, boolean skipErrors) {
     QueryParameters query = call.query();
     return new ParseOptions(
         format,
-        query.isOn("on_error", "skip", "fail"),
+        skipErrors || query.isOn("on_error", "skip", "fail"),
         Objects.requireNonNullElse(
             query.optional("default_sensor"), Objects.requireNonNullElse(call.producer(), "")),
         query.optional("sensor"),

@@ -224,7 +224,12 @@ public final class IngestPipeline implements AutoCloseable {
         return READER
             .get()
             .read(
-                raw, batch.encoding(), batch.reading(), this::countPacked, timer::requireTimeLeft);
+                raw,
+                batch.encoding(),
+                batch.reading(),
+                this::countPacked,
+                timer::requireTimeLeft,
+                batch.agent());
       } finally {
         cpuMillis = timer.cpuMillis();
         claim.shrinkTo(packedBytes);

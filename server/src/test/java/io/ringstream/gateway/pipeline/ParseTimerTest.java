@@ -61,7 +61,8 @@ class ParseTimerTest {
                           leftMillis = 0;
                           cpuMillis = usedMillis;
                         },
-                        timer::requireTimeLeft));
+                        timer::requireTimeLeft,
+                        null));
 
     assertThat(refusal.code()).isEqualTo(code);
     assertThat(body.available()).isGreaterThan(3_000_000);

@@ -74,6 +74,11 @@ final class Bodies {
     return read(reading, body.getBytes(UTF_8));
   }
 
+  static ParsedBody read(AgentBody agent, byte[] body) {
+    return READER.read(
+        new ByteArrayInputStream(body), null, skippingErrors(), _ -> {}, () -> {}, agent);
+  }
+
   static Refusal refusal(ParseOptions reading, byte[] body) {
     return catchThrowableOfType(Refusal.class, () -> read(reading, body));
   }

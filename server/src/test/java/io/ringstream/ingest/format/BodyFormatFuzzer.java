@@ -18,6 +18,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * What must hold for any bytes at all. {@code bin/fuzz} searches for bytes that break it, and
@@ -117,6 +118,30 @@ class BodyFormatFuzzer {
           .matches(BodyFormatFuzzer::isName, "is a name");
     } catch (Refusal refusal) {
       assertThat(refusal.code()).isEqualTo(Code.INVALID_REQUEST);
+    }
+  }
+
+  @FuzzTest(maxDuration = LIMIT)
+  void bulk(byte[] body) {
+    checkWrapped(new BulkBody(BodyFormatFuzzer::logFormat), body);
+  }
+
+  @FuzzTest(maxDuration = LIMIT)
+  void collector(byte[] body) {
+    checkWrapped(new CollectorBody(BodyFormatFuzzer::logFormat), body);
+  }
+
+  private static Optional<BodyFormat> logFormat(String name) {
+    return BodyFormat.find(name).filter(BodyFormat::isLog);
+  }
+
+  private static void checkWrapped(AgentBody agent, byte[] body) {
+    try {
+      ParsedBody parsed = Bodies.read(agent, body);
+      assertThat(links(parsed)).allMatch(BodyFormatFuzzer::isLawful);
+      assertThat(parsed.firstProblems()).allMatch(it -> it.line() <= agent.eventCount());
+    } catch (Refusal refusal) {
+      assertThat(refusal.code().isTemporary()).isFalse();
     }
   }
 

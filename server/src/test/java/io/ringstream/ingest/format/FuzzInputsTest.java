@@ -32,6 +32,8 @@ class FuzzInputsTest {
     fuzzer.ecs(body);
     fuzzer.csv(body);
     fuzzer.edges(body);
+    fuzzer.bulk(body);
+    fuzzer.collector(body);
     fuzzer.windows(body);
     fuzzer.okta(body);
     fuzzer.entra(body);

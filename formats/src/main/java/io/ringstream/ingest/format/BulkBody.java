@@ -1,0 +1,137 @@
+package io.ringstream.ingest.format;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
+import io.ringstream.api.Code;
+import io.ringstream.api.Json;
+import io.ringstream.api.Refusal;
+import io.ringstream.ingest.format.field.BadRecordException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A body of Elasticsearch's bulk API: a line with an action, and then a line with its document. */
+public final class BulkBody extends AgentBody {
+  private static final List<String> ACTIONS = List.of("index", "create", "update", "delete");
+  private static final int MAX_ACTION_CHARS = 4096;
+  private static final int FAULTS_EXPLAINED = 100;
+  private static final String FURTHER_FAULT = "unreadable";
+
+  private final List<String> actions = new ArrayList<>();
+  private final List<@Nullable String> faults = new ArrayList<>();
+  private int faultCount;
+
+  private record Action(String line, String name, String index) {}
+
+  /** {@code formats} is given each document's index, or the empty string if it names none. */
+  public BulkBody(Function<String, Optional<BodyFormat>> formats) {
+    super(formats);
+  }
+
+  /** The action of an item, counted from 0. */
+  public String actionOf(int item) {
+    return actions.get(item);
+  }
+
+  /** Why an item could not be read, or null if it could. */
+  public @Nullable String faultOf(int item) {
+    return faults.get(item);
+  }
+
+  @Override
+  void readAll(RecordBuffer window, AgentEvents events, ParsedBodyBuilder packer)
+      throws IOException {
+    packer.itemizeFaults(
+        (number, detail) ->
+            faults.set(number - 1, faultCount++ < FAULTS_EXPLAINED ? detail : FURTHER_FAULT));
+    var lines = new LineSplitter(window, packer);
+    var action = new Action("", "", "");
+    while (lines.hasNext()) {
+      LineSplitter.Line line = lines.next();
+      if (line.text().isBlank()) {
+        continue;
+      }
+      action = line.text().equals(action.line()) ? action : actionIn(line);
+      int number = nextEvent();
+      actions.add(action.name());
+      faults.add(null);
+      if (action.name().equals("delete")) {
+        events.reject(number, "only a cut deletes links");
+      } else if (lines.hasNext()) {
+        readDocument(number, action, lines.next(), events);
+      } else {
+        throw malformed(line, "the action has no document after it");
+      }
+    }
+  }
+
+  private static void readDocument(
+      int number, Action action, LineSplitter.Line line, AgentEvents events) throws IOException {
+    BadRecordException fault = line.fault();
+    String document = line.text().strip();
+    if (fault != null) {
+      events.reject(number, fault.detail());
+    } else if (action.name().equals("update")) {
+      events.reject(number, "links cannot be updated, so use the action index or create");
+    } else if (!document.startsWith("{")) {
+      events.reject(number, "expected a JSON object");
+    } else {
+      events.add(number, action.index(), recordIn(document, events.named(action.index())));
+    }
+  }
+
+  /** A line of text can only come in {@code message}. Filebeat puts lines of JSON there too. */
+  private static String recordIn(String document, Optional<BodyFormat> named) {
+    boolean isText = named.filter(BodyFormat::isText).isPresent();
+    String message =
+        isText || document.contains("\"type\":\"filebeat\"") ? messageIn(document) : "";
+    boolean isRecord =
+        !message.isEmpty()
+            && (named
+                    .filter(format -> format != BodyFormat.ECS && format != BodyFormat.WINDOWS)
+                    .isPresent()
+                || AgentEvents.recognise(message)
+                    .filter(it -> it.equals(named.orElse(it)))
+                    .isPresent());
+    return isRecord ? message : document;
+  }
+
+  private static String messageIn(String document) {
+    try (JsonParser json = Json.MAPPER.createParser(document)) {
+      json.nextToken();
+      for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
+        if (json.nextToken() == JsonToken.VALUE_STRING && key.equals("message")) {
+          return json.getText();
+        }
+        json.skipChildren();
+      }
+      return "";
+    } catch (IOException broken) {
+      return ""; // The format's own parser reports the fault.
+    }
+  }
+
+  private static Action actionIn(LineSplitter.Line line) {
+    try {
+      JsonNode action = Json.MAPPER.readTree(Ascii.truncate(line.text(), MAX_ACTION_CHARS, ""));
+      for (String name : ACTIONS) {
+        if (action.size() == 1 && action.path(name).isObject()) {
+          return new Action(line.text(), name, action.path(name).path("_index").asText(""));
+        }
+      }
+    } catch (JsonProcessingException broken) {
+      throw malformed(line, "an action must be JSON of at most 4 KiB");
+    }
+    throw malformed(line, "expected one of the actions " + ACTIONS);
+  }
+
+  private static Refusal malformed(LineSplitter.Line line, String detail) {
+    return new Refusal(Code.INVALID_LINK, "Line " + line.number() + ": " + detail + ".");
+  }
+}

@@ -1,0 +1,154 @@
+package io.ringstream.gateway.agents;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Link;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Token;
+import io.ringstream.gateway.FakeCluster;
+import io.ringstream.gateway.RawHttpClient.Response;
+import io.ringstream.gateway.admission.GatewayFixture;
+import io.ringstream.model.Chunks;
+import java.io.IOException;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AgentApisTest extends GatewayFixture {
+  private static final String SENSOR = FakeCluster.SECRETS.get(Token.Role.SENSOR);
+  private static final String ZEEK =
+      "{'ts':1767225600.25,'_path':'ssh','id.orig_h':'10.0.0.1','id.resp_h':'10.0.0.2'}";
+  private static final String CEF = "CEF:0|a|b|1|1|x|1|src=10.0.0.1 dst=10.0.0.3 rt=1767225600000";
+  private static final String ONE_DOCUMENT = "{'index':{}}\n" + ZEEK + "\n";
+  private static final String ONE_EVENT = "{'event':" + ZEEK + "}";
+
+  @BeforeEach
+  void open() {
+    start();
+  }
+
+  @Test
+  void eachItemOfABulkRequestGetsItsOwnResult() throws IOException {
+    Response reply =
+        bulk(
+            "POST /zeek/_bulk?filter_path=items&tag=t",
+            String.join(
+                "\n",
+                "{'create':{}}",
+                ZEEK,
+                "{'create':{}}",
+                "{'ts':1767225600,'cut",
+                "{'index':{'_index':'vpn-2026.01.01'}}",
+                "{'a':'x','b':'y'}",
+                "{'delete':{'_id':'1'}}",
+                "{'index':{'_index':'filebeat-9'}}",
+                "{'agent':{'type':'filebeat'},'message':'" + CEF + "'}",
+                "{'index':{'_index':'other'}}",
+                "{'what':1}",
+                "{'index':{}}",
+                "{'no':'ts'}"));
+
+    assertThat(reply.json().path("errors").asBoolean()).isTrue();
+    assertThat(reply.json().findValuesAsText("status"))
+        .containsExactly("201", "400", "201", "400", "201", "400", "400");
+    assertThat(reply.json().at("/items/1/create/error/reason").asText()).contains("cut short");
+    assertThat(saved())
+        .extracting(Link::dst)
+        .containsExactly("host:10.0.0.2", "y", "host:10.0.0.3");
+    assertThat(saved()).extracting(Link::tags).containsOnly(List.of("t"));
+  }
+
+  @Test
+  void aMalformedActionRefusesTheWholeRequest() throws IOException {
+    assertThat(bulk("PUT /_bulk", ONE_DOCUMENT + ZEEK).status()).isEqualTo(400);
+    assertThat(bulk("PUT /_bulk?format=nothing", ONE_DOCUMENT).status()).isEqualTo(400);
+    assertThat(saved()).isEmpty();
+  }
+
+  @Test
+  void theHandshakeNamesAVersionAndALicense() throws IOException {
+    Response root = bulk("GET /", "");
+
+    assertThat(root.json().at("/version/number").asText()).startsWith("8.");
+    assertThat(root.headers()).containsEntry("X-Elastic-Product", "Elasticsearch");
+    assertThat(bulk("GET /_license?human=false", "").json().at("/license/status").asText())
+        .isEqualTo("active");
+    assertThat(bulk("GET /_ilm/policy/winlogbeat", "").status()).isEqualTo(200);
+  }
+
+  @Test
+  void theCollectorTakesObjectsTextsAndRawBodies() throws IOException {
+    Response reply = collect("/event", ONE_EVENT + "{'event':'" + CEF + "\\n','sourcetype':'cef'}");
+    collect("/raw?channel=1&sourcetype=vpn", "{'a':'x','b':'y'}");
+
+    assertThat(reply.json()).hasToString("{\"text\":\"Success\",\"code\":0}");
+    assertThat(saved())
+        .extracting(Link::dst)
+        .containsExactly("host:10.0.0.2", "host:10.0.0.3", "y");
+    assertThat(saved().getFirst().time()).isEqualTo("2026-01-01T00:00:00.250Z");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {"``|5", "GOOD{'event':|6", "GOOD{}|12", "{'event':''}|13"})
+  void theCollectorRefusesWithSplunksCodes(String body, int code) throws IOException {
+    Response reply = collect("", body.replace("GOOD", ONE_EVENT));
+
+    assertThat(reply.status()).isEqualTo(400);
+    assertThat(reply.json().path("code").asInt()).isEqualTo(code);
+    assertThat(saved()).isEmpty();
+  }
+
+  @Test
+  void whatIsNotSavedGetsAStatusThatAgentsRetry() throws IOException {
+    cluster.gate = CompletableFuture.failedFuture(new Refusal(Code.BACKPRESSURE, "Not now."));
+
+    assertThat(bulk("POST /_bulk", ONE_DOCUMENT).status()).isEqualTo(429);
+    assertThat(collect("", ONE_EVENT).status()).isEqualTo(503);
+  }
+
+  @Test
+  void onlyATokenThatMaySendIsLetInAndNeverFromAWebPage() throws IOException {
+    String viewer = basic(FakeCluster.SECRETS.get(Token.Role.VIEWER));
+    for (String target : List.of("POST /_bulk", "POST /services/collector")) {
+      assertThat(call(target, "").status()).isEqualTo(401);
+      assertThat(call(target, "", "Authorization: Basic ?").status()).isEqualTo(401);
+      assertThat(call(target, "", viewer).status()).isEqualTo(403);
+      assertThat(call(target, "", basic(SENSOR), "Origin: null").status()).isEqualTo(404);
+    }
+    assertThat(call("POST /v1/links", LINK, basic(SENSOR)).status()).isEqualTo(401);
+    assertThat(cluster.batches).isEmpty();
+  }
+
+  private List<Link> saved() {
+    return cluster.batches.stream()
+        .flatMap(batch -> batch.chunks().stream())
+        .flatMap(chunk -> Chunks.linksOf(chunk).stream())
+        .toList();
+  }
+
+  private Response bulk(String target, String body) throws IOException {
+    return call(target, body, basic(SENSOR));
+  }
+
+  private Response collect(String path, String body) throws IOException {
+    return call("POST /services/collector" + path, body, "Authorization: Splunk " + SENSOR);
+  }
+
+  private Response call(String target, String body, String... headers) throws IOException {
+    return connect().bearing(null).call(target, body.replace('\'', '"'), headers);
+  }
+
+  private static String basic(String secret) {
+    return "Authorization: Basic "
+        + Base64.getEncoder().encodeToString(("any:" + secret).getBytes(UTF_8));
+  }
+}
