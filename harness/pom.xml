@@ -96,6 +96,8 @@
       </dependencies>
       <properties>
         <excludedGroups/>
+        <!-- At most. MachineShare holds some back while the cores are busy. -->
+        <clusters.at.once>0.29C</clusters.at.once>
       </properties>
     </profile>
   </profiles>

@@ -6,19 +6,17 @@ import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Folders;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.cluster.PortBlock;
-import io.ringstream.harness.http.Await;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
-import java.lang.management.OperatingSystemMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
@@ -33,10 +31,12 @@ import org.junit.jupiter.api.extension.ExtensionContext;
  * test fails if a node crashed or passed its memory cap. After a failure the cluster's folder stays
  * under {@code target/clusters}.
  */
-public final class Clusters implements BeforeEachCallback, AfterEachCallback, AfterAllCallback {
+public final class Clusters
+    implements BeforeAllCallback, BeforeEachCallback, AfterEachCallback, AfterAllCallback {
   private static final Path HOME = Path.of("target", "clusters");
-  private static final double MAX_LOAD_PER_CORE = 3;
-  private static final int MAX_WAIT_SECONDS = 120;
+
+  /** A JVM has one at most, since its locks are the process's. */
+  private static @Nullable MachineShare share;
 
   private final List<LocalCluster> running = new ArrayList<>();
   private int shared;
@@ -64,32 +64,33 @@ public final class Clusters implements BeforeEachCallback, AfterEachCallback, Af
   }
 
   @Override
-  public void beforeEach(ExtensionContext context) {
+  public void beforeAll(ExtensionContext context) throws IOException {
+    awaitShare(context);
+  }
+
+  @Override
+  public void beforeEach(ExtensionContext context) throws IOException {
     shared = running.size();
+    awaitShare(context);
+  }
+
+  /** A test waits before its time limit begins. */
+  private void awaitShare(ExtensionContext context) throws IOException {
     boolean isWholeSuite = System.getProperty("it.test") == null;
-    if (isWholeSuite && running.isEmpty() && context.getTags().contains("long")) {
-      awaitSpareCpu();
+    if (share == null && isWholeSuite && running.isEmpty() && context.getTags().contains("long")) {
+      share = MachineShare.await();
     }
   }
 
-  /**
-   * The number of tests that run at once follows from the number of cores. If those are slow, the
-   * tests would take each other's CPU, so a further one waits before its time limit begins.
-   */
-  private static void awaitSpareCpu() {
-    OperatingSystemMXBean system = ManagementFactory.getOperatingSystemMXBean();
-    double limit = MAX_LOAD_PER_CORE * system.getAvailableProcessors();
-    int seconds = 0;
-    for (; seconds < MAX_WAIT_SECONDS && system.getSystemLoadAverage() > limit; seconds++) {
-      Await.sleep(Duration.ofSeconds(1));
-    }
-    if (seconds > 0) {
-      System.err.println("A test waited " + seconds + " s for the machine's load to fall.");
+  private void releaseShareIfIdle() throws IOException {
+    if (share != null && running.isEmpty()) {
+      share.close();
+      share = null;
     }
   }
 
   @Override
-  public void afterEach(ExtensionContext context) {
+  public void afterEach(ExtensionContext context) throws IOException {
     boolean failed = true;
     try {
       running.forEach(Clusters::requireHealthy);
@@ -97,12 +98,14 @@ public final class Clusters implements BeforeEachCallback, AfterEachCallback, Af
     } finally {
       anyTestFailed |= failed;
       end(running.subList(shared, running.size()), failed, context);
+      releaseShareIfIdle();
     }
   }
 
   @Override
-  public void afterAll(ExtensionContext context) {
+  public void afterAll(ExtensionContext context) throws IOException {
     end(running, anyTestFailed || context.getExecutionException().isPresent(), context);
+    releaseShareIfIdle();
   }
 
   private static void requireHealthy(LocalCluster cluster) {
