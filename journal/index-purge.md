@@ -44,7 +44,16 @@ On this idle node 0.2.1 met its deadline, so all searches were complete in both 
 - Filtering was expected to be enough. But one run had 243 of the 300 million links, and the cut's limit lay in it. A run of over 67 million positions may now cover only a third of a replica's links.
   The price is more runs for each question to open, between about 250 and 730 million links a shard: 22 against 13 here. Its effect on questions was not measured.
 
+## Indexing again only once
+
+A cut that takes a link from most buckets, such as one by sensor or kind, costs as much as indexing again. That was 74% of a purge's CPU, and each replica did it for itself.
+
+A follower now leaves such a run to the replica that indexes, and copies the result (`AwaitedCopies`). Its old run serves until then. It filters the run itself if the other replica is silent or
+too slow, has divided the links differently, or sends a copy that fails. Runs that are only partly changed are still filtered by each replica.
+That took [a test with nine such cuts](background-work.md) from 383 to 290 s, in one run each. It was not measured on a large store.
+
+Deleting the follower's run at once would be simpler. But searches would then be incomplete if the indexing replica failed.
+
 ## Next
 
 - Counting reads the main files of young segments, which is most of the 2.8 GB that the last purge read. The side files alone would do.
-- A cut that takes a link from most buckets, such as one by kind, still costs as much as indexing again. Each replica does that for itself.

@@ -1,7 +1,7 @@
 # The schedule of the tests
 
-- **Decision:** CI runs its three phases one after another. Within a phase it runs test classes in parallel, by the number of cores, and starts the longest first.
-- **Stands:** yes.
+- **Decision:** CI runs the seeds, the checker and the lint beside `bin/test`, and then the long tests. Of those it runs as many at once as there is CPU for, and starts the longest first.
+- **Stands:** yes, as [the last section](#version-03) has it.
 - **Evidence:** reasoned, from the times of an idle run and from parts measured again on a busy machine.
 - **Repeat it:** `time .ci/run`.
 
@@ -47,3 +47,24 @@ We stopped a later run of the long tests on that machine after 22 minutes, when 
 **Why overload costs this test so much.** Its sensors send 15,000 links a second by the clock, and each of its eight cuts reads all links again. So a slow step makes every later cut larger, and the time grows faster than the machine slows.
 In a later trial, the test took 146 s with 32 busy cores to choose from, and about 530 s on three of them. In that run it saved six million links and kept every promise, and its cuts took about 8, 12, 10, 14, 22, 22 and 35 s, and then up to a minute.
 No wait stood out. To repeat that, start the test with `taskset`, and read its `diary.log`. So it can still exceed its limit if it gets fewer than about three cores. Only a change of its load or limit would prevent that.
+
+## Version 0.3
+
+CI had grown to an hour: 13 minutes for `bin/test` on a half idle machine, 7.5 for the seeds, 2.5 for the checker, and 32 to 37 for the long tests.
+Many of those took half as long again as in 0.2.1. The cause that we found was in the product: [purges rested, and each replica indexed again](background-work.md). Nearly every fault test waits for a purge.
+
+| Change | By itself |
+|---|---|
+| The seeds run beside `bin/test`, in the scheduler's idle class. The checker and the lint run then too. | Up to 10 minutes less, reasoned |
+| All seeds share one JVM. | Each of six ranges had its own build and warm-up. The compilers took a third of the CPU for 60 seeds. |
+| Unit tests get one JVM for every four cores, in every module. | The server's classes take 1,400 s in all and the longest 142 s, so about 150 s less, reasoned |
+| The command sets up only the subcommand that is named. | Setting up all took about 0.7 s of CPU in each call. |
+| `MachineShare` replaces the wait for the load average. On 32 cores five long tests always run, and up to nine while under 70% of the CPU is in use. | Reasoned. A test's load arrives by the clock, so on a slow machine more tests at once get less done. |
+
+A typical fault test, one of `RepairIT` on five nodes, takes 99 s and 345 s of CPU. Messages between nodes take 16% of that, the nodes' compiler 12%, the test's JVM 12%, questions about links 8%, the main loops 7%,
+builds 6% and maintenance 5%. No part is left whose removal would halve it, and we found no long timer.
+
+**A wrong guess.** The fault tests' nodes run without the optimizing compiler. We let it compile only methods that were some 15 to 60 times hotter than usual. The test with nine cuts went from 290 to 238 s,
+but the typical one from 99 to 134 s, and to 495 s of CPU. So it stays off.
+
+**Next.** An archive of the command's classes took `ringstream summary` from 2.6 to 1.6 s of CPU in one trial. It is not built.
