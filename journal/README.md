@@ -50,6 +50,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [Each replica has an index of its own links](index.md) | Yes | Rivals |
 | [Busy entities' links are counted ahead of the question](busy-entities.md) | Yes | Before and after |
 | [Late links are in a side file](late-links.md) | Yes | Before and after |
+| [Background work gives way only to its own node](background-work.md) | Yes | Before and after |
 | [A purge filters the index](index-purge.md) | Yes | Before and after |
 | [One replica indexes, and the others copy](index-once.md) | Yes | Before and after |
 | [Stored names are pinned, and unknown ones are refused](stored-names.md) | Yes | Reasoned |
@@ -130,7 +131,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [The oracle makes batches again from a seed](oracle.md) | Yes | Measured |
 | [Fault tests use real processes and no switches](faults.md) | Yes | Reasoned |
 | [A seeded simulation runs real nodes on one thread](simulation.md) | Yes | Reasoned |
-| [CI runs its phases in turn, and the longest tests first](test-schedule.md) | Yes | Reasoned |
+| [CI fills idle cores with seeds, and runs the longest tests first](test-schedule.md) | Yes | Reasoned |
 | [Outsiders read the code for bugs](reading.md) | Yes | Tests |
 | [One rule spreads replicas over zones, and a stopping node counts as slow](zones.md) | Yes | Measured |
 | [The benchmark times each batch and each producer](measuring.md) | Yes | Measured |
