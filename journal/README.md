@@ -99,6 +99,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 
 | Decision | Stands | Evidence |
 |---|---|---|
+| [Mappings compile to closures, and assets rename on arrival](mappings-and-assets.md) | Yes | Measured |
 | [A scanner finds each record before it is parsed](formats.md) | Yes | Measured |
 | [Logs are read in their less usual forms, and names of nobody join nobody](log-variants.md) | Yes | Before and after |
 | [A committed table gives realms their short names, and senders state their sites](realms-and-sites.md) | Yes | Tests |

@@ -29,7 +29,7 @@ import picocli.CommandLine.Option;
     name = "backup",
     description = {
       "Copy the stored links, mutes, holds and realm table, as they stand at one watermark, into a new folder.",
-      "The definitions of views are copied too, and watches with the secrets of their webhooks.",
+      "Mappings, assets and the definitions of views are copied too, and watches with the secrets of their webhooks.",
       "The cluster goes on serving. If a cut takes effect meanwhile, this exits with 3."
     })
 public final class BackupCommand implements Callable<Integer> {
