@@ -90,7 +90,8 @@ public final class DirectoryServer {
     DurableFiles.createDirectories(folders.forest());
     peers.serve(
         LookUp.class, request -> queue(request, request.live() ? loops.workers() : loops.scan()));
-    endpoint.answer(ReadPages.class, this::readPages);
+    endpoint.serve(
+        ReadPages.class, new EraFileWait(endpoint, metadataCache, this::readPages)::read);
     metadataCache.watch(endpoint.loop(), this::arrange);
     endpoint
         .loop()

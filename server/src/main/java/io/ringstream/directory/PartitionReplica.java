@@ -8,6 +8,7 @@ import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.forest.file.PagedFile;
 import io.ringstream.forest.file.PagedFileWriter;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.HomeAssignment;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.disk.DiskLedger.Priority;
@@ -208,6 +209,12 @@ final class PartitionReplica {
     others.removeIf(node -> node == endpoint.self());
     if (stage < generation.directory().retired()) {
       return others.stream().map(node -> new Source(node, null)).toList();
+    }
+    HomeAssignment homes = generation.ring().homes();
+    if (wanted.kind() == ForestFileId.Kind.NAMES
+        && homes != null
+        && homes.node(partition) == endpoint.self()) {
+      return List.of(); // This node writes that file itself.
     }
     if (isProvisional(stage)) {
       if (wanted.kind() != ForestFileId.Kind.NAMES && generation.ring().has(stage)) {

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 
 /**
@@ -122,17 +123,19 @@ public final class Stage implements AutoCloseable {
   }
 
   /**
-   * Passes a {@linkplain WindowBundleBuilder window} through this stage. A sealed stage relabels
-   * the bytes in place. A builder takes all of the window, and must have room for a block for each
-   * of the window's distinct names.
+   * Passes a {@linkplain WindowBundleBuilder window} through this stage. A sealed stage returns it
+   * relabelled. A builder takes all of it and returns nothing, and must have room for its
+   * {@linkplain WindowBundleBuilder#blocks blocks}.
    */
-  public void passWindow(byte[] window) {
-    var pass = new WindowPass(this, blocks, ids, new WindowBundle(window));
+  public Optional<byte[]> passWindow(byte[] encoded) {
+    var window = new WindowBundle(encoded);
+    var pass = new WindowPass(this, blocks, ids, window);
     if (sealed) {
       pass.relabel();
-    } else {
-      pass.build(pieceZones, lists);
+      return Optional.of(window.encode());
     }
+    pass.build(pieceZones, lists);
+    return Optional.empty();
   }
 
   /** An entity lookup that the directory resolved through a later stage passes unchanged. */

@@ -46,7 +46,7 @@ public final class WindowBundleBuilder {
    *     label
    */
   public int set(long high, long low, long size, long idHigh, long idLow) {
-    sets.putLong(high).putLong(low).putLong(size).putLong(idHigh).putLong(idLow);
+    WindowBundle.putSet(sets, high, low, size, idHigh, idLow);
     if (2 * setCount == ids.length) {
       ids = Arrays.copyOf(ids, 2 * ids.length);
     }
@@ -122,6 +122,7 @@ public final class WindowBundleBuilder {
         ByteBuffer.allocate(
             WindowBundle.HEADER_BYTES + sections.stream().mapToInt(VarintBuffer::position).sum());
     sections.forEach(section -> out.putInt(section.position()));
+    out.putInt(setCount);
     sections.forEach(section -> section.drainTo(out));
     Arrays.fill(piecesByBucket, 0);
     setCount = 0;

@@ -201,7 +201,7 @@ public final class HomeServer {
       this.home =
           new Home(
               first.base().firstStage(),
-              requireNonNull(first.ring().homes()).memtableNames(partitions.size()),
+              requireNonNull(first.ring().homes()).memtableRoom(partitions.size()),
               (names, endEra) -> directory.lookUpNames(first.id(), names, endEra));
       ForestFolders.create(folder);
       partitions.forEach(partition -> directory.loadFilters(first.id(), partition));

@@ -11,8 +11,10 @@ import java.util.stream.IntStream;
  * @param avoided the nodes that are silent or hold up rounds. They feed a window only if no other
  *     replica can.
  * @param stageCapacity that of the node with the least memory
+ * @param memtableNames the room of a home that has an even share of the partitions
  */
-public record HomeAssignment(List<Host> hosts, List<Integer> avoided, int stageCapacity) {
+public record HomeAssignment(
+    List<Host> hosts, List<Integer> avoided, int stageCapacity, int memtableNames) {
   /** One builds, one retires, one is about to be freed, and one has been opened ahead of time. */
   public static final int MAX_STAGES = 4;
 
@@ -26,10 +28,10 @@ public record HomeAssignment(List<Host> hosts, List<Integer> avoided, int stageC
   /** A node replays this many links of known names in under half a second. */
   private static final long ERA_LINKS_PER_NODE = 524_288;
 
-  /**
-   * With 2 GB of memory, a node's share of an era is then 256,000 names, or 15 MB of its memtable.
-   */
-  private static final int BLOCKS_PER_ERA_NAME = 8;
+  /** A name takes twice the memory in a memtable that a block takes in a stage. */
+  public static final int BLOCKS_PER_NAME = 2;
+
+  private static final long NAME_BYTES = 60;
 
   /** {@code incarnation} is the run of the node's process; once that ends, so do its memtables. */
   public record Host(int node, long incarnation) {}
@@ -54,7 +56,11 @@ public record HomeAssignment(List<Host> hosts, List<Integer> avoided, int stageC
   }
 
   public HomeAssignment avoiding(List<Integer> nodes) {
-    return new HomeAssignment(hosts, nodes, stageCapacity);
+    return new HomeAssignment(hosts, nodes, stageCapacity, memtableNames);
+  }
+
+  public boolean hasTwiceTheRoomOf(HomeAssignment other) {
+    return stageCapacity >= 2L * other.stageCapacity || memtableNames >= 2L * other.memtableNames;
   }
 
   /** An era should end after this many links, which bounds the replay after a failure. */
@@ -64,7 +70,7 @@ public record HomeAssignment(List<Host> hosts, List<Integer> avoided, int stageC
 
   /** An era should also end after this many new names, which bounds the memtables. */
   public long eraNames() {
-    return Math.max(MIN_ERA_NAMES, (long) nodeCount() * stageCapacity / BLOCKS_PER_ERA_NAME);
+    return Math.max(MIN_ERA_NAMES, (long) nodeCount() * memtableNames / MAX_STAGES);
   }
 
   /** No round begins while the unretired eras have this many names. */
@@ -74,10 +80,14 @@ public record HomeAssignment(List<Host> hosts, List<Integer> avoided, int stageC
 
   /**
    * The room in the memtable of a home of that many partitions: their unretired names, and an era
-   * for the last round and for a home that lags. For an even share, that is one stage's memory.
+   * for the last round and for a home that lags.
    */
-  public int memtableNames(int partitions) {
+  public int memtableRoom(int partitions) {
     return (int) (MAX_STAGES * eraNames() * partitions / hosts.size());
+  }
+
+  public long memtableBytes() {
+    return memtableNames * NAME_BYTES;
   }
 
   /** The most links that one round may have. */

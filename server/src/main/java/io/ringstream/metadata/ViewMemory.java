@@ -37,13 +37,23 @@ public record ViewMemory(ClusterMetadata metadata) {
 
   /** A generation's filter cache. {@code fullBytes} is the main forest's when there is no view. */
   public long filterCacheBytes(ForestGeneration generation, long fullBytes) {
-    return (long)
-        (fullBytes * (generation.isOfView() ? cachePart(generation) * 3 / 4 : mainCachePart()));
+    long bytes = cacheBytes(generation, fullBytes);
+    HomeAssignment homes = generation.ring().homes();
+    // Rings with homes are short. On enough nodes they leave two stages' room for the memtables.
+    boolean hasRoom = usedPart() == 0 && metadata.workers().size() >= HomeAssignment.MAX_STAGES;
+    return homes == null || hasRoom ? bytes : Math.max(bytes / 4, bytes - homes.memtableBytes());
+  }
+
+  /** A memtable of the main forest takes one stage's memory, and those of all views another. */
+  public int memtableNames(ForestGeneration generation, int fullCapacity) {
+    double part = generation.isOfView() ? partOf(generation) : 1;
+    return Math.max(Math.min(fullCapacity, MIN_STAGE_BLOCKS), (int) (fullCapacity * part))
+        / HomeAssignment.BLOCKS_PER_NAME;
   }
 
   /** The same for the cache of labels, which is at most a third of the size of that of filters. */
   public long labelCacheBytes(ForestGeneration generation, long fullBytes) {
-    return generation.isOfView() ? filterCacheBytes(generation, fullBytes) : fullBytes;
+    return generation.isOfView() ? cacheBytes(generation, fullBytes) : fullBytes;
   }
 
   /** The part of its filter caches that the main forest keeps. */
@@ -83,6 +93,11 @@ public record ViewMemory(ClusterMetadata metadata) {
 
   double mainStagesPerNode() {
     return MemoryBudget.STAGES_PER_NODE - (sparesStages() ? STAGES_FOR_SHARES * usedPart() : 0);
+  }
+
+  private long cacheBytes(ForestGeneration generation, long fullBytes) {
+    return (long)
+        (fullBytes * (generation.isOfView() ? cachePart(generation) * 3 / 4 : mainCachePart()));
   }
 
   private double cachePart(ForestGeneration generation) {

@@ -39,7 +39,8 @@ class HomeRelayTest {
           new HomeAssignment(
               IntStream.range(0, NODES).mapToObj(node -> new HomeAssignment.Host(node, 1)).toList(),
               List.of(),
-              1_000));
+              1_000,
+              500));
   private final List<Integer> feeders = IntStream.range(0, 2 * NODES).mapToObj(i -> i / 2).toList();
   private final Map<Integer, GridRoute> routes = grid.routes(0, feeders);
   private final CompletableFuture<Done> victimAnswers = new CompletableFuture<>();

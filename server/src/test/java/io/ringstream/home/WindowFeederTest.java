@@ -147,7 +147,7 @@ class WindowFeederTest {
 
   private void adopt(long ringEpoch, int retired) {
     ForestGeneration first = founding.serving();
-    var homes = new HomeAssignment(List.of(new HomeAssignment.Host(0, 1)), List.of(), 1_000);
+    var homes = new HomeAssignment(List.of(new HomeAssignment.Host(0, 1)), List.of(), 1_000, 500);
     DirectoryAssignment directory =
         first.directory().withEras().withSealed(retired).withRetired(retired, ringEpoch);
     var generation =

@@ -19,6 +19,8 @@ import java.util.function.LongSupplier;
  * commits its checkpoint.
  */
 final class EraReconciler {
+  private static final long SHORT_REPLAY_LINKS_PER_NODE = 32_768;
+
   private final NodeLiveness liveness;
   private final HeadReportTracker ringProgress;
   private final DirectoryReconciler directory;
@@ -72,8 +74,13 @@ final class EraReconciler {
     return next;
   }
 
-  /** The reason for a new ring epoch, if the generation needs one. */
-  Optional<String> whyRestart(ClusterMetadata metadata, ForestGeneration generation) {
+  /**
+   * The reason for a new ring epoch, if the generation needs one. The replay is shortest when an
+   * era has just retired.
+   */
+  Optional<String> whyRestart(
+      NextControllerState pendingState, ForestGeneration generation, boolean hasJustRetired) {
+    ClusterMetadata metadata = pendingState.metadata();
     int slowHome = ringProgress.eras(generation).slowHome();
     if (slowHome != RpcException.NOBODY) {
       placer.heldUp(slowHome);
@@ -83,7 +90,15 @@ final class EraReconciler {
         || ringProgress.stoodAt(generation) == RingCheckpoint.BETWEEN_WATERMARKS) {
       placer.postponeBalancing(generation);
     }
-    Optional<String> why = placer.whyMove(metadata, generation);
+    long replayLinks =
+        ringProgress.progress(generation).map(RingCheckpoint::fed).orElse(0L)
+            - pendingState.checkpoint(generation).fed();
+    Optional<String> why =
+        placer.whyMove(
+            metadata,
+            generation,
+            hasJustRetired
+                || replayLinks <= SHORT_REPLAY_LINKS_PER_NODE * metadata.workers().size());
     if (why.isPresent()) {
       // The head and the stages then leave a silent node at the same time as the homes.
       metadata.workers().stream().filter(placer::isSilent).forEach(liveness::suspect);

@@ -79,16 +79,28 @@ final class HomePlacer {
             .map(node -> new HomeAssignment.Host(node, incarnation(generation, node).orElse(0L)))
             .toList();
     better.remove(generation.id());
-    return new HomeAssignment(hosts, avoided(metadata), stageCapacity(metadata, generation));
+    return sized(metadata, generation, hosts);
   }
 
-  private int stageCapacity(ClusterMetadata metadata, ForestGeneration generation) {
-    return metadata.workers().stream()
-        .flatMap(node -> liveness.lastNodeReport(node).stream())
-        .map(NodeReport::stageCapacity)
-        .min(Comparator.naturalOrder())
-        .map(full -> new ViewMemory(metadata).stageCapacity(generation, full))
-        .orElseGet(() -> requireNonNull(generation.ring().homes()).stageCapacity());
+  /** A new controller keeps the last sizes until it has heard from a node. */
+  private HomeAssignment sized(
+      ClusterMetadata metadata, ForestGeneration generation, List<HomeAssignment.Host> hosts) {
+    var memory = new ViewMemory(metadata);
+    Optional<Integer> least =
+        metadata.workers().stream()
+            .flatMap(node -> liveness.lastNodeReport(node).stream())
+            .map(NodeReport::stageCapacity)
+            .min(Comparator.naturalOrder());
+    HomeAssignment last = generation.ring().homes();
+    return new HomeAssignment(
+        hosts,
+        avoided(metadata),
+        least
+            .map(full -> memory.stageCapacity(generation, full))
+            .orElseGet(() -> requireNonNull(last).stageCapacity()),
+        least
+            .map(full -> memory.memtableNames(generation, full))
+            .orElseGet(() -> requireNonNull(last).memtableNames()));
   }
 
   List<Integer> avoided(ClusterMetadata metadata) {
@@ -120,8 +132,13 @@ final class HomePlacer {
     better.remove(generation.id());
   }
 
-  /** The reason for a new ring epoch, if one would give the generation better homes. */
-  Optional<String> whyMove(ClusterMetadata metadata, ForestGeneration generation) {
+  /**
+   * The reason for a new ring epoch, if one would give the generation better homes.
+   *
+   * @param replayIsShort otherwise homes move only if they must
+   */
+  Optional<String> whyMove(
+      ClusterMetadata metadata, ForestGeneration generation, boolean replayIsShort) {
     HomeAssignment homes = requireNonNull(generation.ring().homes());
     List<Integer> best = bestHomes(metadata, generation);
     for (int partition = 0; partition < best.size(); partition++) {
@@ -141,7 +158,7 @@ final class HomePlacer {
     }
     if (generation.isOfView()
         && liveness.hasHeardFromAll(metadata)
-        && stageCapacity(metadata, generation) >= 2L * homes.stageCapacity()) {
+        && sized(metadata, generation, homes.hosts()).hasTwiceTheRoomOf(homes)) {
       return Optional.of("its view has been given more memory");
     }
     better.keySet().removeIf(id -> metadata.generation(id).isEmpty());
@@ -156,7 +173,7 @@ final class HomePlacer {
             new BetterHomes(best, now),
             (old, fresh) -> old.nodes().equals(best) ? old : fresh);
     return Optional.of("the homes are spread evenly again")
-        .filter(_ -> now - known.sinceMillis() >= SETTLE_MILLIS);
+        .filter(_ -> replayIsShort && now - known.sinceMillis() >= SETTLE_MILLIS);
   }
 
   /** Among equals the first replica wins, because the directory spreads first places evenly. */

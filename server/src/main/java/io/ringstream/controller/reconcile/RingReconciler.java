@@ -83,7 +83,8 @@ public final class RingReconciler {
             "a node in the ring is slow");
       } else if (generation.directory().hasEras()) {
         ForestGeneration next = eras.advance(pendingState, generation);
-        eras.whyRestart(pendingState.metadata(), next)
+        eras.whyRestart(
+                pendingState, next, next.directory().retired() > generation.directory().retired())
             .ifPresent(why -> layOut(pendingState, next, pendingState.checkpoint(next), why));
       } else {
         advance(pendingState, generation);

@@ -12,6 +12,14 @@ final class EraFill {
   /** A full era goes on while its successor waits for room in the ring, but only by half. */
   private static final double LIMIT = 1.5;
 
+  /**
+   * A new ring epoch does an era's rounds again. On slow nodes, an era therefore ends after this
+   * much of their time, unless it is nearly empty.
+   */
+  private static final long MAX_ROUND_MILLIS = 3_000;
+
+  private static final double NEARLY_EMPTY = 0.125;
+
   private final double fullLinks;
   private final double fullNames;
   private final double fullBlocks;
@@ -23,6 +31,7 @@ final class EraFill {
   private final TreeMap<Integer, Long> ended = new TreeMap<>();
 
   private long unretiredNames;
+  private long roundMillis;
   private long links;
   private long names;
   private long blocks;
@@ -45,7 +54,12 @@ final class EraFill {
     bundleBytes += outcome.bundle().length;
   }
 
+  void addRound(long millis) {
+    roundMillis += millis;
+  }
+
   void end(int era) {
+    roundMillis = 0;
     ended.put(era, names);
     links = 0;
     names = 0;
@@ -64,7 +78,7 @@ final class EraFill {
   }
 
   boolean isFull() {
-    return fill() >= 1;
+    return fill() >= (roundMillis < MAX_ROUND_MILLIS ? 1 : NEARLY_EMPTY);
   }
 
   /** The most links that the next round may have. Each could add two blocks to the builder. */

@@ -411,6 +411,7 @@ final class RoundFetcher implements LinkFetcher {
     private void finish() {
       round = null;
       slowHomes.roundEnded();
+      eraFill.addRound(context.loop().nowMillis() - beganMillis);
       bytesPerLink = Math.clamp(bundleBytes / size() + 1, bytesPerLink / 2, MAX_BYTES_PER_LINK);
       arriveAt(ends, links, counts);
       nextRoundMillis = beganMillis + MILLIS_PER_REQUEST * requests / homeNodes;

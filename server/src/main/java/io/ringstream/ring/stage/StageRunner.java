@@ -202,8 +202,8 @@ public final class StageRunner {
   }
 
   private List<byte[]> passWindows(RingMessage ringMessage) {
-    List<byte[]> onward = stage.isSealed() ? ringMessage.bundles() : List.of();
-    ringMessage.bundles().forEach(stage::passWindow);
+    var onward = new ArrayList<byte[]>();
+    ringMessage.bundles().forEach(window -> stage.passWindow(window).ifPresent(onward::add));
     if (index < ringMessage.sealsBefore()) {
       stage.seal();
     }

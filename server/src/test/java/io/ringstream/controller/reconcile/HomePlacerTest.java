@@ -43,13 +43,14 @@ class HomePlacerTest {
   void aHomeLeavesASilentNodeBeforeThatCountsAsDownAndReturnsOnceItHasSettled() {
     pass(HomePlacer.SILENT_MILLIS, 0, 2);
     assertThat(liveness.isDown(1)).isFalse();
-    assertThat(placer.whyMove(metadata, generation)).contains("a home has fallen silent");
+    assertThat(placer.whyMove(metadata, generation, true)).contains("a home has fallen silent");
     assertThat(place()).containsExactly(0, 2, 2);
 
     pass(1_000, 0, 1, 2);
-    assertThat(placer.whyMove(metadata, generation)).isEmpty();
+    assertThat(placer.whyMove(metadata, generation, true)).isEmpty();
     pass(HomePlacer.SETTLE_MILLIS, 0, 1, 2);
-    assertThat(placer.whyMove(metadata, generation)).isPresent();
+    assertThat(placer.whyMove(metadata, generation, false)).isEmpty();
+    assertThat(placer.whyMove(metadata, generation, true)).isPresent();
     assertThat(place()).containsExactly(0, 1, 2);
   }
 
@@ -57,16 +58,16 @@ class HomePlacerTest {
   void postponingDelaysOnlyAMoveThatEvensOutTheLoad() {
     pass(HomePlacer.SILENT_MILLIS, 0, 2);
     placer.postponeBalancing(generation);
-    assertThat(placer.whyMove(metadata, generation)).isPresent();
+    assertThat(placer.whyMove(metadata, generation, true)).isPresent();
     place();
     pass(1_000, 0, 1, 2);
-    assertThat(placer.whyMove(metadata, generation)).isEmpty();
+    assertThat(placer.whyMove(metadata, generation, true)).isEmpty();
 
     pass(HomePlacer.SETTLE_MILLIS, 0, 1, 2);
     placer.postponeBalancing(generation);
-    assertThat(placer.whyMove(metadata, generation)).isEmpty();
+    assertThat(placer.whyMove(metadata, generation, true)).isEmpty();
     pass(HomePlacer.SETTLE_MILLIS, 0, 1, 2);
-    assertThat(placer.whyMove(metadata, generation)).isPresent();
+    assertThat(placer.whyMove(metadata, generation, true)).isPresent();
   }
 
   @Test
@@ -74,21 +75,21 @@ class HomePlacerTest {
     pass(HomePlacer.SILENT_MILLIS, 0, 2);
     liveness.answered(1, 1);
 
-    assertThat(placer.whyMove(metadata, generation)).isEmpty();
+    assertThat(placer.whyMove(metadata, generation, true)).isEmpty();
   }
 
   @Test
   void aRestartEndsTheEpochAndAWipedNodeIsNoHome() {
     beat(1, 2, 0);
 
-    assertThat(placer.whyMove(metadata, generation)).contains("a home has left the ring");
+    assertThat(placer.whyMove(metadata, generation, true)).contains("a home has left the ring");
     assertThat(place()).containsExactly(0, 2, 2);
   }
 
   @Test
   void aNodeThatHoldsUpRoundsAgainIsAvoidedForLonger() {
     placer.heldUp(0);
-    assertThat(placer.whyMove(metadata, generation)).contains("a home is slow");
+    assertThat(placer.whyMove(metadata, generation, true)).contains("a home is slow");
     assertThat(place()).containsExactly(1, 1, 2);
     pass(HomePlacer.MIN_AVOID_MILLIS, 0, 1, 2);
     assertThat(placer.avoided(metadata)).isEmpty();

@@ -285,7 +285,7 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
     directory = kind.hasEras() ? directory.withEras() : directory;
     var hosts =
         new HomeAssignment(
-            Collections.nCopies(2, new HomeAssignment.Host(0, 0)), List.of(), capacity);
+            Collections.nCopies(2, new HomeAssignment.Host(0, 0)), List.of(), capacity, capacity);
     ClusterMetadata metadata = ClusterMetadata.founding(TestMetadata.members(1), KEY);
     var assignment = new StageAssignment(0, 0, List.of());
     ForestGeneration serving =
@@ -318,9 +318,10 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
     byte[] window = homes.window(links, stored.size(), stages.size() - 1);
     stored.addAll(links);
     // The newest retired stage is still in the ring.
-    stages.stream()
-        .skip(Math.max(baseTotals.stages(), files.retired() - 1))
-        .forEach(stage -> stage.passWindow(window));
+    for (Stage stage :
+        stages.stream().skip(Math.max(baseTotals.stages(), files.retired() - 1)).toList()) {
+      window = stage.passWindow(window).orElse(window);
+    }
     if (stages.getLast().stats().blocks() >= capacity) {
       stages.getLast().seal();
       open();
