@@ -175,6 +175,10 @@ final class ClientConnection extends ChannelDuplexHandler {
     }
   }
 
+  boolean intercept(ByteBuf bodyPiece) {
+    return arriving != null && arriving.intercept(bodyPiece);
+  }
+
   void bodyIsMalformed(Throwable fault) {
     if (arriving == null) {
       close();

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.RecvByteBufAllocator;
+import io.ringstream.platform.rpc.SocketBuffers;
 import java.util.concurrent.Executor;
 
 /**
@@ -14,6 +15,8 @@ import java.util.concurrent.Executor;
 final class EvictionBrake {
   static final int MAX_UNFREED = 64;
   static final int SMALL_READ_BYTES = 1 << 10;
+
+  private static final ByteBufAllocator BUFFERS = SocketBuffers.newPool();
 
   private int unfreed;
 
@@ -36,9 +39,7 @@ final class EvictionBrake {
 
     @Override
     public ByteBuf allocate(ByteBufAllocator allocator) {
-      return unfreed > MAX_UNFREED
-          ? allocator.ioBuffer(SMALL_READ_BYTES)
-          : super.allocate(allocator);
+      return unfreed > MAX_UNFREED ? allocator.ioBuffer(SMALL_READ_BYTES) : super.allocate(BUFFERS);
     }
 
     @Override

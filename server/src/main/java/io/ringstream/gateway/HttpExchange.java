@@ -3,6 +3,7 @@ package io.ringstream.gateway;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Ascii;
+import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
@@ -25,6 +26,7 @@ import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -63,6 +65,7 @@ final class HttpExchange {
   private final long idleMillis;
   private Dialect dialect = Dialect.NATIVE;
   private boolean isBatch;
+  private boolean hasPaused;
   private @Nullable BatchAttempt attempt;
   private String tokenName = BatchOutcomes.UNKNOWN_TOKEN;
   private long receivedBytes;
@@ -169,6 +172,7 @@ final class HttpExchange {
 
   private void awaitAuthentication(CompletableFuture<Caller> token, Runnable then) {
     long sinceNanos = System.nanoTime();
+    hasPaused = true;
     request.pause();
     // The thread that would report the controller's timeout may itself be far behind.
     ScheduledFuture<?> deadline =
@@ -244,8 +248,22 @@ final class HttpExchange {
     return request.headers().contains(HttpHeaders.EXPECT, "100-continue", true);
   }
 
-  private void receive(Buffer buffer) {
-    receivedBytes += buffer.length();
+  /**
+   * Copies a piece of the body. Returns false, and does nothing, if the request has been paused.
+   */
+  boolean intercept(ByteBuf piece) {
+    if (!hasPaused) {
+      receive(piece.nioBuffer());
+    }
+    return !hasPaused;
+  }
+
+  private void receive(Buffer piece) {
+    receive(ByteBuffer.wrap(piece.getBytes()));
+  }
+
+  private void receive(ByteBuffer buffer) {
+    receivedBytes += buffer.remaining();
     if (receivedBytes > MAX_DRAINED_BYTES) {
       connection.close();
     } else if (arriving != null && arriving.route().takesBody()) {

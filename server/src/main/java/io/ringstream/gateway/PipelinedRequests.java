@@ -35,6 +35,13 @@ final class PipelinedRequests extends ChannelInboundHandlerAdapter {
   private Queue<Object> waiting = new ArrayDeque<>(0);
   private long waitingBytes;
   private boolean awaitsReply;
+
+  /**
+   * Pieces of a body go straight to their exchange, since Vert.x would copy each. But once Vert.x
+   * has been given one, which it may hold back, the rest must follow that one.
+   */
+  private boolean mayIntercept;
+
   private @Nullable ChannelHandlerContext place;
 
   /** What all connections together may hold. Beyond that, the one that holds the most is closed. */
@@ -121,15 +128,30 @@ final class PipelinedRequests extends ChannelInboundHandlerAdapter {
   }
 
   private void passOn(ChannelHandlerContext context, Object message) {
-    awaitsReply |= message instanceof HttpRequest;
-    if (message instanceof HttpContent content
-        && !(message instanceof HttpRequest)
-        && content.decoderResult().isFailure()) {
-      // Vert.x would close the connection without a reply.
-      connection.bodyIsMalformed(content.decoderResult().cause());
-      content.release();
+    if (message instanceof HttpRequest) {
+      awaitsReply = true;
+      mayIntercept = true;
+      context.fireChannelRead(message);
+    } else if (message instanceof HttpContent content) {
+      passOnPiece(context, content);
     } else {
       context.fireChannelRead(message);
+    }
+  }
+
+  private void passOnPiece(ChannelHandlerContext context, HttpContent piece) {
+    if (piece.decoderResult().isFailure()) {
+      // Vert.x would close the connection without a reply.
+      connection.bodyIsMalformed(piece.decoderResult().cause());
+      piece.release();
+    } else if (mayIntercept && connection.intercept(piece.content())) {
+      piece.release();
+      if (piece instanceof LastHttpContent) {
+        context.fireChannelRead(LastHttpContent.EMPTY_LAST_CONTENT);
+      }
+    } else {
+      mayIntercept = false;
+      context.fireChannelRead(piece);
     }
   }
 

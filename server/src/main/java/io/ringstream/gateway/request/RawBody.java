@@ -2,33 +2,47 @@ package io.ringstream.gateway.request;
 
 import io.vertx.core.buffer.Buffer;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 
 /**
- * A request's body, kept in the heap buffers in which it arrived. It can be read once, and releases
- * each buffer as soon as that has been read. One thread fills it, and then one thread reads it.
+ * A request's body, kept on the heap in pieces that are all full. It can be read once, and releases
+ * each piece as soon as that has been read. One thread fills it, and then one thread reads or
+ * closes it.
  */
 public final class RawBody extends InputStream {
-  /** Pieces this small are merged, or their wrappers would outweigh the bytes that are counted. */
-  private static final int SMALL_BUFFER_BYTES = 2048;
+  /** Pieces this small are merged, or their headers would outweigh the bytes that are counted. */
+  private static final int SMALL_PIECE_BYTES = 2048;
 
-  private final Deque<Buffer> buffers = new ArrayDeque<>(4);
+  private static final SpareBlocks SPARE = new SpareBlocks();
+
+  private final Deque<byte[]> pieces = new ArrayDeque<>(4);
   private int readInFirst;
   private int heldBytes;
 
   public void append(Buffer buffer) {
-    if (buffer.length() == 0) {
-      return;
+    append(ByteBuffer.wrap(buffer.getBytes()));
+  }
+
+  /** Copies all that remains of {@code bytes}. */
+  public void append(ByteBuffer bytes) {
+    heldBytes += bytes.remaining();
+    while (bytes.remaining() >= SpareBlocks.BLOCK_BYTES) {
+      byte[] block = SPARE.take();
+      bytes.get(block);
+      pieces.add(block);
     }
-    heldBytes += buffer.length();
-    Buffer last = buffers.peekLast();
-    if (last != null && last.length() + buffer.length() <= SMALL_BUFFER_BYTES) {
-      buffers.removeLast();
-      buffers.add(
-          Buffer.buffer(last.length() + buffer.length()).appendBuffer(last).appendBuffer(buffer));
-    } else {
-      buffers.add(buffer);
+    int rest = bytes.remaining();
+    if (rest > 0) {
+      byte[] last = pieces.peekLast();
+      byte[] piece =
+          last != null && last.length + rest <= SMALL_PIECE_BYTES
+              ? Arrays.copyOf(pieces.removeLast(), last.length + rest)
+              : new byte[rest];
+      bytes.get(piece, piece.length - rest, rest);
+      pieces.add(piece);
     }
   }
 
@@ -50,15 +64,14 @@ public final class RawBody extends InputStream {
   @Override
   public int read(byte[] into, int offset, int length) {
     int copied = 0;
-    while (copied < length && !buffers.isEmpty()) {
-      Buffer first = buffers.getFirst();
-      int count = Math.min(length - copied, first.length() - readInFirst);
-      first.getBytes(readInFirst, readInFirst + count, into, offset + copied);
+    while (copied < length && !pieces.isEmpty()) {
+      byte[] first = pieces.getFirst();
+      int count = Math.min(length - copied, first.length - readInFirst);
+      System.arraycopy(first, readInFirst, into, offset + copied, count);
       copied += count;
       readInFirst += count;
-      if (readInFirst == first.length()) {
-        heldBytes -= buffers.removeFirst().length();
-        readInFirst = 0;
+      if (readInFirst == first.length) {
+        releaseFirst();
       }
     }
     return copied == 0 && length > 0 ? -1 : copied;
@@ -66,8 +79,17 @@ public final class RawBody extends InputStream {
 
   @Override
   public void close() {
-    buffers.clear();
-    heldBytes = 0;
+    while (!pieces.isEmpty()) {
+      releaseFirst();
+    }
+  }
+
+  private void releaseFirst() {
+    byte[] first = pieces.removeFirst();
+    heldBytes -= first.length;
     readInFirst = 0;
+    if (first.length == SpareBlocks.BLOCK_BYTES) {
+      SPARE.giveBack(first);
+    }
   }
 }

@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -17,6 +16,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.config.NodeConfig;
@@ -47,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 /** RPC over TCP, on one thread. A request to this node itself skips the wire. */
 public final class TcpRpc implements Rpc, AutoCloseable {
   private static final int CONNECT_MILLIS = 2_000;
+  private static final int MAX_FRAMES_PER_WRITE = 64;
 
   /**
    * Anyone can open a connection. Beyond this many that have not sent their handshake, the oldest
@@ -56,9 +57,7 @@ public final class TcpRpc implements Rpc, AutoCloseable {
 
   private static final WriteBufferWaterMark SOCKET_QUEUE =
       new WriteBufferWaterMark(64 * 1024, 128 * 1024);
-  // Netty's default allocator gets, and zeroes, fresh memory for most large writes.
-  private static final ByteBufAllocator BUFFERS =
-      new PooledByteBufAllocator(true, 1, 1, 8192, 8, 0, 0, false);
+  private static final ByteBufAllocator BUFFERS = SocketBuffers.newPool();
   private final String cluster;
   private final int self;
   private final Counters counters = new Counters();
@@ -370,6 +369,8 @@ public final class TcpRpc implements Rpc, AutoCloseable {
         if (tls != null) {
           secure.accept(tls, channel);
         }
+        // The frames of one turn of the thread share a system call.
+        channel.pipeline().addLast(new FlushConsolidationHandler(MAX_FRAMES_PER_WRITE, true));
         channel.pipeline().addLast(connection.get());
       }
     };

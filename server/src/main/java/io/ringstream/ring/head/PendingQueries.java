@@ -3,6 +3,7 @@ package io.ringstream.ring.head;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.protocol.ControllerMessages.Role;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class PendingQueries {
   private static final int MAX_ENTITY_LOOKUPS = 50_000;
   private static final int MAX_ENTITY_LOOKUPS_PER_RING_MESSAGE = 10_000;
+  private static final int MAX_QUESTIONS_PER_LOOKUP = 256;
 
   private final EventLoop loop;
   private final QuestionResolver resolver;
@@ -97,8 +99,7 @@ public final class PendingQueries {
     this.onResolved = onResolved;
   }
 
-  CompletableFuture<LookupResponse> add(
-      LookupRequest ask, boolean mustServe, long nowMillis, int retired) {
+  CompletableFuture<LookupResponse> add(LookupRequest ask, boolean mustServe, long nowMillis) {
     int weight = 1 + ask.entityLookups().size();
     var asker = new ClientKey(ask.token(), "");
     if (mustServe ? !clients.allows(asker, weight) : watchedLookups + weight > MAX_ENTITY_LOOKUPS) {
@@ -115,7 +116,6 @@ public final class PendingQueries {
         });
     unread.add(question);
     waiting.add(question);
-    resolve(question, retired);
     return question.reply;
   }
 
@@ -124,7 +124,7 @@ public final class PendingQueries {
    * that waits for the ring to catch up would keep the stages that the ring needs to get rid of.
    */
   void resolve(int retired) {
-    List.copyOf(waiting).forEach(question -> resolve(question, retired));
+    List.copyOf(waiting).forEach(question -> resolve(List.of(question), retired));
   }
 
   /** The first stage that a waiting question still needs in the ring, or else {@code retired}. */
@@ -137,9 +137,23 @@ public final class PendingQueries {
     return oldest;
   }
 
-  List<Question> takeUnread() {
+  /**
+   * Returns the questions for the next read of the controller, and begins to resolve them. The
+   * small ones share a lookup. If that fails, each is tried alone, so that one cannot hold up the
+   * others.
+   */
+  List<Question> takeUnread(int retired) {
     List<Question> taken = List.copyOf(unread);
     unread.clear();
+    var small = new ArrayList<Question>();
+    for (Question question : taken) {
+      if (question.ask.entityLookups().size() <= 2) {
+        small.add(question);
+      } else {
+        resolve(List.of(question), retired);
+      }
+    }
+    Lists.partition(small, MAX_QUESTIONS_PER_LOOKUP).forEach(some -> resolve(some, retired));
     return taken;
   }
 
@@ -239,24 +253,39 @@ public final class PendingQueries {
     return RpcException.declined("this ring does not serve");
   }
 
-  private void resolve(Question question, int retired) {
-    Resolved known = question.resolved;
-    if (question.resolving != Question.IDLE || (known != null && known.retired() == retired)) {
-      return;
-    }
+  /** Resolves all of those questions that need it, with one lookup. */
+  private void resolve(List<Question> questions, int retired) {
+    var asking = new ArrayList<Question>();
+    var entities = new ArrayList<EntityLookup>();
     long fed = fedWatermark.getAsLong();
-    if (question.ask.entityLookups().isEmpty()) {
-      question.resolved = new Resolved(List.of(), retired, fed);
+    for (Question question : questions) {
+      Resolved known = question.resolved;
+      if (question.resolving != Question.IDLE || (known != null && known.retired() == retired)) {
+        continue;
+      }
+      if (question.ask.entityLookups().isEmpty()) {
+        question.resolved = new Resolved(List.of(), retired, fed);
+      } else {
+        question.resolving = retired;
+        asking.add(question);
+        entities.addAll(question.ask.entityLookups());
+      }
+    }
+    if (asking.isEmpty()) {
       return;
     }
-    question.resolving = retired;
     loop.when(
-        resolver.resolve(question.ask.entityLookups(), retired),
+        resolver.resolve(entities, retired),
         found -> {
-          question.resolving = Question.IDLE;
-          question.resolved = new Resolved(found, retired, fed);
+          int from = 0;
+          for (Question question : asking) {
+            int to = from + question.ask.entityLookups().size();
+            question.resolving = Question.IDLE;
+            question.resolved = new Resolved(found.subList(from, to), retired, fed);
+            from = to;
+          }
           onResolved.run();
         },
-        _ -> question.resolving = Question.IDLE);
+        _ -> asking.forEach(question -> question.resolving = Question.IDLE));
   }
 }

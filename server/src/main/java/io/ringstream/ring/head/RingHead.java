@@ -148,7 +148,7 @@ public final class RingHead {
 
   private CompletableFuture<LookupResponse> ask(LookupRequest ask, boolean mustServe) {
     CompletableFuture<LookupResponse> reply =
-        questions.add(ask, mustServe, context.loop().nowMillis(), retired());
+        questions.add(ask, mustServe, context.loop().nowMillis());
     read();
     return reply;
   }
@@ -357,7 +357,8 @@ public final class RingHead {
   }
 
   private void read() {
-    List<Question> unread = justRead || reads == MAX_READS ? List.of() : questions.takeUnread();
+    List<Question> unread =
+        justRead || reads == MAX_READS ? List.of() : questions.takeUnread(retired());
     if (unread.isEmpty()) {
       return;
     }
