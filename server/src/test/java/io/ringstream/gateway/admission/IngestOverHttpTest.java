@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
+import io.ringstream.api.Token;
+import io.ringstream.gateway.FakeCluster;
 import io.ringstream.gateway.RawHttpClient;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,6 +34,19 @@ class IngestOverHttpTest extends GatewayFixture {
     assertThat(wire.isHungUpOn()).isTrue();
     assertThat(cluster.batches).isEmpty();
     await("its memory is free", () -> gateway.heldBytes() == 0);
+  }
+
+  @Test
+  void aBodyThatFollowsAHeadInTwoPartsIsSavedOnce() throws Exception {
+    start();
+    RawHttpClient wire = connect().write("GET /v1/summary HTTP/1.1\r\nHost: a\r\n\r\nPO");
+    assertThat(wire.read().status()).isEqualTo(401);
+
+    wire.write(
+        "ST /v1/links HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(FakeCluster.SECRETS.get(Token.Role.ADMIN), LINK.length(), LINK));
+
+    assertThat(wire.read().json().get("links").asInt()).isEqualTo(1);
   }
 
   @Test
