@@ -8,6 +8,7 @@ import io.ringstream.metadata.AppliedJobs;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.Forest;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.ForestProgress;
 import io.ringstream.metadata.JobQueue;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.StoredView;
@@ -19,10 +20,17 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts a view's next generation when it has none, has lost one, is due for a refresh, or may be
- * changed by a running job. {@link ViewSwitch} does the rest when that job takes effect.
+ * Starts a view's next generation when it has none, has lost one, is far behind, is due for a
+ * refresh, or may be changed by a running job. {@link ViewSwitch} does the rest when that job takes
+ * effect.
  */
 public final class ViewReconciler {
+  /** A build reads all links sooner than a view's small ring takes in this part of them. */
+  private static final double REBUILD_BACKLOG_PART = 0.25;
+
+  private static final long MIN_REBUILD_BACKLOG_LINKS = 100_000;
+  private static final long MIN_REBUILD_LAG_MILLIS = 5_000;
+
   private final HeadReportTracker ringProgress;
   private final BuildReconciler builds;
   private final Predicate<ForestGeneration> isLost;
@@ -74,7 +82,8 @@ public final class ViewReconciler {
     if (serving != null
         && jobs.isEmpty()
         && nowOf(serving) == newest.nowMillis()
-        && !isOutgrown(metadata, serving)) {
+        && !isOutgrown(metadata, serving)
+        && !isFarBehind(pendingState, serving)) {
       return;
     }
     AppliedJobs applied =
@@ -117,6 +126,18 @@ public final class ViewReconciler {
   private @Nullable ForestGeneration answering(ClusterMetadata metadata, String id) {
     ForestGeneration serving = metadata.forest(id).serving();
     return serving == null || isLost.test(serving) ? null : serving;
+  }
+
+  private boolean isFarBehind(NextControllerState pendingState, ForestGeneration generation) {
+    long all =
+        ringProgress
+            .progress(pendingState.metadata().serving())
+            .map(ForestProgress::fed)
+            .orElse(0L);
+    long backlog = all - ringProgress.progress(generation).map(ForestProgress::fed).orElse(all);
+    return backlog >= Math.max(MIN_REBUILD_BACKLOG_LINKS, (long) (REBUILD_BACKLOG_PART * all))
+        && !ringProgress.lagsAtMost(
+            generation, pendingState.ringWatermark(), MIN_REBUILD_LAG_MILLIS);
   }
 
   /** A generation keeps its partitions, and a new one may get no more than the main forest has. */

@@ -26,7 +26,7 @@ final class ViewRoom {
   static final int BUSY_SHARES = 8;
 
   private static final double BUSY_PART = 0.2;
-  private static final long MIN_BUSY_LINKS = 100_000;
+  private static final long MIN_BUSY_LINKS = 10_000;
 
   /** No view takes these only to be faster. */
   private static final int SHARES_FOR_SMALL_VIEWS = 16;

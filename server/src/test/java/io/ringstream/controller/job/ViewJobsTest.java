@@ -9,6 +9,7 @@ import io.ringstream.controller.build.BuildReconciler;
 import io.ringstream.controller.protocol.ControllerMessages.ReportTaggingCount;
 import io.ringstream.controller.protocol.ViewMessages.CreateView;
 import io.ringstream.controller.protocol.ViewMessages.RefreshView;
+import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.view.ViewReconciler;
 import io.ringstream.controller.view.ViewUpdater;
 import io.ringstream.forest.ForestTotals;
@@ -19,6 +20,7 @@ import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
+import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.ViewSelection;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -148,6 +150,18 @@ class ViewJobsTest extends JobQueueFixture {
   }
 
   @Test
+  void aViewThatLacksAQuarterOfAllLinksCatchesUpInBulk() {
+    ready("v", "true");
+    commit(NextControllerState::nextWatermark);
+    RingCheckpoint loaded = ForestBase.unbuilt(new long[] {1_000_000, 0}).checkpoint();
+    ring.heard(state().metadata().serving().ringEpochId(), loaded, state().ledger().watermark());
+
+    step();
+
+    assertThat(forest("v").generations()).hasSize(2);
+  }
+
+  @Test
   void anotherDefinitionUnderATakenIdIsRefused() {
     long first = ready("v", "true");
     create("v", "true");
@@ -219,6 +233,7 @@ class ViewJobsTest extends JobQueueFixture {
   private void step() {
     reconcile();
     commit(views::reconcile);
+    ring.committed(state());
   }
 
   private Forest forest(String id) {
