@@ -44,6 +44,11 @@ so these single runs do not rank the options. The cluster's capacity was not mea
 
 When all six nodes got SIGTERM, each decided to exit within 50 ms, and all were gone after 0.4 s.
 
+## What the new seeds found
+
+Five of the first hundred ended with purged names on a disk. The first guess, that a moved replica had copied an old index run, was wrong. A file of pair counts listed every name of its sampled chunks,
+also those with no link in its own span and times, and a purge goes by those. It now lists only names that have such a link.
+
 ## Next
 
 The target is a p99 of 2 s on 16 nodes at half their capacity, and has yet to be measured. With homes it was missed even here: every node is a home, so every stop begins a ring epoch and replays the unretired eras.

@@ -44,6 +44,7 @@ final class Host implements ReplicatedLog.Factory {
   private long diskFullUntilMicros;
   private SlowNode.Cause slowness;
   private int slowdowns;
+  private boolean isKeptDown;
 
   Host(World world, Fleet fleet, int id, List<NodeAddress> members, Disk disk) {
     this.world = world;
@@ -99,8 +100,13 @@ final class Host implements ReplicatedLog.Factory {
             : shape.meanLatenessMicros());
   }
 
+  /** While this holds, even a start that the storm has scheduled does nothing. */
+  void keepDown(boolean down) {
+    isKeptDown = down;
+  }
+
   void start() {
-    if (isUp()) {
+    if (isUp() || isKeptDown) {
       return;
     }
     world.note(id(), () -> "node " + id() + " starts");

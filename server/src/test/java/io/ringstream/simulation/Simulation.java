@@ -219,6 +219,7 @@ final class Simulation {
     world.runFor(world.around(300 * MILLI));
     world.happened(Event.LOST_FOR_GOOD, "the zone of node " + zone.getFirst().id());
     for (Host host : zone) {
+      host.keepDown(true);
       host.kill(true);
       host.disk().wipe();
     }
@@ -242,6 +243,7 @@ final class Simulation {
     demandAFreshAnswer();
     assertThat(zone).noneMatch(Host::isUp);
 
+    zone.forEach(host -> host.keepDown(false));
     zone.forEach(Host::start);
     world.runFor(world.around(2 * SECOND));
     zoneFaults.crash(world.oneOf(fleet.hosts()), true);

@@ -50,7 +50,8 @@ final class WindowCount implements AutoCloseable {
     if (hasMore()) {
       return false;
     }
-    file.publish(busy.names, counted::get);
+    // A purge goes by the file's span and times, so it would miss a name that has no link in them.
+    file.publish(busy.names, name -> counted.get(name) && busy.links[name] > 0);
     return true;
   }
 
