@@ -41,6 +41,7 @@ so these single runs do not rank the options. The cluster's capacity was not mea
 | SIGKILL, staged forest | 121 | 4 | at once | 2.1 s | 1.4 s |
 | SIGTERM, homes | 106 | 3 | 0.9 to 1.4 s | **3.4 s** | 1.9 s |
 | The active controller's zone falls silent in a cut, staged forest | 91 | | | 6.7 s | 4.7 s |
+| The same with homes, free to use any core | 92 | | | 2.9 s | 2.8 s |
 
 When all six nodes got SIGTERM, each decided to exit within 50 ms, and all were gone after 0.4 s.
 
