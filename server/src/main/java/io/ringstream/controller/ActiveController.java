@@ -173,8 +173,7 @@ final class ActiveController implements CommitBatcher.Listener {
     this.liveness = new NodeLiveness(loop::nowMillis, startedMillis);
     this.ringProgress = new HeadReportTracker(loop::nowMillis);
     var directory = new DirectoryReconciler(liveness, config.replaceAfter());
-    this.ring =
-        new RingReconciler(liveness, ringProgress, directory, loop::nowMillis, config.homes());
+    this.ring = new RingReconciler(liveness, ringProgress, directory, loop::nowMillis);
     this.rebuilder =
         new ForestRebuilder(
             liveness, ringProgress, directory, loop::nowMillis, config.replaceAfter());

@@ -217,7 +217,6 @@ class DataFolderTest {
         Duration.ZERO,
         bytes,
         false,
-        false,
         new SecurityConfig(null, null, false));
   }
 

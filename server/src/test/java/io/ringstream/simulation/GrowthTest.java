@@ -57,7 +57,7 @@ class GrowthTest {
       assertThat(grown.shards().stream().map(Status.Shard::leader).distinct()).hasSize(NODES);
       Status.Generation forest = grown.generations().getFirst();
       assertThat(forest.directory().partitions()).isEqualTo(2 * NODES);
-      assertThat(Set.copyOf(forest.homes())).hasSize(world.hasHomes() ? NODES : 0);
+      assertThat(Set.copyOf(forest.homes())).hasSize(NODES);
       assertThat(sendAll()).isEqualTo(watermarks);
 
       fleet.hosts().getLast().kill(true);

@@ -61,7 +61,6 @@ final class Host implements ReplicatedLog.Factory {
             disk.data(),
             shape.replaceAfter(),
             shape.scrubEvery(),
-            world.hasHomes(),
             world.hasZones() ? ZoneFaults.zoneOf(id, shape.nodes()) : "");
   }
 

@@ -20,16 +20,13 @@ final class World {
   /** From this seed on, shards have no memory for producers, so retries are found on disk. */
   private static final long FIRST_SEED_THAT_SPILLS = 2_000_001;
 
-  /** In a million seeds from this one, every generation has homes. */
-  static final long FIRST_SEED_WITH_HOMES = 3_000_001;
-
-  /** In a million seeds from this one, shards are added. Every second one has homes. */
+  /** In a million seeds from this one, shards are added. */
   static final long FIRST_SEED_THAT_GROWS = 8_000_001;
 
-  /** In a million seeds from this one, clients use views. The even ones have homes. */
+  /** In a million seeds from this one, clients use views. */
   private static final long FIRST_SEED_WITH_VIEWS = 4_000_001;
 
-  /** In a million seeds from this one, nodes have zones. Every other of them has homes. */
+  /** In a million seeds from this one, nodes have zones. */
   private static final long FIRST_SEED_WITH_ZONES = 7_000_001;
 
   private final long seed;
@@ -81,13 +78,6 @@ final class World {
 
   boolean hasZones() {
     return seed >= FIRST_SEED_WITH_ZONES && seed < FIRST_SEED_WITH_ZONES + 1_000_000;
-  }
-
-  boolean hasHomes() {
-    if (hasViews() || hasZones() || addsShards()) {
-      return seed % 2 == 0;
-    }
-    return seed >= FIRST_SEED_WITH_HOMES && seed < FIRST_SEED_WITH_HOMES + 1_000_000;
   }
 
   long nowMicros() {

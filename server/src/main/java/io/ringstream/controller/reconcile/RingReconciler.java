@@ -41,7 +41,6 @@ public final class RingReconciler {
   private final HeadReportTracker ringProgress;
   private final DirectoryReconciler directory;
   private final LongSupplier clock;
-  private final boolean usesHomes;
   private final EraReconciler eras;
   private long keepSlowHostsUntilMillis = Long.MIN_VALUE;
 
@@ -49,9 +48,7 @@ public final class RingReconciler {
       NodeLiveness liveness,
       HeadReportTracker ringProgress,
       DirectoryReconciler directory,
-      LongSupplier clock,
-      boolean usesHomes) {
-    this.usesHomes = usesHomes;
+      LongSupplier clock) {
     this.eras = new EraReconciler(liveness, ringProgress, directory, clock);
     this.clock = clock;
     this.liveness = liveness;
@@ -65,7 +62,7 @@ public final class RingReconciler {
       if (!generation.isLaidOut()) {
         RingCheckpoint start = generation.directory().start(metadata.shards().size());
         directory
-            .prepare(pendingState, withKind(generation))
+            .prepare(pendingState, withEras(generation))
             .ifPresent(ready -> layOut(pendingState, ready, start, null));
       } else if (!generation.ring().assignments().stream()
           .allMatch(assignment -> isManned(metadata, assignment))) {
@@ -92,9 +89,9 @@ public final class RingReconciler {
     }
   }
 
-  /** A generation's kind is chosen before it has partitions, and never changes. */
-  private ForestGeneration withKind(ForestGeneration generation) {
-    return usesHomes && generation.directory().partitions().isEmpty()
+  /** Every new generation gets homes. Only one that 0.2 has placed is without them. */
+  private ForestGeneration withEras(ForestGeneration generation) {
+    return generation.directory().partitions().isEmpty()
         ? generation.with(generation.directory().withEras())
         : generation;
   }

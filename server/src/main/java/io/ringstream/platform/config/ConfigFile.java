@@ -100,7 +100,6 @@ public final class ConfigFile {
         required(ConfigKey.SCRUB_EVERY, ConfigFile::period),
         optional(ConfigKey.DISK_LIMIT, UnitParser::bytes, Long.MAX_VALUE),
         required(ConfigKey.TRUST_DISK, ConfigFile::flag),
-        usesHomes(),
         security());
   }
 
@@ -114,22 +113,6 @@ public final class ConfigFile {
     Path temporary = file.resolveSibling(file.getFileName() + ".new");
     Files.writeString(temporary, text);
     Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
-  }
-
-  /**
-   * Homes spread the work for new names over all nodes, where it otherwise passes one head and one
-   * builder. They are off by default until both kinds of forest have been compared on 64 machines,
-   * and the loser will then be deleted, so this is no setting of the file. Turn them on to make
-   * that comparison. See journal/homes.md.
-   */
-  private static boolean usesHomes() {
-    String text = System.getenv().getOrDefault("RINGSTREAM_HOMES", "false");
-    try {
-      return flag(text);
-    } catch (IllegalArgumentException bad) {
-      throw new StartupException(
-          "RINGSTREAM_HOMES cannot be \"%s\": %s.".formatted(text, bad.getMessage()));
-    }
   }
 
   private SecurityConfig security() {

@@ -17,7 +17,6 @@ import java.util.List;
  * @param diskLimitBytes the most that the data folder may take, if that is less than its disk
  * @param trustDisk the operator vouches that this disk is not an old copy, so the node may vote
  *     although some of its peers are gone
- * @param homes the generations that this node begins as the active controller get homes
  */
 public record NodeConfig(
     Path file,
@@ -33,7 +32,6 @@ public record NodeConfig(
     Duration scrubEvery,
     long diskLimitBytes,
     boolean trustDisk,
-    boolean homes,
     SecurityConfig security) {
 
   public NodeAddress self() {

@@ -28,8 +28,7 @@ class RingReconcilerTest {
           liveness,
           new HeadReportTracker(() -> nowMillis),
           new DirectoryReconciler(liveness, Duration.ofDays(1)),
-          () -> nowMillis,
-          false);
+          () -> nowMillis);
   private final NextControllerState pendingState =
       new NextControllerState(
           new ControllerState(

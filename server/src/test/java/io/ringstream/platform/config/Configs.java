@@ -15,7 +15,7 @@ public final class Configs {
       Path data,
       Duration replaceAfter,
       Duration scrubEvery) {
-    return of(cluster, id, members, data, replaceAfter, scrubEvery, false, "");
+    return of(cluster, id, members, data, replaceAfter, scrubEvery, "");
   }
 
   public static NodeConfig of(
@@ -25,7 +25,6 @@ public final class Configs {
       Path data,
       Duration replaceAfter,
       Duration scrubEvery,
-      boolean homes,
       String zone) {
     return new NodeConfig(
         Path.of("node.conf"),
@@ -41,7 +40,6 @@ public final class Configs {
         scrubEvery,
         Long.MAX_VALUE,
         false,
-        homes,
         new SecurityConfig(null, null, false));
   }
 }
