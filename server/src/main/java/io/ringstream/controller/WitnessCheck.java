@@ -218,6 +218,10 @@ final class WitnessCheck {
 
   /** An objection outlasts its node's process, and ends if the node returns with another folder. */
   private void askObjectorsAgain() {
+    if (replica.get().isEmpty()) {
+      // Every node objects to one that has no replica. Nothing waits for those objections to end.
+      return;
+    }
     for (int node : objections.keySet()) {
       endpoint
           .loop()
