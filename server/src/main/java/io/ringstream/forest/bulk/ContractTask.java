@@ -9,11 +9,19 @@ import java.util.BitSet;
  * <i>pins</i> the other end. The output does not depend on how the links are divided into chunks.
  */
 public final class ContractTask implements AutoCloseable {
+  private static final int MAX_STRANGENESS = 4096;
+
   private final TaskContext context;
   private final CycleFilter filter;
   private final RecordSender sightings;
   private final RecordSender pins;
   private final EdgeBuffer links = new EdgeBuffer();
+
+  /**
+   * It is high while most links join two unknown names. Usually the source is pinned, as the likelier hub.
+   * But that would pin every name of a chain, where pinning the smaller end leaves a third as leaves.
+   */
+  private int strangeness;
 
   public ContractTask(BuildSpec spec, int shard, TaskOutput output) {
     context = new TaskContext(spec, shard, output);
@@ -55,7 +63,8 @@ public final class ContractTask implements AutoCloseable {
       return;
     }
     Outcome outcome = filter.add(srcLow, srcHigh, dstLow, dstHigh);
-    if (outcome == Outcome.SECOND_KNOWN) {
+    strangeness = Math.clamp(strangeness + (outcome == Outcome.NEITHER_KNOWN ? 1L : -2L), 0, MAX_STRANGENESS);
+    if (outcome == Outcome.SECOND_KNOWN || (outcome == Outcome.NEITHER_KNOWN && strangeness > MAX_STRANGENESS / 2 && dstHigh < srcHigh)) {
       send(srcLow, srcHigh, link, dstLow, dstHigh);
     } else if (outcome != Outcome.CYCLE) {
       send(dstLow, dstHigh, LinkEnd.opposite(link), srcLow, srcHigh);
