@@ -18,8 +18,9 @@ public final class ContractTask implements AutoCloseable {
   private final EdgeBuffer links = new EdgeBuffer();
 
   /**
-   * It is high while most links join two unknown names. Usually the source is pinned, as the likelier hub.
-   * But that would pin every name of a chain, where pinning the smaller end leaves a third as leaves.
+   * It is high while most links join two unknown names. Usually the source is pinned, as the
+   * likelier hub. But that would pin every name of a chain, where pinning the smaller end leaves a
+   * third as leaves.
    */
   private int strangeness;
 
@@ -63,8 +64,12 @@ public final class ContractTask implements AutoCloseable {
       return;
     }
     Outcome outcome = filter.add(srcLow, srcHigh, dstLow, dstHigh);
-    strangeness = Math.clamp(strangeness + (outcome == Outcome.NEITHER_KNOWN ? 1L : -2L), 0, MAX_STRANGENESS);
-    if (outcome == Outcome.SECOND_KNOWN || (outcome == Outcome.NEITHER_KNOWN && strangeness > MAX_STRANGENESS / 2 && dstHigh < srcHigh)) {
+    strangeness =
+        Math.clamp(strangeness + (outcome == Outcome.NEITHER_KNOWN ? 1L : -2L), 0, MAX_STRANGENESS);
+    if (outcome == Outcome.SECOND_KNOWN
+        || (outcome == Outcome.NEITHER_KNOWN
+            && strangeness > MAX_STRANGENESS / 2
+            && dstHigh < srcHigh)) {
       send(srcLow, srcHigh, link, dstLow, dstHigh);
     } else if (outcome != Outcome.CYCLE) {
       send(dstLow, dstHigh, LinkEnd.opposite(link), srcLow, srcHigh);

@@ -52,7 +52,7 @@ final class IndexFileFilter implements AutoCloseable {
       toIndex.set(
           bucket, survivors.perBucket()[bucket] > 0 && (changed.get(bucket) || !keepsOldFile));
     }
-    scan = new StretchScan(context.store(), survivors.stretches());
+    scan = new StretchScan(context.store(), survivors.stretches(), layer == IndexLayer.LATE);
     added = new SpilledKeys(index, draft, context.seed(), context.heapBytes());
     deleted = new SpilledKeys(index, draft, context.seed(), context.heapBytes());
   }

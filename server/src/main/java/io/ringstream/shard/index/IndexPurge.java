@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -121,7 +122,18 @@ public final class IndexPurge implements AutoCloseable {
       LinkCounts before = index.counts(run, layer);
       layersLeft.add(new Layer(layer, before, before.withoutLinks()));
     }
-    return new StretchScan(context.store(), layersLeft.element().before().stretches());
+    List<LinkCounts.Stretch> stretches = layersLeft.element().before().stretches();
+    boolean onlyLate =
+        run.layout() == IndexRun.Layout.LATE_LINKS_APART && !mayLoseLinksOnTime(stretches);
+    layersLeft.removeIf(layer -> onlyLate && layer.name() == IndexLayer.MAIN);
+    return new StretchScan(context.store(), stretches, onlyLate);
+  }
+
+  private boolean mayLoseLinksOnTime(List<LinkCounts.Stretch> stretches) {
+    long fromMillis =
+        stretches.stream().mapToLong(LinkCounts.Stretch::lateBeforeMillis).min().orElseThrow();
+    return index.mayHaveDroppedFrom(
+        run, Math.clamp(fromMillis, run.earliestMillis(), run.latestMillis()));
   }
 
   private boolean isCheaperToCopy() {

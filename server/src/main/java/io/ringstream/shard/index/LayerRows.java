@@ -49,7 +49,12 @@ final class LayerRows {
       IndexLayer layer,
       Visitor visitor) {
     for (long at = span.from(); at < span.to(); ) {
-      for (StoredChunk stored : store.read(new PositionRange(at, span.to()), READ_LINKS)) {
+      for (StoredChunk stored :
+          store.read(
+              new PositionRange(at, span.to()),
+              READ_LINKS,
+              mainFile ->
+                  layer == IndexLayer.MAIN || mainFile.earliestMillis() < lateBeforeMillis)) {
         var own = new PositionRange(at, Math.min(stored.to(), span.to()));
         for (StoredChunk part : stored.parts()) {
           var rows = new LayerRows(part, own, lateBeforeMillis);

@@ -170,6 +170,20 @@ public final class LinkIndex implements AutoCloseable {
         && now.mayHoldDropped().test(run);
   }
 
+  /** Whether the purge may have dropped links of an obsolete run from that time on. */
+  boolean mayHaveDroppedFrom(IndexRun run, long millis) {
+    return purge
+        .mayHoldDropped()
+        .test(
+            new IndexRun(
+                run.serial(),
+                run.span(),
+                run.purgedThrough(),
+                millis,
+                run.latestMillis(),
+                run.layout()));
+  }
+
   /** The job through which the segments are purged. Call it before reading from them. */
   int purgedThrough() {
     return purge.through();

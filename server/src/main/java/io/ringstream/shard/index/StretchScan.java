@@ -14,9 +14,12 @@ final class StretchScan {
 
   private final LinkStore store;
   private final Queue<LinkCounts.Stretch> stretches;
+  private final boolean onlyLate;
   private long position;
 
-  StretchScan(LinkStore store, List<LinkCounts.Stretch> stretches) {
+  /** With {@code onlyLate}, it may leave out the other links. */
+  StretchScan(LinkStore store, List<LinkCounts.Stretch> stretches, boolean onlyLate) {
+    this.onlyLate = onlyLate;
     this.store = store;
     this.stretches = new ArrayDeque<>(stretches);
     position = stretches.getFirst().span().from();
@@ -42,7 +45,10 @@ final class StretchScan {
     LinkCounts.Stretch stretch = stretches.element();
     var rest = new PositionRange(position, stretch.span().to());
     List<StoredChunk> chunks =
-        store.read(new PositionRange(position, Math.min(end, rest.to())), PAGE_LINKS);
+        store.read(
+            new PositionRange(position, Math.min(end, rest.to())),
+            PAGE_LINKS,
+            mainFile -> !onlyLate || mainFile.earliestMillis() < stretch.lateBeforeMillis());
     for (StoredChunk chunk : chunks) {
       chunk
           .parts()

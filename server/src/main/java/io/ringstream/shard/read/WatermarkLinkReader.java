@@ -23,6 +23,7 @@ import io.ringstream.shard.store.StoredChunk;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** One replica's links as they were at one watermark: with its cuts, tags and mutes applied. */
 public final class WatermarkLinkReader {
@@ -120,8 +121,13 @@ public final class WatermarkLinkReader {
 
   /** As {@link LinkStore#read}, but it throws {@link RpcException} for links that are missing. */
   public List<StoredChunk> read(PositionRange span, int maxLinks) {
+    return read(span, maxLinks, _ -> true);
+  }
+
+  public List<StoredChunk> read(
+      PositionRange span, int maxLinks, Predicate<SegmentInfo> wantsMainFile) {
     try {
-      return store.read(span, maxLinks);
+      return store.read(span, maxLinks, wantsMainFile);
     } catch (MissingLinksException missing) {
       throw RpcException.declined(String.valueOf(missing.getMessage()));
     }

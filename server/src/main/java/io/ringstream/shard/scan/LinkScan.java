@@ -5,6 +5,7 @@ import io.ringstream.shard.index.CandidatePositionSpans;
 import io.ringstream.shard.index.NameHashSet;
 import io.ringstream.shard.read.WatermarkLinkReader.Rows;
 import io.ringstream.shard.store.PositionRange;
+import io.ringstream.shard.store.SegmentInfo;
 import io.ringstream.shard.store.StoredChunk;
 import java.util.BitSet;
 import java.util.List;
@@ -21,6 +22,7 @@ final class LinkScan {
   private TimeFilter times = TimeFilter.ANY_TIME;
   private long end;
   private long position;
+  private boolean hasSkippedMainFile;
 
   /** Takes links, a chunk at a time. */
   interface Visitor {
@@ -86,6 +88,14 @@ final class LinkScan {
     return position >= end;
   }
 
+  private boolean wants(SegmentInfo mainFile) {
+    boolean isWanted =
+        times.mayWant(mainFile.earliestMillis(), mainFile.latestMillis())
+            && source.mayMatch(mainFile.earliestMillis(), mainFile.latestMillis());
+    hasSkippedMainFile |= !isWanted;
+    return isWanted;
+  }
+
   /** Continues the scan for a few chunks, or until the visitor leaves a row unprocessed. */
   void step(Visitor visitor) {
     int tried = 0;
@@ -96,13 +106,14 @@ final class LinkScan {
       if (span.length() == 0) {
         continue;
       }
-      for (StoredChunk stored : source.reader().read(span, STEP_LINKS - work)) {
+      hasSkippedMainFile = false;
+      for (StoredChunk stored : source.reader().read(span, STEP_LINKS - work, this::wants)) {
         // The rest of the chunk is taken too, so that no later span unpacks it again.
         ScopedLinkSource.Slice slice =
             source.slice(stored, new PositionRange(position, end), times);
         Rows rows = slice.rows();
         // A slice of only the late links, or only the others, lacks some of the names.
-        if (rows != null && rows.chunk().size() == stored.links()) {
+        if (rows != null && !hasSkippedMainFile && rows.chunk().size() == stored.links()) {
           candidates.noteRead(stored.span(), rows.chunk().names());
         }
         int left = rows == null ? Visitor.ALL_ROWS : visitor.visit(rows);

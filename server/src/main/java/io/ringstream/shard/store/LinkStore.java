@@ -169,6 +169,12 @@ public final class LinkStore implements AutoCloseable {
    *     store has been closed
    */
   public List<StoredChunk> read(PositionRange span, int maxLinks) {
+    return read(span, maxLinks, _ -> true);
+  }
+
+  /** The same, but it may leave out the links of a main file that is not wanted. */
+  public List<StoredChunk> read(
+      PositionRange span, int maxLinks, Predicate<SegmentInfo> wantsMainFile) {
     var page = new ReadResultBuilder(span, maxLinks);
     use.readLock().lock();
     try {
@@ -176,7 +182,7 @@ public final class LinkStore implements AutoCloseable {
         throw new MissingLinksException(span.from());
       }
       do {
-        readOneSegment(page);
+        readOneSegment(page, wantsMainFile);
       } while (!page.isFull() && page.position() < end());
     } catch (MissingLinksException missing) {
       if (page.chunks().isEmpty()) {
@@ -321,10 +327,10 @@ public final class LinkStore implements AutoCloseable {
     directory.sync();
   }
 
-  private void readOneSegment(ReadResultBuilder page) {
+  private void readOneSegment(ReadResultBuilder page, Predicate<SegmentInfo> wantsMainFile) {
     try (SegmentReader tail = openTail(page.position())) {
       if (tail == null) {
-        closed.read(page.position(), page::addFrom);
+        closed.read(page.position(), wantsMainFile, page::addFrom);
       } else {
         page.addFrom(tail);
       }

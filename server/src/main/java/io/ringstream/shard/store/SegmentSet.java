@@ -107,14 +107,23 @@ final class SegmentSet {
    * @throws MissingLinksException if none does, or it turns out damaged, which makes it a gap
    */
   void read(long position, Reading reading) {
+    read(position, _ -> true, reading);
+  }
+
+  /** The same, but only from the side file if there is one, and the main file is not wanted. */
+  void read(long position, Predicate<SegmentInfo> wantsMainFile, Reading reading) {
     Opened opened = open(position);
     try (SegmentFile file = opened.file();
         SegmentFile side = opened.side()) {
       Indexes indexes = indexesOf(opened);
-      reading.from(
+      var both =
           new SegmentReader(
               file.reader(indexes.main(), position),
-              side == null ? null : side.reader(requireNonNull(indexes.side()), position)));
+              side == null ? null : side.reader(requireNonNull(indexes.side()), position));
+      reading.from(
+          side == null || wantsMainFile.test(opened.segment().describeMainFile())
+              ? both
+              : both.sideOnly());
     } catch (CorruptFileException damage) {
       condemn(opened.segment(), damage);
       throw new MissingLinksException(position);
