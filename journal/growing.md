@@ -28,7 +28,7 @@ drained when the plan places nothing on it. So every command can be interrupted 
 committed its own removal, and Ratis deadlocked while closing. See [engine.md](engine.md).
 
 **Not done.** The number of shards stays that of the founders, so a cluster founded with one node
-ingests through one leader for good. A backup restored into a new cluster is the way out.
+ingests through one leader for good. A backup restored into a new cluster is the way out. [That changed in 0.3](adding-shards.md).
 
 ## A backup is pulled, and holds nothing back
 

@@ -302,6 +302,13 @@ class ClientTest(unittest.TestCase):
             self.client.summary(min_watermark=0)
         self.assertIn(f"min_watermark={shown}", call.call_args.args[1])
 
+    def test_the_count_of_shards_can_be_set_within_its_limit(self) -> None:
+        shards = self.client.shards()
+
+        self.assertEqual(self.client.grow_shards(shards["count"])["count"], shards["count"])
+        with self.assertRaisesRegex(Refusal, "add nodes first"):
+            self.client.grow_shards(shards["limit"] + 1)
+
     def test_one_name_is_looked_up_whole(self):
         self.client.send([(self.hub, self.hub)])
         self.assertEqual([row["size"] for row in self.client.lookup(self.hub)["entities"]], [1])
