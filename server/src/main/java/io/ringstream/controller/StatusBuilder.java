@@ -219,7 +219,11 @@ record StatusBuilder(
   private List<String> ringWarnings(Status.Generation ring, RecoveryWarnings recovery) {
     var warnings = new ArrayList<String>();
     String saving = recovery.takesLinks() ? " Links are still saved." : "";
-    if (state.metadata().isReplacingForest()) {
+    boolean isOutgrown = state.metadata().hasOutgrown(state.metadata().serving());
+    if (state.metadata().isReplacingForest() && isOutgrown) {
+      warnings.add(
+          "A new forest is being built, to spread it over the added nodes. That needs nothing from you.");
+    } else if (state.metadata().isReplacingForest()) {
       warnings.add(
           "Part of the forest is damaged or out of reach, so it is being built again from the links."
               + saving

@@ -1,5 +1,6 @@
 package io.ringstream.ingest;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -37,6 +38,7 @@ public final class BatchRouter implements ClusterApi.Links {
   private final MetadataCache metadataCache;
   private final RandomGenerator random;
   private final PeriodicRelease deferred;
+  private final ProbeCache probed = new ProbeCache();
   private final Map<Integer, Route> ways = new HashMap<>();
 
   /** How batches get to one shard. */
@@ -80,7 +82,7 @@ public final class BatchRouter implements ClusterApi.Links {
         .thenApply(
             replies ->
                 replies.stream()
-                    .filter(reply -> !reply.equals(Saved.NOT_YET))
+                    .filter(reply -> reply.watermark() > 0)
                     .map(Saved::watermark)
                     .findFirst());
   }
@@ -128,12 +130,13 @@ public final class BatchRouter implements ClusterApi.Links {
     }
     return Futures.all(
             routing.earlierShardsOf(origin).stream()
+                .filter(shard -> probed.needsProbe(routing.version(), shard, origin))
                 .map(shard -> probe(shard, batch, routing.version(), deadlineMillis))
                 .toList())
         .thenApply(
             replies ->
                 replies.stream()
-                    .filter(reply -> !reply.equals(Saved.NOT_YET))
+                    .filter(reply -> reply.watermark() > 0)
                     .findFirst()
                     .orElse(Saved.NOT_YET));
   }
@@ -146,7 +149,13 @@ public final class BatchRouter implements ClusterApi.Links {
             (node, millis) ->
                 way.probes().send(node, Save.probe(shard, batch, routingVersion, millis)),
             true,
-            leftMillis(deadlineMillis));
+            leftMillis(deadlineMillis))
+        .whenComplete(
+            (reply, _) -> {
+              if (Saved.NONE_FROM_HERE.equals(reply)) {
+                probed.noteNoneFrom(routingVersion, shard, requireNonNull(batch.origin()));
+              }
+            });
   }
 
   private CompletableFuture<Saved> saveAtItsShard(

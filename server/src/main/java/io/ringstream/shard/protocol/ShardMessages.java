@@ -60,6 +60,9 @@ public final class ShardMessages {
     /** The reply to a fragment before the last, and to a probe for a batch that the shard lacks. */
     public static final Saved NOT_YET = new Saved(0);
 
+    /** The reply to a probe, if the shard lacks the batch and all later ones of its producer. */
+    public static final Saved NONE_FROM_HERE = new Saved(-2);
+
     /** Nothing was saved, because the routing has changed. */
     public static final Saved MISROUTED = new Saved(-1);
   }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,10 @@ public final class ProducerDedupTable {
 
   synchronized boolean holds(String producer) {
     return byName.containsKey(producer);
+  }
+
+  synchronized Optional<Long> newestSequence(String producer) {
+    return Optional.ofNullable(byName.get(producer)).map(RememberedProducer::newest);
   }
 
   synchronized boolean hasRoomFor(String producer, long maxNames) {

@@ -157,7 +157,7 @@ final class RememberedProducer {
     return -1;
   }
 
-  private long newest() {
+  long newest() {
     long newest = -1;
     for (int at = 0; at < outcomes.length; at += FIELDS) {
       newest = Math.max(newest, outcomes[at + SEQUENCE]);

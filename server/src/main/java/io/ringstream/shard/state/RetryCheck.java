@@ -8,6 +8,7 @@ import io.ringstream.shard.dedup.ProducerRecord;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,20 @@ public final class RetryCheck {
   /** The same for a batch that goes to another shard, and so needs no room in this one. */
   public static @Nullable AppendResult onProbe(ShardStateMachine machine, Batch.Origin origin) {
     return lookUp(machine, origin, () -> true);
+  }
+
+  /** Whether the batch is known to come after all that the shard has of its producer. */
+  public static boolean isNewest(ShardStateMachine machine, Batch.Origin origin) {
+    Optional<Long> inMemory = machine.producers().newestSequence(origin.producer());
+    if (inMemory.isPresent()) {
+      return inMemory.get() < origin.sequence();
+    }
+    return switch (machine.archive().find(origin.producer())) {
+      case Lookup.Found found ->
+          new RememberedProducer(found.producer(), 0).newest() < origin.sequence();
+      case Lookup.Unknown _ -> false;
+      case Lookup.Absent _ -> true;
+    };
   }
 
   private static @Nullable AppendResult lookUp(

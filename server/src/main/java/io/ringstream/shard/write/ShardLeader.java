@@ -154,7 +154,7 @@ public final class ShardLeader {
     AppendResult known =
         hasEnded() ? new AppendResult.Incomplete() : RetryCheck.onProbe(machine, origin);
     if (known == null) {
-      reply.complete(Saved.NOT_YET);
+      reply.complete(RetryCheck.isNewest(machine, origin) ? Saved.NONE_FROM_HERE : Saved.NOT_YET);
     } else {
       settle(known, deadlineMillis, reply);
     }

@@ -315,7 +315,7 @@ class ShardLeaderTest {
     commit();
     grantCredit(AMPLE_CREDIT);
 
-    assertThat(probe).isCompletedWithValue(Saved.NOT_YET);
+    assertThat(probe).isCompletedWithValue(Saved.NONE_FROM_HERE);
     assertThat(queued).isCompletedWithValue(Saved.MISROUTED);
     assertThat(save("a", LARGE)).isCompletedWithValue(Saved.MISROUTED);
     assertThat(machine.store().end()).isZero();
