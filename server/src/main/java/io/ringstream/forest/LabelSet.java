@@ -25,6 +25,11 @@ public final class LabelSet {
     return labels[2 * number + 1];
   }
 
+  /** Two longs for each label, and then spare room. It is valid until the next addition. */
+  public long[] words() {
+    return labels;
+  }
+
   public int add(long high, long low) {
     int slot = slotOf(high, low);
     if (slots[slot] != 0) {

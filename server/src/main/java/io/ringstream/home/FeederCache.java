@@ -7,7 +7,7 @@ import io.ringstream.metadata.RingEpochId;
  * no request.
  *
  * <pre>
- * names: fingerprint to first set's label | era (23 bits), size (36), depth (5)
+ * names: fingerprint to a label of its set | era (23 bits), size (36), depth (5)
  * sets:  label to a later label of its set | POINTER
  *        root  to its id                   | retired stages (23 bits), size or 0 if it has no record (36), 0 (5)
  * </pre>
@@ -67,6 +67,10 @@ final class FeederCache implements AutoCloseable {
 
   static long pack(int stage, long size, int depth) {
     return ((long) stage << SIZE_BITS | size) << DEPTH_BITS | depth;
+  }
+
+  static long withoutSize(long number) {
+    return pack(stageOf(number), 0, depthOf(number));
   }
 
   static int stageOf(long number) {

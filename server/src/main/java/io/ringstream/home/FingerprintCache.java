@@ -20,16 +20,20 @@ import java.util.function.LongPredicate;
  */
 final class FingerprintCache implements AutoCloseable {
   static final int NONE = -1;
+
+  /** The lines of this many keys stay in the fastest cache until they are used. */
+  static final int BATCH = 128;
+
   private static final int SLOT_BYTES = 40;
   private static final int WAYS = 4;
   private static final int TAG = 0x7fff;
   private static final long EACH_WAY = 0x0001_0001_0001_0001L;
   private static final long USED = 0x8000_8000_8000_8000L;
-  private static final int PREFETCH_KEYS = 128;
 
   private final int buckets;
   private final OffHeapMemory memory;
   private final MemorySegment bytes;
+  private final int[] slots = new int[BATCH];
 
   // This field only keeps the compiler from removing the reads that prefetch.
   @SuppressWarnings("UnusedVariable")
@@ -42,16 +46,32 @@ final class FingerprintCache implements AutoCloseable {
     this.bytes = memory.segment();
   }
 
-  /** Returns the key's slot, which is valid until the next {@link #put}. */
-  int find(long high, long low) {
-    return confirm(tagged(high, low), high, low);
+  /** Starts to fetch the buckets of some keys, so that the processor waits for many at once. */
+  void prefetchBuckets(long[] keys, int from, int to) {
+    long sum = 0;
+    for (int key = from; key < to; key++) {
+      sum += word(bucketAt(bucketOf(keys[2 * key + 1])));
+    }
+    prefetched = sum;
   }
 
-  /** Like {@link #find}, in short loops, so that the processor waits for many reads at once. */
-  int[] findAll(long[] keys, int count) {
-    int[] slots = new int[count];
-    for (int from = 0; from < count; from += PREFETCH_KEYS) {
-      findSome(keys, slots, from, Math.min(count, from + PREFETCH_KEYS));
+  /**
+   * Returns the slots of up to {@link #BATCH} keys, which are valid until the next call or until
+   * another key is put.
+   */
+  int[] findAll(long[] keys, int from, int to) {
+    prefetchBuckets(keys, from, to);
+    for (int key = from; key < to; key++) {
+      slots[key - from] = tagged(keys[2 * key], keys[2 * key + 1]);
+    }
+    long sum = 0;
+    for (int i = 0; i < to - from; i++) {
+      long at = slotAt(Math.max(0, slots[i]));
+      sum += word(at) + word(at + SLOT_BYTES - Long.BYTES);
+    }
+    prefetched = sum;
+    for (int key = from; key < to; key++) {
+      slots[key - from] = confirm(slots[key - from], keys[2 * key], keys[2 * key + 1]);
     }
     return slots;
   }
@@ -90,24 +110,6 @@ final class FingerprintCache implements AutoCloseable {
   @Override
   public void close() {
     memory.close();
-  }
-
-  private void findSome(long[] keys, int[] slots, int from, int to) {
-    long sum = 0;
-    for (int key = from; key < to; key++) {
-      sum += word(bucketAt(bucketOf(keys[2 * key + 1])));
-    }
-    for (int key = from; key < to; key++) {
-      slots[key] = tagged(keys[2 * key], keys[2 * key + 1]);
-    }
-    for (int key = from; key < to; key++) {
-      long at = slotAt(Math.max(0, slots[key]));
-      sum += word(at) + word(at + SLOT_BYTES - Long.BYTES);
-    }
-    prefetched = sum;
-    for (int key = from; key < to; key++) {
-      slots[key] = confirm(slots[key], keys[2 * key], keys[2 * key + 1]);
-    }
   }
 
   /** The one slot that has the key's tag. */

@@ -10,6 +10,8 @@ import java.util.Arrays;
  * places in the {@link HomeRouter}.
  */
 final class WindowClaims {
+  private static final long UNCACHED = -1;
+
   private final Window window;
   private final FingerprintCache cache;
 
@@ -22,6 +24,11 @@ final class WindowClaims {
   /** The names that were won, and whose homes have yet to be told their records. */
   private final boolean[] unbound;
 
+  /** What the cache is to keep for each name of a batch, apart from its set's label. */
+  private final long[] numbers = new long[FingerprintCache.BATCH];
+
+  private final long[] keys = new long[2 * FingerprintCache.BATCH];
+
   /** Takes what the cache knows. Only the other names are claimed. */
   WindowClaims(Window window, FingerprintCache cache, HomeRouter router) {
     int names = window.states.length;
@@ -31,13 +38,8 @@ final class WindowClaims {
     this.unbound = new boolean[names];
     int[] missed = new int[names];
     int misses = 0;
-    int[] slots = cache.findAll(window.links.labelWords(), names);
-    for (int name = 0; name < names; name++) {
-      if (slots[name] == FingerprintCache.NONE) {
-        missed[misses++] = name;
-      } else {
-        learnCached(name, slots[name]);
-      }
+    for (int from = 0; from < names; from += FingerprintCache.BATCH) {
+      misses = readCache(from, Math.min(names, from + FingerprintCache.BATCH), missed, misses);
     }
     this.claimed = router.byHome(window.links.labelWords(), Arrays.copyOf(missed, misses));
   }
@@ -102,42 +104,81 @@ final class WindowClaims {
 
   void accept(int[] names, byte[] states) {
     var in = ByteBuffer.wrap(states);
-    for (int name : names) {
-      byte state = in.get();
-      int eraOrEntry = (int) Varints.get(in);
-      if (!ClaimCodec.isDepth(state)) {
-        window.states[name] = state;
-        entries[name] = eraOrEntry;
-        unbound[name] = state == ClaimCodec.WON;
-        continue;
+    for (int from = 0; from < names.length; from += FingerprintCache.BATCH) {
+      int to = Math.min(names.length, from + FingerprintCache.BATCH);
+      int known = 0;
+      for (int i = from; i < to; i++) {
+        numbers[i - from] = accept(names[i], in);
+        if (numbers[i - from] != UNCACHED) {
+          keys[2 * known++ + 1] = window.low(names[i]);
+        }
       }
-      long setHigh = in.getLong();
-      long setLow = in.getLong();
-      long size = Varints.get(in);
-      learn(name, state, setHigh, setLow, size);
-      if (FeederCache.fits(eraOrEntry, size)) {
-        cache.put(
-            window.high(name),
-            window.low(name),
-            setHigh,
-            setLow,
-            FeederCache.pack(eraOrEntry, size, state));
+      window.sets.readCache();
+      cache.prefetchBuckets(keys, 0, known);
+      for (int i = from; i < to; i++) {
+        if (numbers[i - from] != UNCACHED) {
+          remember(names[i], numbers[i - from]);
+        }
       }
     }
   }
 
-  private void learnCached(int name, int slot) {
-    long number = cache.number(slot);
-    learn(
-        name,
-        FeederCache.depthOf(number),
-        cache.labelHigh(slot),
-        cache.labelLow(slot),
-        FeederCache.sizeOf(number));
+  /** Returns the name's number for the cache. */
+  private long accept(int name, ByteBuffer in) {
+    byte state = in.get();
+    int eraOrEntry = (int) Varints.get(in);
+    window.states[name] = state;
+    if (!ClaimCodec.isDepth(state)) {
+      entries[name] = eraOrEntry;
+      unbound[name] = state == ClaimCodec.WON;
+      return UNCACHED;
+    }
+    long setHigh = in.getLong();
+    long setLow = in.getLong();
+    long size = Varints.get(in);
+    window.setOf[name] = window.sets.add(setHigh, setLow, size);
+    return FeederCache.fits(eraOrEntry, size)
+        ? FeederCache.pack(eraOrEntry, size, state)
+        : UNCACHED;
   }
 
-  private void learn(int name, byte depth, long setHigh, long setLow, long size) {
-    window.states[name] = depth;
-    window.setOf[name] = window.sets.add(setHigh, setLow, size);
+  /** Appends the names that the cache lacks to {@code missed}, and returns their new count. */
+  private int readCache(int from, int to, int[] missed, int missedBefore) {
+    int misses = missedBefore;
+    int[] slots = cache.findAll(window.links.labelWords(), from, to);
+    for (int name = from; name < to; name++) {
+      int slot = slots[name - from];
+      if (slot == FingerprintCache.NONE) {
+        missed[misses++] = name;
+      } else {
+        long number = cache.number(slot);
+        window.states[name] = FeederCache.depthOf(number);
+        window.setOf[name] =
+            window.sets.add(
+                cache.labelHigh(slot), cache.labelLow(slot), FeederCache.sizeOf(number));
+      }
+    }
+    window.sets.readCache();
+    for (int name = from; name < to; name++) {
+      int slot = slots[name - from];
+      if (slot != FingerprintCache.NONE
+          && window.sets.latest(window.setOf[name]) != window.setOf[name]) {
+        remember(name, cache.number(slot));
+      }
+    }
+    return misses;
+  }
+
+  /** Caches the name with the latest label of its set, so that the next window need not find it. */
+  private void remember(int name, long number) {
+    int first = window.setOf[name];
+    int latest = window.sets.latest(first);
+    window.setOf[name] = latest;
+    cache.put(
+        window.high(name),
+        window.low(name),
+        window.sets.high(latest),
+        window.sets.low(latest),
+        latest == first ? number : FeederCache.withoutSize(number));
   }
 }

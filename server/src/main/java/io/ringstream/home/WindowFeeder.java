@@ -135,7 +135,9 @@ public final class WindowFeeder {
       this.grid = new HomeGrid(requireNonNull(generation.ring().homes()));
       this.router = new HomeRouter(requireNonNull(generation.ring().homes()));
       this.stages = WindowSets.stages(generation, context.retired());
-      this.window = new Window(contracted, new WindowSets(cache.sets, context.retired()));
+      this.window =
+          new Window(
+              contracted, new WindowSets(cache.sets, context.retired(), contracted.labels()));
       this.claims = new WindowClaims(window, cache.names, router);
     }
 

@@ -18,19 +18,27 @@ import java.util.function.IntPredicate;
 final class WindowSets {
   private final FingerprintCache cache;
   private final int retired;
-  private final LabelSet labels = new LabelSet(16);
+  private final LabelSet labels;
   private final BitSet roots = new BitSet();
-  private int[] parents = new int[16];
+  private int[] parents;
 
   /** The size with which a set began as a piece, if a name's record has told it. */
-  private long[] pieceSizes = new long[16];
+  private long[] pieceSizes;
 
   /** For a root that has a record: its size, and the two halves of its id. */
-  private long[] records = new long[3 * 16];
+  private long[] records;
 
   private int[] asked = {};
 
-  WindowSets(FingerprintCache cache, int retired) {
+  /** The sets before this one have been looked for in the cache. */
+  private int firstUnread;
+
+  WindowSets(FingerprintCache cache, int retired, int names) {
+    int expected = names / 16 + 1;
+    this.labels = new LabelSet(expected);
+    this.parents = new int[expected];
+    this.pieceSizes = new long[expected];
+    this.records = new long[3 * expected];
     this.cache = cache;
     this.retired = retired;
   }
@@ -44,21 +52,40 @@ final class WindowSets {
     return labels.size();
   }
 
-  /** Returns the number of that set, or of the latest that it is known to have been joined to. */
+  /** Returns the number of that set. {@link #readCache} must follow the last of a batch. */
   int add(long high, long low, long pieceSize) {
-    int known = labels.size();
     int set = intern(high, low);
     pieceSizes[set] = Math.max(pieceSizes[set], pieceSize);
-    if (set == known) {
-      readCache(set);
+    return set;
+  }
+
+  /** Follows the sets that have been added as far as the cache knows them. */
+  void readCache() {
+    while (firstUnread < count()) {
+      int first = firstUnread;
+      firstUnread = Math.min(count(), first + FingerprintCache.BATCH);
+      int[] slots = cache.findAll(labels.words(), first, firstUnread);
+      for (int set = first; set < firstUnread; set++) {
+        if (slots[set - first] != FingerprintCache.NONE) {
+          read(set, slots[set - first]);
+        }
+      }
     }
-    return latest(set);
+  }
+
+  long high(int set) {
+    return labels.high(set);
+  }
+
+  long low(int set) {
+    return labels.low(set);
   }
 
   /** Adds a piece of this window, which no retired stage can know. */
   int addPiece(long high, long low, long size) {
     int set = intern(high, low);
     pieceSizes[set] = size;
+    firstUnread = count();
     roots.set(set);
     return set;
   }
@@ -109,7 +136,8 @@ final class WindowSets {
       var label = new Label(labels.high(set), labels.low(set));
       if (found.isFound(i) && !found.isRoot(i)) {
         Label parent = found.parent(i);
-        pointAt(set, add(parent.high(), parent.low(), 0));
+        pointAt(set, parent.high(), parent.low());
+        cache.put(label.high(), label.low(), parent.high(), parent.low(), FeederCache.POINTER);
         continue;
       }
       long size = found.isFound(i) ? found.size(i) : 0;
@@ -120,6 +148,7 @@ final class WindowSets {
             label.high(), label.low(), id.high(), id.low(), FeederCache.pack(retired, size, 0));
       }
     }
+    readCache();
   }
 
   /**
@@ -134,29 +163,20 @@ final class WindowSets {
         : bundle.set(high, low, records[3 * root], records[3 * root + 1], records[3 * root + 2]);
   }
 
-  private void readCache(int set) {
-    int slot = cache.find(labels.high(set), labels.low(set));
-    if (slot == FingerprintCache.NONE) {
-      return;
-    }
+  private void read(int set, int slot) {
     long number = cache.number(slot);
     if (number == FeederCache.POINTER) {
       // Its stage may be beyond this window's retired ones. The bundle then passes that stage,
       // which has the size.
-      pointAt(set, add(cache.labelHigh(slot), cache.labelLow(slot), 0));
+      pointAt(set, cache.labelHigh(slot), cache.labelLow(slot));
     } else if (FeederCache.stageOf(number) == retired) {
       setRoot(set, FeederCache.sizeOf(number), cache.labelHigh(slot), cache.labelLow(slot));
     }
   }
 
-  private void pointAt(int set, int later) {
+  private void pointAt(int set, long high, long low) {
+    int later = intern(high, low);
     parents[set] = later;
-    cache.put(
-        labels.high(set),
-        labels.low(set),
-        labels.high(later),
-        labels.low(later),
-        FeederCache.POINTER);
   }
 
   private void setRoot(int set, long size, long idHigh, long idLow) {

@@ -14,14 +14,14 @@ class FingerprintCacheTest {
   @Test
   void keysThatAreSeenOnceDoNotEvictThoseInUse() {
     try (FingerprintCache cache = filled()) {
-      assertThat(cache.findAll(keys, KEYS)).doesNotContain(FingerprintCache.NONE);
+      assertThat(cache.findAll(keys, 0, KEYS)).doesNotContain(FingerprintCache.NONE);
 
       for (int i = 0; i < 5_000; i++) {
         cache.put(random.nextLong(), random.nextLong(), 0, 0, -1);
       }
 
       for (int key = 0; key < KEYS; key++) {
-        assertThat(cache.number(cache.find(keys[2 * key], keys[2 * key + 1]))).isEqualTo(key);
+        assertThat(cache.number(cache.findAll(keys, key, key + 1)[0])).isEqualTo(key);
       }
     }
   }
@@ -31,7 +31,7 @@ class FingerprintCacheTest {
     try (FingerprintCache cache = filled()) {
       cache.removeIf(number -> number % 2 == 1);
 
-      int[] slots = cache.findAll(keys, KEYS);
+      int[] slots = cache.findAll(keys, 0, KEYS);
       for (int key = 0; key < KEYS; key++) {
         assertThat(slots[key] == FingerprintCache.NONE).isEqualTo(key % 2 == 1);
       }
@@ -41,7 +41,9 @@ class FingerprintCacheTest {
   @Test
   void aKeyWithTheSameTagIsAnotherKey() {
     try (FingerprintCache cache = filled()) {
-      assertThat(cache.find(keys[0] ^ Long.MIN_VALUE, keys[1])).isEqualTo(FingerprintCache.NONE);
+      keys[0] ^= Long.MIN_VALUE;
+
+      assertThat(cache.findAll(keys, 0, 1)[0]).isEqualTo(FingerprintCache.NONE);
     }
   }
 

@@ -16,7 +16,7 @@ final class EraFill {
    * A new ring epoch does an era's rounds again. On slow nodes, an era therefore ends after this
    * much of their time, unless it is nearly empty.
    */
-  private static final long MAX_ROUND_MILLIS = 3_000;
+  private static final long MAX_ROUND_MILLIS = 5_000;
 
   private static final double NEARLY_EMPTY = 0.125;
 
