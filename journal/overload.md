@@ -10,7 +10,7 @@
 1. **One deadline.** A request must be answered 4.5 s after its last byte (`gateway.request.RequestDeadline`). The time that is left travels
    with the batch to its shard. No other step has a time limit of its own.
 2. **One bound at the gateway: memory.** Bodies and the batches made of them share it fairly (`gateway.admission.AdmissionControl`).
-3. **One fair queue** before the parser (`gateway.endpoints.IngestEndpoint`). Tokens take turns, and within a token its producers do. A body that has
+3. **One fair queue** before the parser (`gateway.pipeline.IngestPipeline`). Tokens take turns, and within a token its producers do. A body that has
    waited a third of its time is refused unparsed, so whatever is parsed has time left to be saved.
 4. **Credits at the shard.** `controller.IngestCredits` gives each shard credit for as many links as keep the ring about a second behind.
    Batches wait for it, again in turns (`shard.write.AppendQueue`), and get 429 once only 0.6 s is left for the log and a watermark.

@@ -125,9 +125,13 @@ final class LogReader {
 
   private Context inGivenFormat(Context saved) {
     Layout layout = saved.layout();
-    if (layout != null && givenFormat != null && layout.format() != givenFormat) {
+    if (layout != null && givenFormat != null) {
+      // The state has only a mapping's name, so even an equal format is replaced.
       var given = new Layout(givenFormat, Splitter.isJson(givenFormat, layout.json()));
-      return new Context(given, "", saved.mayBeginMidLine());
+      return new Context(
+          given,
+          givenFormat.equals(layout.format()) ? saved.header() : "",
+          saved.mayBeginMidLine());
     }
     return saved;
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.ringstream.api.Token;
 import io.ringstream.client.Ringstream;
 import io.ringstream.harness.Clusters;
+import io.ringstream.harness.Script;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
@@ -127,6 +128,21 @@ class KafkaIT {
     Await.until(
         "the link", () -> cluster.client().group("domain:a.example"), found -> found.size() > 0);
     assertThat(cluster.client().connected("host:oslo/10.0.0.5", "domain:a.example")).isTrue();
+  }
+
+  @Test
+  void messagesAreReadByAStoredMapping() throws IOException {
+    Path mapping =
+        Files.writeString(
+            folder("mapping").resolve("doors.yaml"),
+            "rules: [{links: [{src: r.badge, dst: r.door}]}]");
+    Script.run("mapping", "set", "doors", mapping, "--dir", cluster.dir()).requireSuccess();
+    broker.write(topic, 0, List.of("{\"badge\":\"badge:7\",\"door\":\"door:north\"}"));
+
+    join("only", directly(), "--format", "doors");
+
+    Await.until("the link", () -> cluster.client().group("badge:7"), found -> found.size() > 0);
+    assertThat(cluster.client().connected("badge:7", "door:north")).isTrue();
   }
 
   @Test
