@@ -64,5 +64,6 @@ The time stops falling at about 25 nodes, when each of the twelve copies has two
 
 ## Next steps
 
-Repeat the comparison with three minutes of load after the growth. If the dip matters, let the new forest catch up without slowing ingest unless it has waited for long.
+Repeat the comparison with homes, and with three minutes of load after the growth. If the dip matters, let the new forest catch up without slowing ingest unless it has waited for long.
+In `GrowthTest`, five of the nine added nodes count as slow for about half a minute, which delays their homes. The cause is not known.
 Replicas are balanced by their number and not by their size, and a shard that was already too large when the cluster grew shrinks only by cuts.
