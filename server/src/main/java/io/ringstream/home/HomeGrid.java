@@ -28,13 +28,19 @@ public final class HomeGrid {
   }
 
   /** Takes the node of each of a round's windows, and returns a route for each such node. */
-  public Map<Integer, GridRoute> routes(long round, List<Integer> feeders) {
+  public Map<Integer, GridRoute> routes(long round, boolean bindsTwice, List<Integer> feeders) {
     Multiset<Integer> windows = HashMultiset.create(feeders);
     Multiset<Integer> rows =
         HashMultiset.create(windows.elementSet().stream().map(this::rowOf).toList());
     return Maps.toMap(
         windows.elementSet(),
-        node -> new GridRoute(round, windows.count(node), rows.count(rowOf(node))));
+        node ->
+            new GridRoute(round, bindsTwice ? 3 : 2, windows.count(node), rows.count(rowOf(node))));
+  }
+
+  /** The node that hands out the windows of that feeder's row. A row's nodes take turns. */
+  public int rowLeader(int feeder, long round) {
+    return nodes[rowOf(feeder) * columns + (int) (round % columns)];
   }
 
   /** A node that is no home, or is in an incomplete last row, sends along some complete row. */

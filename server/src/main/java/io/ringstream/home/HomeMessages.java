@@ -62,7 +62,7 @@ public final class HomeMessages {
   }
 
   /** The claims of a round are its step 0. Binds and lookups of sets follow. */
-  public record RoundStep(RingEpochId ringEpoch, long round, int number) {}
+  public record RoundStep(RingEpochId ringEpoch, long round, int number, boolean isCommon) {}
 
   /**
    * Asks a relay to pass letters on to the homes of its column, together with those of the other

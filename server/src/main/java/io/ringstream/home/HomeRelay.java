@@ -25,9 +25,6 @@ import java.util.function.IntUnaryOperator;
  * different steps never share a request, because the reply to a later step may wait for an earlier.
  */
 final class HomeRelay {
-  /** Every window takes these steps, even with nothing to send. So a relay knows whom to await. */
-  static final int COMMON_STEPS = 3;
-
   /** A sender may never come, if its window has moved to another replica. */
   private static final long COMMON_WAIT_MILLIS = 150;
 
@@ -68,7 +65,7 @@ final class HomeRelay {
             scatter(
                 all,
                 place -> grid.relay(endpoint.self(), all.get(place).home()),
-                step.number() < COMMON_STEPS,
+                step.isCommon(),
                 (relay, some) ->
                     endpoint
                         .peers()
@@ -162,9 +159,7 @@ final class HomeRelay {
         isWaiting = true;
         endpoint
             .loop()
-            .after(
-                step.number() < COMMON_STEPS ? COMMON_WAIT_MILLIS : LATER_WAIT_MILLIS,
-                this::stopWaiting);
+            .after(step.isCommon() ? COMMON_WAIT_MILLIS : LATER_WAIT_MILLIS, this::stopWaiting);
       }
       return own;
     }

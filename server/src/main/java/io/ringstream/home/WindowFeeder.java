@@ -116,6 +116,7 @@ public final class WindowFeeder {
     private final HomeGrid grid;
     private final @Nullable GridRoute route;
     private int steps;
+    private boolean boundTwice;
     private int requests;
     private int lastHome = RpcException.NOBODY;
     private long lateMillis;
@@ -252,6 +253,7 @@ public final class WindowFeeder {
               blocks,
               joins,
               requests,
+              boundTwice,
               lastHome,
               lateMillis,
               took));
@@ -260,14 +262,20 @@ public final class WindowFeeder {
     private void exchange(IntFunction<Letter> letterFor, Consumer<LetterReplies> replied) {
       List<Letter> letters = IntStream.range(0, router.homes()).mapToObj(letterFor).toList();
       CompletableFuture<LetterReplies> sent;
-      if (route == null) {
-        requests += (int) letters.stream().filter(not(Letter::hasNothing)).count();
+      int homes = (int) letters.stream().filter(not(Letter::hasNothing)).count();
+      int step = steps++;
+      boundTwice |= step == 2 && homes > grid.columns();
+      if (route == null || (step >= route.commonSteps() && homes <= grid.columns())) {
+        requests += homes;
         sent = relay.sendDirectly(letters);
       } else {
         requests += 2 * grid.columns() / route.nodeWindows();
         sent =
             relay.send(
-                grid, route, new RoundStep(context.ringEpoch(), route.round(), steps++), letters);
+                grid,
+                route,
+                new RoundStep(context.ringEpoch(), route.round(), step, step < route.commonSteps()),
+                letters);
       }
       Consumer<LetterReplies> accept =
           replies -> {

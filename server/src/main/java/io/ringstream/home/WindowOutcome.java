@@ -18,6 +18,7 @@ public record WindowOutcome(
     int blocks,
     int joins,
     int requests,
+    boolean boundTwice,
     int lastHome,
     long lateMillis,
     StepMillis steps) {
@@ -25,6 +26,7 @@ public record WindowOutcome(
   public record StepMillis(long claim, long bind, long resolve) {}
 
   static WindowOutcome failedAt(int node) {
-    return new WindowOutcome(true, new byte[0], 0, 0, 0, 0, node, 0, new StepMillis(0, 0, 0));
+    return new WindowOutcome(
+        true, new byte[0], 0, 0, 0, 0, false, node, 0, new StepMillis(0, 0, 0));
   }
 }

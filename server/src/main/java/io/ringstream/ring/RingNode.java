@@ -22,6 +22,7 @@ import io.ringstream.platform.metrics.Metric;
 import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest.Done;
+import io.ringstream.ring.head.HomeNameResolver;
 import io.ringstream.ring.head.PendingQueries;
 import io.ringstream.ring.head.RingHead;
 import io.ringstream.ring.protocol.RingContext;
@@ -117,6 +118,7 @@ public final class RingNode {
     endpoint.answer(
         FetchJournal.class, ask -> replica(ask.ringEpoch().generation(), ask.stage()).serve(ask));
     endpoint.answer(RecoverJournal.class, ask -> replica(ask.generation(), ask.stage()).serve(ask));
+    HomeNameResolver.serve(context);
     new StageReadService(
         peers,
         loops,

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 class HomeRelayTest {
   private static final int NODES = 64;
   private static final int VICTIM = 27;
-  private static final RoundStep STEP = new RoundStep(new RingEpochId(1, 1), 0, 0);
+  private static final RoundStep STEP = new RoundStep(new RingEpochId(1, 1), 0, 0, true);
 
   private final ManualEventLoop loop = new ManualEventLoop();
   private final List<Node> nodes = IntStream.range(0, NODES).mapToObj(Node::new).toList();
@@ -42,7 +42,7 @@ class HomeRelayTest {
               1_000,
               500));
   private final List<Integer> feeders = IntStream.range(0, 2 * NODES).mapToObj(i -> i / 2).toList();
-  private final Map<Integer, GridRoute> routes = grid.routes(0, feeders);
+  private final Map<Integer, GridRoute> routes = grid.routes(0, false, feeders);
   private final CompletableFuture<Done> victimAnswers = new CompletableFuture<>();
 
   @Test

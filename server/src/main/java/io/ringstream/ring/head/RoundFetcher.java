@@ -1,6 +1,8 @@
 package io.ringstream.ring.head;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import io.ringstream.controller.protocol.ControllerMessages.AddStage;
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
@@ -15,18 +17,22 @@ import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.ShardPositions;
 import io.ringstream.platform.metrics.Metric;
-import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.ring.protocol.RingContext;
 import io.ringstream.ring.protocol.RingSender;
 import io.ringstream.shard.protocol.ShardMessages.Feed;
+import io.ringstream.shard.protocol.ShardMessages.FeedRow;
 import io.ringstream.shard.protocol.ShardMessages.FeedWindow;
+import io.ringstream.shard.protocol.ShardMessages.RowResponse;
 import io.ringstream.shard.protocol.ShardMessages.WindowResponse;
+import io.ringstream.shard.read.RowFeedService;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,12 +45,6 @@ import org.jspecify.annotations.Nullable;
  * <p>A window that may have claimed names is never fed again: if it fails, so does the ring epoch.
  */
 final class RoundFetcher implements LinkFetcher {
-  /**
-   * With a costly predicate, one chunk can take minutes. A connection that falls silent fails much
-   * sooner.
-   */
-  private static final long WINDOW_TIMEOUT_MILLIS = 600_000;
-
   private static final long RETRY_MILLIS = 20;
   private static final int REFUSALS_BEFORE_AVOIDED = 6;
 
@@ -93,6 +93,10 @@ final class RoundFetcher implements LinkFetcher {
 
   private int era;
   private long roundNumber;
+
+  /** Whether most windows of the last round needed a second bind. */
+  private boolean bindsTwice;
+
   private long bytesPerLink = MAX_BYTES_PER_LINK;
   private RoundLog log;
   private long lastPullMillis;
@@ -265,6 +269,7 @@ final class RoundFetcher implements LinkFetcher {
     private JobMatchCounts counts = reached.counts();
     private int windows;
     private int requests;
+    private int secondBindVotes;
     private long bundleBytes;
     private final long beganMillis = context.loop().nowMillis();
 
@@ -299,10 +304,11 @@ final class RoundFetcher implements LinkFetcher {
         ends[shard] += share;
       }
       windows = ranges.size();
-      List<Integer> sources = ranges.stream().map(range -> source(range, 0)).toList();
-      Map<Integer, GridRoute> routes = routes(sources);
-      for (int window = 0; window < ranges.size(); window++) {
-        feed(ranges.get(window), 0, sources.get(window), routes.get(sources.get(window)));
+      List<Order> orders = ranges.stream().map(range -> order(range, 0)).toList();
+      if (grid == null || size() < (long) windows * grid.columns() * GRID_LINKS_PER_COLUMN) {
+        orders.forEach(this::feedDirectly);
+      } else {
+        feedByRows(grid, orders);
       }
     }
 
@@ -310,14 +316,65 @@ final class RoundFetcher implements LinkFetcher {
       return LongStream.of(ends).sum() - reached.fed();
     }
 
-    /** A route for each node that has a window, or none if the round does without the grid. */
-    private Map<Integer, GridRoute> routes(List<Integer> sources) {
-      return grid == null || size() < (long) windows * grid.columns() * GRID_LINKS_PER_COLUMN
-          ? Map.of()
-          : grid.routes(roundNumber++, sources);
+    private Order order(Range range, int refusals) {
+      return new Order(range, refusals, source(range, refusals));
     }
 
-    private void feed(Range range, int refusals, int source, @Nullable GridRoute route) {
+    private void feedDirectly(Order order) {
+      var request = new FeedRow(List.of(order.source()), List.of(request(order.range(), null)));
+      await(
+          List.of(order),
+          order.source(),
+          new RowFeedService(context.endpoint().peers()).feed(request));
+    }
+
+    private void feedByRows(HomeGrid homes, List<Order> orders) {
+      long number = roundNumber++;
+      Map<Integer, GridRoute> routes =
+          homes.routes(number, bindsTwice, orders.stream().map(Order::source).toList());
+      Map<Integer, List<Order>> rows =
+          orders.stream()
+              .collect(
+                  groupingBy(
+                      order -> homes.rowLeader(order.source(), number), TreeMap::new, toList()));
+      rows.forEach(
+          (leader, row) -> {
+            var request =
+                new FeedRow(
+                    row.stream().map(Order::source).toList(),
+                    row.stream()
+                        .map(order -> request(order.range(), routes.get(order.source())))
+                        .toList());
+            await(
+                row,
+                leader,
+                context.endpoint().peers().call(leader, request, FeedWindow.TIMEOUT_MILLIS));
+          });
+    }
+
+    private void await(List<Order> orders, int node, CompletableFuture<RowResponse> response) {
+      context
+          .loop()
+          .when(
+              response,
+              row -> {
+                if (row.windows().isEmpty()) {
+                  fail(row.suspect());
+                }
+                for (int i = 0; i < row.windows().size(); i++) {
+                  accept(orders.get(i), row.windows().get(i).response());
+                }
+              },
+              failure -> {
+                if (RowFeedService.isDeclined(failure)) {
+                  orders.forEach(order -> accept(order, null));
+                } else {
+                  fail(node);
+                }
+              });
+    }
+
+    private FeedWindow request(Range range, @Nullable GridRoute route) {
       int shard = range.shard();
       boolean live = serving && goal.positions()[shard] - range.from() <= MAX_LIVE_LINKS;
       var read =
@@ -330,34 +387,12 @@ final class RoundFetcher implements LinkFetcher {
               shared.retired(),
               Integer.MAX_VALUE,
               live);
-      context
-          .loop()
-          .when(
-              context
-                  .endpoint()
-                  .peers()
-                  .call(
-                      source,
-                      new FeedWindow(read, shared.era(), shared.watermark(), route),
-                      WINDOW_TIMEOUT_MILLIS),
-              reply -> accept(range, refusals, reply),
-              failure -> {
-                if (failure instanceof RpcException refusal
-                    && refusal.kind() == RpcException.Kind.DECLINED) {
-                  context
-                      .loop()
-                      .after(
-                          RETRY_MILLIS * Math.min(refusals, 10),
-                          () -> feedUnlessClosed(range, refusals + 1));
-                } else {
-                  fail(source);
-                }
-              });
+      return new FeedWindow(read, shared.era(), shared.watermark(), route);
     }
 
     private void feedUnlessClosed(Range range, int refusals) {
       if (!closed) {
-        feed(range, refusals, source(range, refusals), null);
+        feedDirectly(order(range, refusals));
       }
     }
 
@@ -379,12 +414,18 @@ final class RoundFetcher implements LinkFetcher {
       return replicas.get((range.turn() + refusals) % replicas.size());
     }
 
-    private void accept(Range range, int refusals, WindowResponse reply) {
-      WindowOutcome outcome = reply.outcome();
-      if (outcome.failed()) {
-        fail(outcome.lastHome());
+    private void accept(Order order, @Nullable WindowResponse reply) {
+      Range range = order.range();
+      int refusals = order.refusals();
+      if (reply == null) {
+        context
+            .loop()
+            .after(
+                RETRY_MILLIS * Math.min(refusals, 10), () -> feedUnlessClosed(range, refusals + 1));
         return;
       }
+      WindowOutcome outcome = reply.outcome();
+      secondBindVotes += outcome.boundTwice() ? 1 : -1;
       links += reply.links();
       counts = counts.plus(reply.counts());
       requests += outcome.requests();
@@ -411,6 +452,7 @@ final class RoundFetcher implements LinkFetcher {
     private void finish() {
       round = null;
       slowHomes.roundEnded();
+      bindsTwice = secondBindVotes > 0;
       eraFill.addRound(context.loop().nowMillis() - beganMillis);
       bytesPerLink = Math.clamp(bundleBytes / size() + 1, bytesPerLink / 2, MAX_BYTES_PER_LINK);
       arriveAt(ends, links, counts);
@@ -422,6 +464,9 @@ final class RoundFetcher implements LinkFetcher {
       }
     }
   }
+
+  /** One attempt at a window, from the replica on that node. */
+  private record Order(Range range, int refusals, int source) {}
 
   /** The positions of a window, and which of its shard's replicas to ask first. */
   private record Range(int shard, long from, long to, int turn) {}

@@ -99,6 +99,16 @@ public final class RingMessages {
   public record WaitingForStage(RingEpochId ringEpoch, long sequence, List<StageStats> allStats)
       implements RpcRequest<Done> {}
 
+  /** Asks any node to find the sets of these names for a head, through the retired stages. */
+  public record ResolveNames(
+      RingEpochId ringEpoch,
+      @EntityLookupCodec List<EntityLookup> names,
+      int retired,
+      long watermark)
+      implements RpcRequest<ResolvedNames> {}
+
+  public record ResolvedNames(@EntityLookupCodec List<EntityLookup> names) {}
+
   /** Asks the serving head for the groups of these entities, at one watermark. */
   public record LookupRequest(
       @EntityLookupCodec List<EntityLookup> entityLookups,

@@ -142,11 +142,36 @@ public final class ShardMessages {
    */
   public record FeedWindow(Feed read, int era, long watermark, @Nullable GridRoute route)
       implements RpcRequest<WindowResponse> {
+    /**
+     * With a costly predicate, one chunk can take minutes. A connection that falls silent fails
+     * much sooner.
+     */
+    public static final long TIMEOUT_MILLIS = 600_000;
+
     @Override
     public boolean bulk() {
       return true;
     }
   }
+
+  /** Asks any node to request each of those windows from the node at the same place. */
+  public record FeedRow(List<Integer> nodes, List<FeedWindow> windows)
+      implements RpcRequest<RowResponse> {
+    @Override
+    public boolean bulk() {
+      return true;
+    }
+  }
+
+  /** It has no windows if one of them failed, and then names the node to blame, if it can. */
+  public record RowResponse(List<RowWindow> windows, int suspect) {
+    public static RowResponse failedAt(int node) {
+      return new RowResponse(List.of(), node);
+    }
+  }
+
+  /** The response is null if the node declined. */
+  public record RowWindow(@Nullable WindowResponse response) {}
 
   /** Like a {@link FeedResponse}, for one window. */
   public record WindowResponse(

@@ -18,6 +18,7 @@ import io.ringstream.shard.protocol.ShardMessages.CountMatches;
 import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
 import io.ringstream.shard.protocol.ShardMessages.Export;
 import io.ringstream.shard.protocol.ShardMessages.Feed;
+import io.ringstream.shard.protocol.ShardMessages.FeedRow;
 import io.ringstream.shard.protocol.ShardMessages.FeedWindow;
 import io.ringstream.shard.protocol.ShardMessages.Fetch;
 import io.ringstream.shard.protocol.ShardMessages.FetchRange;
@@ -82,6 +83,7 @@ public final class ShardReadService {
         .serve(
             Feed.class,
             new RingFeedService(feed, workers, scan, metadataCache, this::feedSlice, limits)::feed);
+    feed.peers().serve(FeedRow.class, new RowFeedService(feed.peers())::feed);
     var homes = new WindowFeeder(feed, metadataCache, limits.labelCacheBytes());
     feed.peers()
         .serve(
