@@ -122,11 +122,7 @@ public final class LocalShardReplicas {
     this.main = new LoopRpc(peers, loops.main());
     this.maintenance = new LoopRpc(peers, loops.maintenance());
     this.indexLoop =
-        new BuildYieldingLoop(
-            loops.index(),
-            () ->
-                metadataCache.metadata().generations().stream()
-                    .anyMatch(generation -> generation.directory().awaitsBase()));
+        new BuildYieldingLoop(loops.index(), () -> metadataCache.metadata().building() != null);
     this.logs = logs;
     this.metadataCache = metadataCache;
     this.controller = controller;

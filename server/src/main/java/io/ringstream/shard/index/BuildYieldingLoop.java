@@ -4,8 +4,8 @@ import io.ringstream.platform.loop.EventLoop;
 import java.util.function.BooleanSupplier;
 
 /**
- * Runs the steps of the index's work, and spaces them out while a base is being built. Every node
- * waits for the slowest at each step of a build, so time taken from one is taken from all.
+ * Runs the steps of the index's work, and spaces them out while a generation is being built. Every
+ * node waits for the slowest at each step of a build, so time taken from one is taken from all.
  */
 public final class BuildYieldingLoop implements EventLoop {
   private static final int REST_PER_WORK = 12;

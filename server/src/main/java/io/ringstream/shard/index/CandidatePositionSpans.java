@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +87,22 @@ public final class CandidatePositionSpans {
     }
     PositionRange span = current.positionsOf(first, common.nextClearBit(first));
     return new PositionRange(Math.max(position, span.from()), span.to());
+  }
+
+  /** Where some of the spans start that {@link #next} will give, as far as it already knows. */
+  public long[] startsIn(PositionRange span, int limit) {
+    IndexRun current = run;
+    if (current == null || set < sets.size() || !current.span().contains(span.from())) {
+      return new long[0];
+    }
+    return IntStream.iterate(
+            common.nextSetBit(current.bucketOf(span.from())),
+            bucket -> bucket >= 0,
+            bucket -> common.nextSetBit(common.nextClearBit(bucket)))
+        .limit(limit)
+        .mapToLong(bucket -> current.positionsOf(bucket, bucket + 1).from())
+        .takeWhile(start -> start < span.to())
+        .toArray();
   }
 
   /** Tells of a chunk that has been read, so that later scans may skip it until it is indexed. */

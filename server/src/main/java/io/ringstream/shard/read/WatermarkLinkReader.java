@@ -133,6 +133,11 @@ public final class WatermarkLinkReader {
     }
   }
 
+  /** See {@link LinkStore#readAhead}. */
+  public int readAhead(long[] positions) {
+    return store.readAhead(positions);
+  }
+
   /** Whether every link in the index counts, because all cuts are purged and no mute applies. */
   public boolean keepsAll(boolean withMuted) {
     return rules.keepAll(withMuted);

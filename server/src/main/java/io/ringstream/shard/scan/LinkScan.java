@@ -17,12 +17,17 @@ final class LinkScan {
   /** What one call to the index or the store counts as, in links, however little it yields. */
   private static final int CALL_LINKS = 1024;
 
+  private static final int MIN_READS_AHEAD = 4;
+  private static final int MAX_READS_AHEAD = 64;
+
   private final ScopedLinkSource source;
   private final CandidatePositionSpans candidates;
   private TimeFilter times = TimeFilter.ANY_TIME;
   private long end;
   private long position;
   private boolean hasSkippedMainFile;
+  private long reads;
+  private long readAheadTo;
 
   /** Takes links, a chunk at a time. */
   interface Visitor {
@@ -77,6 +82,7 @@ final class LinkScan {
     position = span.from();
     end = span.to();
     times = wanted;
+    readAheadTo = 0;
   }
 
   /** Returns the position before which the scan has visited or ruled out every link. */
@@ -86,6 +92,18 @@ final class LinkScan {
 
   boolean isDone() {
     return position >= end;
+  }
+
+  /** It asks for no more than it has read so far, since many scans end with their first page. */
+  private void readAhead() {
+    if (++reads >= MIN_READS_AHEAD && position >= readAheadTo && !hasSkippedMainFile) {
+      long[] starts =
+          candidates.startsIn(
+              new PositionRange(position, end), (int) Math.min(reads, MAX_READS_AHEAD));
+      if (starts.length > 1) {
+        readAheadTo = starts[source.reader().readAhead(starts) - 1] + 1;
+      }
+    }
   }
 
   private boolean wants(SegmentInfo mainFile) {
@@ -106,6 +124,7 @@ final class LinkScan {
       if (span.length() == 0) {
         continue;
       }
+      readAhead();
       hasSkippedMainFile = false;
       for (StoredChunk stored : source.reader().read(span, STEP_LINKS - work, this::wants)) {
         // The rest of the chunk is taken too, so that no later span unpacks it again.

@@ -194,6 +194,19 @@ public final class LinkStore implements AutoCloseable {
     return page.chunks();
   }
 
+  /** A hint that those ascending positions will be read. Returns how many of them it has taken. */
+  public int readAhead(long[] positions) {
+    use.readLock().lock();
+    try {
+      return isShut ? positions.length : closed.readAhead(positions);
+    } catch (MissingLinksException _) {
+      // They reach the open segment or a gap, which the read itself will report.
+      return positions.length;
+    } finally {
+      use.readLock().unlock();
+    }
+  }
+
   // For the maintenance thread.
 
   /**

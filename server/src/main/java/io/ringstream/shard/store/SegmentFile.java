@@ -120,6 +120,10 @@ public final class SegmentFile implements AutoCloseable {
     return SegmentName.of(path).orElseThrow(() -> damaged("it has been renamed")).sideNextTo(path);
   }
 
+  Path path() {
+    return path;
+  }
+
   SegmentFileReader reader(BlockIndex index, long position) {
     return new SegmentFileReader(this, index, this::read, position);
   }

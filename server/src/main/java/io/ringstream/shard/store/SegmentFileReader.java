@@ -1,7 +1,9 @@
 package io.ringstream.shard.store;
 
 import io.ringstream.platform.disk.CorruptFileException;
+import io.ringstream.platform.os.PageCache;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * Walks one file's chunks from a position on, verifying each, with one block in memory.
@@ -43,6 +45,15 @@ final class SegmentFileReader implements AutoCloseable {
       frame = nextFrame();
     } while (position <= start);
     return SegmentFile.chunkIn(frame);
+  }
+
+  void readAhead(List<Long> positions) {
+    try (var cache = new PageCache(file.path())) {
+      for (long wanted : positions) {
+        int number = index.blockOf(wanted);
+        cache.readAhead(index.offsets()[number], index.bytesOf(number));
+      }
+    }
   }
 
   CorruptFileException damaged(String reason) {

@@ -3,6 +3,7 @@ package io.ringstream.shard.store;
 import static java.util.Objects.requireNonNull;
 
 import io.ringstream.platform.disk.CorruptFileException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Walks one segment's chunks from a position on, in its main file and its side file together. */
@@ -38,6 +39,13 @@ final class SegmentReader implements AutoCloseable {
       }
     }
     return new ChunkParts(chunk, StoredChunk.vacant(chunk.span()));
+  }
+
+  void readAhead(List<Long> positions) {
+    main.readAhead(positions);
+    if (side != null) {
+      side.readAhead(positions);
+    }
   }
 
   /** A reader of the side file alone, to use in place of this one. There must be such a file. */

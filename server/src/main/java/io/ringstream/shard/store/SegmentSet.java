@@ -3,6 +3,8 @@ package io.ringstream.shard.store;
 import static java.util.Objects.requireNonNull;
 
 import io.ringstream.platform.disk.CorruptFileException;
+import io.ringstream.platform.os.PageCache;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -130,6 +132,26 @@ final class SegmentSet {
     }
   }
 
+  /**
+   * Has the disk fetch the blocks at those ascending positions all at once. It keeps to a few
+   * segments, whose indexes then stay cached, and returns how many of the positions it got through.
+   */
+  int readAhead(long[] positions) {
+    var wanted = new LinkedHashMap<ClosedSegment, List<Long>>();
+    int count = 0;
+    for (; count < positions.length && wanted.size() < CACHED_INDEXES / 2; count++) {
+      wanted.computeIfAbsent(at(positions[count]), _ -> new ArrayList<>()).add(positions[count]);
+    }
+    for (ClosedSegment segment : wanted.keySet()) {
+      readIndexAhead(directory.fileOf(segment), segment.main());
+      if (segment.side() != null) {
+        readIndexAhead(directory.sideFileOf(segment), segment.side());
+      }
+    }
+    wanted.values().forEach(some -> read(some.getFirst(), reader -> reader.readAhead(some)));
+    return count;
+  }
+
   List<StoredChunk> readDamaged(PositionRange span, int maxLinks) {
     return directory.readDamaged(span, maxLinks);
   }
@@ -198,6 +220,12 @@ final class SegmentSet {
       }
     }
     return indexes;
+  }
+
+  private static void readIndexAhead(Path file, SegmentFile.Footer footer) {
+    try (var cache = new PageCache(file)) {
+      cache.readAhead(footer.frameBytes(), footer.fileBytes() - footer.frameBytes());
+    }
   }
 
   private static BlockIndex readIndex(SegmentFile file, SegmentSummary expected)
