@@ -47,6 +47,11 @@ public final class NameHasher {
       absorb((long) WORDS.get(bytes, next));
     }
     long last = (long) (to - from) << 56;
+    if (to - from >= Long.BYTES) {
+      // Without a loop, whose length could not be predicted. One shift cannot clear all 64 bits.
+      last |= (long) WORDS.get(bytes, to - Long.BYTES) >>> 1 >>> (63 - Byte.SIZE * (to - next));
+      next = to;
+    }
     for (int shift = 0; next < to; next++, shift += Byte.SIZE) {
       last |= (bytes[next] & 0xffL) << shift;
     }
