@@ -173,7 +173,7 @@ final class CommitBatcher {
   private void schedule() {
     if (round == Phase.IDLE) {
       round = Phase.SCHEDULED;
-      loop.after(pacer.delayMillis(loop.nowMillis()), this::run);
+      loop.after(pacer.delayMillis(loop.nowMillis(), loop.isShortOfCpu()), this::run);
     }
   }
 

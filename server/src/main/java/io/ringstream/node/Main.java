@@ -17,6 +17,7 @@ import io.ringstream.platform.loop.FatalExit;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ThreadEventLoop;
 import io.ringstream.platform.os.CompilerPriority;
+import io.ringstream.platform.os.ThreadPriorities;
 import io.ringstream.platform.raft.RatisLogFactory;
 import io.ringstream.platform.rpc.TcpRpc;
 import io.ringstream.platform.rpc.TlsContexts;
@@ -68,6 +69,7 @@ public final class Main {
 
   private static void start(NodeConfig config) {
     Runnable restoreCompiler = CompilerPriority.lower();
+    ThreadPriorities.takeLongerTurns();
     requireZstd();
     TlsContexts tls = TlsContexts.of(config);
     EventLoops loops = ThreadEventLoop.forNode(config.cores().count());

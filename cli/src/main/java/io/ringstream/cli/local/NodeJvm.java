@@ -13,6 +13,30 @@ import java.util.List;
 final class NodeJvm {
   static final String MAIN_CLASS = "io.ringstream.node.Main";
 
+  /** They save CPU, mostly the compiler's. See journal/cost-of-a-busy-core.md. */
+  private static final List<String> TUNING =
+      List.of(
+          // The compiler shares the one core, and spends most of its time on what it inlines.
+          "-XX:FreqInlineSize=120",
+          "-XX:InlineSmallCode=1000",
+          "-XX:MaxInlineLevel=9",
+          "-XX:CompileCommand=quiet",
+          "-XX:CompileCommand=dontinline,io.netty.channel.*::fire*",
+          "-XX:CompileCommand=dontinline,io.netty.channel.*::doReadBytes",
+          "-XX:CompileCommand=dontinline,io.netty.*::allocate",
+          "-XX:CompileCommand=dontinline,io.netty.*::deallocate",
+          // What the training run optimised is otherwise optimised again after only 2,048 calls.
+          "-XX:Tier2InvokeNotifyFreqLog=15",
+          "-XX:Tier2BackedgeNotifyFreqLog=19",
+          // Otherwise the growth of the code stops the node for full collections, which also throw
+          // away code that was only resting.
+          "-XX:SweeperThreshold=75",
+          "-XX:NmethodSweepActivity=1",
+          // Otherwise each field of each message gets a class of its own, to be compiled.
+          "-Djava.lang.invoke.MethodHandle.CUSTOMIZE_THRESHOLD=-1",
+          "-Dio.netty.leakDetection.level=disabled",
+          "-Dio.netty.jfr.enabled=false");
+
   private NodeJvm() {}
 
   /** A node that is {@code pinned} gets one core, however many this process has. */
@@ -32,6 +56,7 @@ final class NodeJvm {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     NodeConfig config = ConfigFile.read(configFiles.getFirst());
     command.addAll(config.budget().jvmOptions());
+    command.addAll(TUNING);
     command.addAll((pinned ? new CoreBudget(1) : config.cores()).jvmOptions());
     if (System.getProperty("os.name").equals("Linux")) {
       command.add("-XX:+UseTransparentHugePages"); // No other system's JVM knows the option.

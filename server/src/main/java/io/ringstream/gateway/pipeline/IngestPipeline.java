@@ -141,6 +141,7 @@ public final class IngestPipeline implements AutoCloseable {
 
     @Override
     public void turnAway() {
+      raw.close();
       result.completeExceptionally(
           new Refusal(
               Code.BACKPRESSURE,

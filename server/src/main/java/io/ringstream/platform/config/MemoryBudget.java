@@ -111,22 +111,6 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
         "-Xss2m",
         "-XX:MaxDirectMemorySize=" + DIRECT_BYTES,
         "-XX:ReservedCodeCacheSize=64m",
-        // Otherwise the growth of the code stops the node for full collections, which also throw
-        // away code that was only resting.
-        "-XX:SweeperThreshold=75",
-        "-XX:NmethodSweepActivity=1",
-        // The compiler shares the one core, and spends most of its time on what it inlines.
-        "-XX:FreqInlineSize=120",
-        "-XX:InlineSmallCode=1000",
-        "-XX:MaxInlineLevel=9",
-        "-XX:CompileCommand=quiet",
-        "-XX:CompileCommand=dontinline,io.netty.channel.*::fire*",
-        "-XX:CompileCommand=dontinline,io.netty.*::allocate",
-        "-XX:CompileCommand=dontinline,io.netty.*::deallocate",
-        "-XX:CompileCommand=dontinline,io.netty.channel.*::doReadBytes",
-        "-Djava.lang.invoke.MethodHandle.CUSTOMIZE_THRESHOLD=-1",
-        "-Dio.netty.leakDetection.level=disabled",
-        "-Dio.netty.jfr.enabled=false",
         "-XX:+UseCompactObjectHeaders",
         "-XX:+ExitOnOutOfMemoryError",
         "-XX:-UsePerfData",

@@ -1,6 +1,5 @@
 package io.ringstream.platform.loop;
 
-import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.function.LongSupplier;
@@ -26,24 +25,16 @@ final class BackgroundPacer {
   /** A node that leaves less than this unused is busy. */
   private static final double SPARE_CORES = 0.5;
 
-  private static final long SAMPLE_NANOS = 250_000_000L;
-
   private final int cores;
-  private final LongSupplier nodeCpuNanos;
-  private long sampledNanos;
-  private long sampledCpuNanos;
-  private boolean isBusy = true;
+  private final CoreUse use;
 
   BackgroundPacer(int cores, LongSupplier nodeCpuNanos, long nowNanos) {
     this.cores = cores;
-    this.nodeCpuNanos = nodeCpuNanos;
-    sampledNanos = nowNanos;
-    sampledCpuNanos = nodeCpuNanos.getAsLong();
+    this.use = new CoreUse(nodeCpuNanos, nowNanos);
   }
 
   static BackgroundPacer ofThisProcess(int cores) {
-    var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-    return new BackgroundPacer(cores, system::getProcessCpuTime, System.nanoTime());
+    return new BackgroundPacer(cores, CoreUse.cpuNanosOfThisProcess(), System.nanoTime());
   }
 
   /**
@@ -56,13 +47,8 @@ final class BackgroundPacer {
         restNanos(THREADS.getCurrentThreadCpuTime() - workedNanos, startNanos, System.nanoTime());
   }
 
-  synchronized long restNanos(long workNanos, long startNanos, long nowNanos) {
-    if (nowNanos - sampledNanos >= SAMPLE_NANOS) {
-      long cpuNanos = nodeCpuNanos.getAsLong();
-      isBusy = cpuNanos - sampledCpuNanos > (cores - SPARE_CORES) * (nowNanos - sampledNanos);
-      sampledNanos = nowNanos;
-      sampledCpuNanos = cpuNanos;
-    }
+  long restNanos(long workNanos, long startNanos, long nowNanos) {
+    boolean isBusy = use.exceeds(cores - SPARE_CORES, nowNanos);
     long excessNanos = nowNanos - startNanos - workNanos - (long) (FREE_WAIT * workNanos);
     long mostNanos = isBusy ? MAX_REST_PER_WORK_WHILE_BUSY * workNanos : workNanos;
     return Math.clamp(REST_PER_WAIT * excessNanos, 0, Math.min(MAX_REST_NANOS, mostNanos));

@@ -36,6 +36,14 @@ public interface EventLoop extends Executor {
     return () -> 0;
   }
 
+  /**
+   * Whether the node is confined to one core, and has little of it to spare. Requests that can
+   * share a fixed cost should then wait longer for each other.
+   */
+  default boolean isShortOfCpu() {
+    return false;
+  }
+
   void after(long millis, Runnable task);
 
   /** Runs {@code task} now, and then again each time {@code millis} have passed. */

@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A loop on a real thread. */
 public final class ThreadEventLoop implements EventLoop {
+  private static final double MOST_OF_A_CORE = 0.75;
+  private static final CoreUse USE =
+      new CoreUse(CoreUse.cpuNanosOfThisProcess(), System.nanoTime());
+
   private final String name;
   private final ScheduledExecutorService thread;
   private final @Nullable BackgroundPacer pacer;
@@ -67,6 +71,11 @@ public final class ThreadEventLoop implements EventLoop {
   public LongSupplier startBackgroundStep() {
     LongSupplier sleepNanos = pacer == null ? () -> 0 : pacer.startTask();
     return () -> TimeUnit.NANOSECONDS.toMillis(sleepNanos.getAsLong());
+  }
+
+  @Override
+  public boolean isShortOfCpu() {
+    return ThreadPriorities.SHARE_ONE_CORE && USE.exceeds(MOST_OF_A_CORE, System.nanoTime());
   }
 
   @Override

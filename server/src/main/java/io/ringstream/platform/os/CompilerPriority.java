@@ -14,9 +14,14 @@ public final class CompilerPriority {
   /** A ninth of another thread's share. With less, it could hold up a collection for long. */
   private static final int NICENESS = 10;
 
+  /** On one core it stays below the parser, of whose share it would otherwise get three times. */
+  private static final int LASTING_NICENESS = 7;
+
   private CompilerPriority() {}
 
-  /** Returns what undoes it. It does nothing unless the system would allow that. */
+  /**
+   * Returns what ends that while. It does nothing until then, unless the system lets it be undone.
+   */
   public static Runnable lower() {
     if (!LinuxSyscalls.isHere()) {
       return () -> {};
@@ -29,7 +34,8 @@ public final class CompilerPriority {
         LinuxSyscalls.setNiceness(thread, usual + NICENESS);
       }
     }
-    return () -> compilerThreads().forEach(thread -> LinuxSyscalls.setNiceness(thread, usual));
+    int later = usual + (ThreadPriorities.SHARE_ONE_CORE ? LASTING_NICENESS : 0);
+    return () -> compilerThreads().forEach(thread -> LinuxSyscalls.setNiceness(thread, later));
   }
 
   private static List<Integer> compilerThreads() {

@@ -17,6 +17,7 @@ public final class LinuxSyscalls {
   private static final int READ_WRITE = 0x3;
   private static final int PRIVATE_ANONYMOUS = 0x22;
   private static final int HUGE_PAGES = 14;
+  private static final int SCHED_BATCH = 3;
   private static final int RESET_ON_FORK = 0x40000000;
 
   /** Linked at the first call, which never comes on another system. */
@@ -75,9 +76,17 @@ public final class LinuxSyscalls {
   }
 
   /** Threads that the calling one starts will not inherit a niceness below zero. */
-  public static void keepPrivilegeToItself() {
+  static void keepPrivilegeToItself(boolean asBatch) {
+    setPolicy(RESET_ON_FORK | (asBatch ? SCHED_BATCH : 0));
+  }
+
+  static void scheduleAsBatch() {
+    setPolicy(SCHED_BATCH);
+  }
+
+  private static void setPolicy(int policy) {
     try (Arena arena = Arena.ofConfined()) {
-      call(Libc.SET_SCHEDULER, 0, RESET_ON_FORK, arena.allocate(JAVA_INT));
+      call(Libc.SET_SCHEDULER, 0, policy, arena.allocate(JAVA_INT));
     }
   }
 

@@ -1,12 +1,19 @@
 package io.ringstream.platform.os;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.ThreadFactory;
+import java.util.stream.Stream;
 
 /**
  * Sets the scheduling priorities of a node's threads. A node has one core, and the kernel would
  * share it evenly between taking on new work and finishing what has been promised.
  */
 public final class ThreadPriorities {
+  /** Whether the system lets this process run on only one core. */
+  public static final boolean SHARE_ONE_CORE = LinuxSyscalls.isHere() && hasOneCore();
+
   /** A thread of low priority gets a third of the time of any other that wants the core. */
   private static final int NICENESS = 5;
 
@@ -54,12 +61,30 @@ public final class ThreadPriorities {
     return raise(PRIORITY_BOOST);
   }
 
+  /**
+   * On one core, stops the calling thread, and those that it starts, from preempting others when
+   * they wake. Each then finds more to do in its turn. See journal/cost-of-a-busy-core.md.
+   */
+  public static void takeLongerTurns() {
+    if (SHARE_ONE_CORE) {
+      LinuxSyscalls.scheduleAsBatch();
+    }
+  }
+
+  private static boolean hasOneCore() {
+    try (Stream<String> status = Files.lines(Path.of("/proc/self/status"))) {
+      return status.anyMatch(line -> line.matches("Cpus_allowed_list:\\s*\\d+"));
+    } catch (IOException notMounted) {
+      return false;
+    }
+  }
+
   private static Runnable raise(int niceness) {
     if (!LinuxSyscalls.isHere()) {
       return () -> {};
     }
     int usual = LinuxSyscalls.niceness();
-    LinuxSyscalls.keepPrivilegeToItself();
+    LinuxSyscalls.keepPrivilegeToItself(SHARE_ONE_CORE);
     LinuxSyscalls.nice(niceness);
     return () -> LinuxSyscalls.nice(usual - LinuxSyscalls.niceness());
   }

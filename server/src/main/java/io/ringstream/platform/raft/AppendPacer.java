@@ -2,13 +2,14 @@ package io.ringstream.platform.raft;
 
 /**
  * Decides when a leader begins its next log entry. Entries keep a least distance. If a recent one
- * served many requests, that distance is longer. And the first request after a lull is then likely
- * to begin another burst, so it lingers for the rest. PostgreSQL's {@code commit_delay} and {@code
- * commit_siblings} do the same.
+ * served many requests, that distance is longer, and longer still on a node that is short of CPU.
+ * And the first request after a lull is then likely to begin another burst, so it lingers for the
+ * rest. PostgreSQL's {@code commit_delay} and {@code commit_siblings} do the same.
  */
 public final class AppendPacer {
   static final long LINGER_MILLIS = 25;
   static final long BUSY_INTERVAL_MILLIS = 60;
+  static final long STRAINED_INTERVAL_MILLIS = 140;
   static final long RECENT_MILLIS = 500;
 
   private long intervalMillis;
@@ -40,8 +41,9 @@ public final class AppendPacer {
     }
   }
 
-  public long delayMillis(long nowMillis) {
-    long interval = Math.max(intervalMillis, isBusy(nowMillis) ? BUSY_INTERVAL_MILLIS : 0);
+  public long delayMillis(long nowMillis, boolean isShortOfCpu) {
+    long busyMillis = isShortOfCpu ? STRAINED_INTERVAL_MILLIS : BUSY_INTERVAL_MILLIS;
+    long interval = Math.max(intervalMillis, isBusy(nowMillis) ? busyMillis : 0);
     return Math.max(0, Math.max(appendedMillis + interval, lingerUntilMillis) - nowMillis);
   }
 

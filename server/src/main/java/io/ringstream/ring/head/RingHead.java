@@ -57,6 +57,7 @@ public final class RingHead {
   // Reads of the controller overlap, so that a question's read goes into the next round and not the
   // one after.
   private static final long READ_EVERY_MILLIS = 8;
+  private static final long STRAINED_READ_EVERY_MILLIS = 25;
   private static final int MAX_READS = 4;
 
   private final RingContext context;
@@ -367,7 +368,9 @@ public final class RingHead {
     context
         .loop()
         .after(
-            READ_EVERY_MILLIS,
+            unread.size() > 1 && context.loop().isShortOfCpu()
+                ? STRAINED_READ_EVERY_MILLIS
+                : READ_EVERY_MILLIS,
             () -> {
               justRead = false;
               read();

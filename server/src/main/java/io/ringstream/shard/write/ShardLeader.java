@@ -221,7 +221,8 @@ public final class ShardLeader {
       appending = true;
       // Waiting could not make a full entry any cheaper.
       boolean isFull = !toAppend.isEmpty() || appendQueue.bytes() >= FULL_ENTRY_BYTES;
-      loop.after(isFull ? 0 : pacer.delayMillis(loop.nowMillis()), this::append);
+      loop.after(
+          isFull ? 0 : pacer.delayMillis(loop.nowMillis(), loop.isShortOfCpu()), this::append);
     }
     boolean needsCredit = !appendQueue.isEmpty() && !mayTakeMore();
     if (state == State.LEADING
