@@ -42,6 +42,7 @@ _MEMBERS = {
     "dry-runs": ("watermark", "would_drop"),
     "policies": ("policies",),
     "clock": ("now",),
+    "shards": ("count",),
     "holds": ("holds",),
     "watches": ("watches",),
     "alerts": ("alerts",),
