@@ -6,7 +6,8 @@
  *  - The next sync of a file whose path contains the target of the symbolic link "fail-sync" fails,
  *    and removes that link. A second try would succeed, as it does on Linux with the data gone.
  *  - While a file named "slow-sync" exists, every sync takes 450 ms longer.
- *  - While a file named "slow-read" exists, every large read of a journal takes 600 ms longer.
+ *  - While the symbolic link "slow-read" points to a number, each byte that is read of the stored
+ *    links takes that many microseconds.
  *  - The first node whose next call, as "write PATH" or "sync PATH", matches the target of the
  *    symbolic link "../stop-at" moves that link to "stopped", and stops as if by SIGSTOP.
  *  - Writes and syncs are noted in the file "writes", from which PowerLoss.java undoes the former:
@@ -36,8 +37,6 @@
 
 #define PORTS_PER_NODE 20
 #define SLOW_SYNC_MICROS 450000
-#define SLOW_READ_MICROS 600000
-#define LARGE_READ_BYTES 100000
 #define REAL(name) \
   static __typeof__(name) *real; \
   if (!real) real = dlsym(RTLD_NEXT, #name)
@@ -92,11 +91,13 @@ static void stop_if_wanted(const char *call, int fd) {
 
 ssize_t pread64(int fd, void *bytes, size_t length, off64_t offset) {
   REAL(pread64);
-  if (node >= 0 && length >= LARGE_READ_BYTES && access("slow-read", F_OK) == 0 &&
-      matches("read *.journal", "read", fd)) {
-    usleep(SLOW_READ_MICROS);
+  ssize_t count = real(fd, bytes, length, offset);
+  char micros[16] = "";
+  if (node >= 0 && count > 0 && readlink("slow-read", micros, sizeof micros - 1) > 0 &&
+      matches("read */links/*", "read", fd)) {
+    usleep(count * atoi(micros));
   }
-  return real(fd, bytes, length, offset);
+  return count;
 }
 
 /* An offset of -1 stands for the file's own position. */

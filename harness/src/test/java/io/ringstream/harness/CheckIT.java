@@ -31,6 +31,7 @@ class CheckIT {
 
   private static final String RUN = "\\d+-\\d+\\.run";
   private static final String RETIRED_STAGE = "\\d+-\\d+\\.stage";
+  private static final String ERA_NAMES = "1-2\\.names";
   private static final String BASE_NAMES = "0-1\\.names";
   private static final String BASE_TREE = "0-1\\.tree";
   private static final List<String> KINDS =
@@ -41,7 +42,7 @@ class CheckIT {
           "snapshot.*",
           "log_.*",
           ".*\\.segment",
-          ".*\\.journal",
+          ERA_NAMES,
           RUN,
           RETIRED_STAGE,
           BASE_NAMES,
@@ -60,7 +61,8 @@ class CheckIT {
     }
     client.jobCut("one", "src == 'a1'");
     client.awaitCut("one", Job::purged);
-    client.save(Handmade.lines(Ring.TINY_STAGE + 5_000, i -> Handmade.line("hub", "c" + i)));
+    client.save(
+        Handmade.lines(3 * Ring.TINY_ERA_PER_NODE + 1_000, i -> Handmade.line("hub", "c" + i)));
     Await.until(
         "a base, one retired stage, and only the builder in memory",
         client::status,
@@ -99,7 +101,7 @@ class CheckIT {
             "raft-meta.conf",
             "snapshot.*",
             ".*\\.segment",
-            ".*\\.journal",
+            ERA_NAMES,
             RUN,
             RETIRED_STAGE,
             BASE_TREE)) {
@@ -156,7 +158,7 @@ class CheckIT {
             data.resolve("shard-0/log"),
             data.resolve("control"),
             data.resolve("plan"),
-            largest(".*\\.journal"),
+            largest(ERA_NAMES),
             largest(RUN),
             largest(RETIRED_STAGE),
             largest(BASE_TREE))) {

@@ -8,6 +8,9 @@ public final class Ring {
   /** About how many entities a stage of {@link #withTinyStages} holds. */
   public static final int TINY_STAGE = 16_900;
 
+  /** With such stages, an era ends after about this many new names for each node. */
+  public static final int TINY_ERA_PER_NODE = TINY_STAGE / 8;
+
   private Ring() {}
 
   /** A cluster with the least forest memory, so that stages seal and retire early. */

@@ -2,6 +2,8 @@ package io.ringstream.simulation;
 
 import static io.ringstream.simulation.World.MILLI;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.ringstream.controller.protocol.BuildMessages.RunTask;
 import io.ringstream.controller.protocol.ControllerMessages.PollWatermark;
 import io.ringstream.directory.DirectoryMessages.LookUp;
@@ -10,6 +12,7 @@ import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.ring.protocol.StageReadMessages.FindPath;
 import io.ringstream.shard.index.IndexMessages.FetchIndexFile;
+import io.ringstream.shard.protocol.ShardMessages.FeedWindow;
 import io.ringstream.simulation.EventCounts.Event;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,6 +35,7 @@ final class Network {
   private final Map<Integer, Long> relayMicros = new HashMap<>();
   private final Map<Integer, Long> slownessMicros = new HashMap<>();
   private final Set<List<?>> buildStepsSeen = new HashSet<>();
+  private final SetMultimap<List<?>, RingEpochId> ringEpochsByEra = HashMultimap.create();
   private List<Integer> headAndLeader = List.of();
   private Listener listener = (_, _, _) -> {};
 
@@ -173,13 +177,18 @@ final class Network {
       world.happened(
           task.step().round() > 0 ? Event.BUILD_ROUND_STEP : Event.BUILD_STEP, task.id());
     }
+    if (request instanceof FeedWindow window) {
+      RingEpochId epoch = window.read().ringEpoch();
+      List<?> era = List.of(epoch.generation(), window.era());
+      if (ringEpochsByEra.put(era, epoch) && ringEpochsByEra.get(era).size() > 1) {
+        world.happened(Event.ERA_FED_AGAIN, era);
+      }
+    }
     listener.heard(from, to, request);
     switch (name) {
       case "HandOverBase" -> world.happened(Event.BASE_HANDED_OVER, to);
       case "AddStage" -> world.happened(Event.SEAL, from);
-      case "ReportJournalLost" -> world.happened(Event.STAGE_LOST, from);
       case "CopyHistory" -> world.happened(Event.HISTORY_COPIED, from);
-      case "RecoverJournal" -> world.happened(Event.JOURNAL_RECOVERED, from);
       case "FetchRange" -> world.happened(Event.SEGMENT_BORROWED, from);
       default -> {}
     }

@@ -34,7 +34,7 @@ final class Storm {
           Event.MEMBERS_CHANGED,
           Event.NEW_EPOCH,
           Event.ELECTION,
-          Event.JOURNAL_RECOVERED,
+          Event.ERA_FED_AGAIN,
           Event.BUILD_STEP,
           Event.BUILD_ROUND_STEP,
           Event.BASE_HANDED_OVER);

@@ -16,14 +16,9 @@ record Flows(List<Flow> all) {
 
   /** Requests of one kind, or the replies to them. */
   record Flow(int from, int to, String kind, long bytesPerSecond) {
-    /** No link waits for these: a follower that falls behind only makes the checkpoint older. */
-    boolean copiesAJournal() {
-      return kind.startsWith("fetch_journal") || kind.startsWith("recover_journal");
-    }
-
     /** Feeding the head, and passing ring messages on. */
     boolean isTheRings() {
-      return !kind.startsWith("raft") && !kind.startsWith("save") && !copiesAJournal();
+      return !kind.startsWith("raft") && !kind.startsWith("save");
     }
   }
 
@@ -60,7 +55,6 @@ record Flows(List<Flow> all) {
   void addFigures(long linksPerSecond, Map<String, Object> figures) {
     figures.put("peer_bytes_per_link", Figures.ratio(bytesPerSecond(), linksPerSecond));
     busiestOfTheRing().ifPresent(flow -> figures.put("busiest_in_ring", flow));
-    busiest(Flow::copiesAJournal).ifPresent(flow -> figures.put("busiest_to_keeper", flow));
   }
 
   private Optional<Flow> busiest(Predicate<Flow> among) {

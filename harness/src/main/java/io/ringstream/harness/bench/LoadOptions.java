@@ -116,7 +116,7 @@ final class LoadOptions {
       converter = Victim.Converter.class,
       description =
           "Kills that node: a number, or whichever is then head, builder, directory (outside the"
-              + " ring), keeper, control-leader, shard-leader or gateway.")
+              + " ring), home, control-leader, shard-leader or gateway.")
   @Nullable Victim kill;
 
   @Option(names = "--kill-at", description = "A share of the duration. Default: ${DEFAULT-VALUE}.")

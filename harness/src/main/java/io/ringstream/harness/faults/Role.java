@@ -16,10 +16,8 @@ public enum Role {
   /** It serves retired stages. Every node does; this one has the least part in the ring. */
   DIRECTORY,
   BUILDER,
-  /**
-   * It keeps a copy of the builder's journal, or, in a forest with homes, some of the era's names.
-   */
-  KEEPER;
+  /** It records some of the era's names. Most nodes do; this one has the least part in the ring. */
+  HOME;
 
   /** In the generation that answers. */
   public Optional<Integer> in(Status status) {
@@ -49,10 +47,8 @@ public enum Role {
                   .map(Status.Node::id)
                   .sorted(Comparator.comparing(node -> isInRing(ring, node)));
           case BUILDER -> hosts(ring).reversed().stream();
-          case KEEPER ->
-              Stream.concat(
-                  stages.reversed().stream().flatMap(stage -> stage.keepers().stream()),
-                  ring.homes().stream().filter(node -> !isInRing(ring, node)));
+          case HOME ->
+              ring.homes().stream().sorted(Comparator.comparing(node -> isInRing(ring, node)));
         };
     return players.findFirst();
   }

@@ -65,7 +65,7 @@ class CutStepsIT {
     try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES)) {
       strike(drill, Step.ORDERED, Role.HEAD, false);
       strike(drill, Step.HALF_BUILT, Role.HEAD, true);
-      strike(drill, Step.HALF_BUILT, Role.KEEPER, true);
+      strike(drill, Step.HALF_BUILT, Role.HOME, true);
       strike(drill, Step.ABOUT_TO_SWITCH, Role.BUILDER, true);
       strike(drill, Step.ABOUT_TO_SWITCH, Role.DIRECTORY, false);
       strike(drill, Step.SWITCHED, Role.BUILDER, true);

@@ -23,8 +23,7 @@ class DamageIT {
             clusters, THREE_NODES.withSetting("scrub-every=2s"), Drill::closeSegments)) {
       for (FileKind kind : FileKind.values()) {
         int victim = drill.find(kind == FileKind.JOURNAL ? Role.BUILDER : Role.SHARD_LEADER);
-        drill.await(
-            "a " + kind, () -> kind.in(drill.nodes.data(victim)), files -> !files.isEmpty());
+        drill.await("a " + kind, () -> pauseIfItHas(drill, victim, kind), isPaused -> isPaused);
         drill.nodes.kill(victim);
         Damage.Wounds wounds = damage.strike(drill, victim, kind);
         drill.bringBack(victim);
@@ -61,5 +60,18 @@ class DamageIT {
       drill.bringBack(follower);
       drill.finish();
     }
+  }
+
+  /** A node that runs on could delete its journal, at the end of an era. */
+  private static boolean pauseIfItHas(Drill drill, int node, FileKind kind) {
+    if (kind.in(drill.nodes.data(node)).isEmpty()) {
+      return false;
+    }
+    drill.nodes.pause(node);
+    boolean stillHas = !kind.in(drill.nodes.data(node)).isEmpty();
+    if (!stillHas) {
+      drill.nodes.resume(node);
+    }
+    return stillHas;
   }
 }

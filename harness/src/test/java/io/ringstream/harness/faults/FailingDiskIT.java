@@ -74,7 +74,6 @@ class FailingDiskIT {
           List.of(
               "/current/log_inprogress",
               "/control/log/",
-              ".journal",
               ".names",
               ".tree",
               "/data/plan",
@@ -96,7 +95,7 @@ class FailingDiskIT {
     try (var drill = new Drill(clusters, Ring.withTinyStages(3), Traffic.SCAN.of(74, 2_000_000))) {
       drill.recorder.hireAnalysts(8);
       drill.recorder.sendUpTo(1, Pace.of(8_000).withoutProbes());
-      for (String file : List.of(".run", ".stage")) {
+      for (String file : List.of(".run", ".names", ".stage")) {
         int victim = drill.find(Role.SHARD_LEADER);
         drill.nodes.failNextSync(victim, file);
         awaitStopAndBringBack(drill, victim, file);

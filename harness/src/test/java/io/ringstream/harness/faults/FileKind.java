@@ -10,6 +10,7 @@ enum FileKind {
   SEGMENT("shard-\\d+/links/.*\\.segment"),
   JOURNAL("stages/.*\\.journal"),
   RUN("forest/.*\\.run"),
+  NAME_RUN("forest/.*/(?!0-1\\.)[^/]*\\.names"),
   RETIRED_STAGE("forest/.*\\.stage"),
   BASE("forest/.*/0-1\\.(names|tree|groups)"),
   SHARD_LOG("shard-\\d+/log/.*/log_.*"),
@@ -19,7 +20,7 @@ enum FileKind {
   PLAN("plan");
 
   static final List<FileKind> OF_LINKS_AND_FOREST =
-      List.of(SEGMENT, JOURNAL, RUN, RETIRED_STAGE, BASE);
+      List.of(SEGMENT, JOURNAL, RUN, NAME_RUN, RETIRED_STAGE, BASE);
 
   /** A log that has just begun holds nothing but its header. */
   private static final int SMALLEST_BYTES = 16;

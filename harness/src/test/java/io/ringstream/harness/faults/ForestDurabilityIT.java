@@ -2,21 +2,21 @@ package io.ringstream.harness.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Status;
 import io.ringstream.harness.Clusters;
 import io.ringstream.harness.Ring;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Folders;
+import io.ringstream.harness.http.Reply;
 import io.ringstream.harness.recorder.Pace;
 import io.ringstream.harness.workload.Traffic;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -25,8 +25,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 @Tag("long")
 class ForestDurabilityIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
-
-  private static final Pattern LOAD_TIME = Pattern.compile("MiB of journal in (\\d+) ms");
 
   /** In the end no node has any file that it had at first. */
   @Test
@@ -87,41 +85,54 @@ class ForestDurabilityIT {
   @Test
   void aPartitionThatHidesAllCopiesOfSomePartDoesNotDiscardIt() {
     ClusterSpec spec = Ring.withTinyStages(7);
-    int stages = 30;
-    var scan = Traffic.SCAN.of(73, (long) stages * Ring.TINY_STAGE);
-    try (var drill = new Drill(clusters, spec, scan)) {
+    try (var drill = new Drill(clusters, spec, Traffic.SCAN.of(73, 5L * Ring.TINY_STAGE))) {
       drill.recorder.hireAnalysts(8);
-      Status status;
-      int sent = 2;
-      do {
-        assertThat(++sent).as("stages sent to find a builder outside control").isLessThan(stages);
-        drill.recorder.sendUpTo((double) sent / stages, Pace.of(50_000).withoutProbes());
-        drill.recorder.awaitSent((double) sent / stages);
-        drill.awaitHealthy();
-        status =
-            drill.awaitStatus(
-                "the builder alone in the ring",
-                seen -> seen.whole() && Ring.serving(seen).stages().size() == 1);
-      } while (!leavesControlAMajority(status, journalHolders(status)));
+      drill.recorder.sendUpTo(1, Pace.of(50_000).withoutProbes());
+      drill.recorder.awaitSent(1);
+      long generation = drill.serving().id();
 
-      hide(drill, journalHolders(status), Duration.ofSeconds(13));
+      // Only the builder has the era's sets, and only its homes their names.
+      int builder = drill.find(Role.BUILDER);
+      drill.network.split(List.of(builder));
+      drill.awaitStatus(
+          "the era to be fed again",
+          List.of(builder),
+          status ->
+              Ring.builder(status).host() != builder
+                  && !Ring.serving(status).homes().contains(builder)
+                  && Ring.serving(status).state() == Status.RingState.RUNNING);
+      drill.watch(Duration.ofSeconds(13), () -> drill.recorder.interrogate(builder));
+      drill.network.heal();
+      assertThat(drill.serving().id()).as("the generation").isEqualTo(generation);
+      assertThat(drill.nodes.logged(Drill.REBUILT_FROM_SHARDS)).isZero();
+      drill.recorder.audit(Freshness.FRESH);
+
       hide(drill, holdersOfSomePartition(drill), Duration.ofSeconds(25));
       drill.finish();
     }
   }
 
   @Test
-  void aStageThatTakesLongToLoadIsNotThrownAway() {
-    try (var drill = Drill.underLoad(clusters, ClusterSpec.ofNodes(3))) {
+  void anEraThatTakesLongToReplayIsNotThrownAway() {
+    try (var drill = new Drill(clusters, ClusterSpec.ofNodes(3), Traffic.TANGLE.of(75, 60_000))) {
+      // These are too few for the era to end, so all are fed again.
+      drill.recorder.sendUpTo(0.5, Pace.of(50_000).withoutProbes());
+      drill.recorder.awaitSent(0.5);
       Status.Generation before = drill.serving();
       int builder = before.stages().getLast().host();
-      drill.nodes.all().forEach(node -> drill.nodes.slowJournalReads(node, true));
+      drill.nodes.slowReadsOfLinks(150);
+      drill.recorder.hireAnalysts(8);
 
       drill.nodes.kill(builder);
-      drill.awaitServiceWithout(builder);
+      Stopwatch replay = Stopwatch.createStarted();
+      drill.await(
+          "a fresh answer",
+          () -> drill.recorder.askAt((builder + 1) % 3, Drill.FRESH_SUMMARY),
+          Reply::isSuccess);
 
-      assertThat(longestLoad(drill)).isGreaterThan(Duration.ofSeconds(21));
-      drill.nodes.all().forEach(node -> drill.nodes.slowJournalReads(node, false));
+      assertThat(replay.elapsed()).isGreaterThan(Duration.ofSeconds(21));
+      drill.nodes.endSlowReads();
+      drill.recorder.sendUpTo(1, Pace.of(15_000));
       drill.bringBack(builder);
       assertThat(drill.serving().id()).isEqualTo(before.id());
       assertThat(drill.nodes.logged(Drill.REBUILT_FROM_SHARDS)).isZero();
@@ -146,11 +157,6 @@ class ForestDurabilityIT {
     Status healed = drill.awaitStatus("one generation", seen -> seen.generations().size() == 1);
     assertThat(Ring.serving(healed).id()).as("the generation").isEqualTo(generation);
     drill.recorder.audit(Freshness.FRESH);
-  }
-
-  private static List<Integer> journalHolders(Status status) {
-    Status.Stage builder = Ring.builder(status);
-    return Stream.concat(Stream.of(builder.host()), builder.keepers().stream()).toList();
   }
 
   private static List<Integer> holdersOfSomePartition(Drill drill) {
@@ -183,14 +189,5 @@ class ForestDurabilityIT {
                   .mapToObj(stage -> file.getParent().getFileName() + "/" + stage);
             })
         .toList();
-  }
-
-  private static Duration longestLoad(Drill drill) {
-    return Duration.ofMillis(
-        drill.nodes.all().stream()
-            .flatMap(node -> LOAD_TIME.matcher(drill.nodes.log(node)).results())
-            .mapToLong(found -> Long.parseLong(found.group(1)))
-            .max()
-            .orElse(0));
   }
 }

@@ -12,12 +12,13 @@ import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Endpoint;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -27,7 +28,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** A forest with homes, beside one without. */
+/** The forest, beside a plain union-find over the same links. */
 @Tag("long")
 class HomesIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
@@ -47,52 +48,41 @@ class HomesIT {
    */
   private record Answers(
       List<Long> summary,
-      List<Answer.Bucket> histogram,
+      Map<Long, Long> histogram,
       List<Long> largest,
       List<Long> small,
       List<String> groups,
       List<List<String>> members) {}
 
   @Test
-  void bothForestsGiveTheSameAnswersThroughAKillAndACut() {
-    LocalCluster stagedNodes = start(false);
-    LocalCluster homeNodes = start(true);
-    try (Ringstream staged = connect(stagedNodes);
-        Ringstream homes = connect(homeNodes)) {
-      sendPart("early", staged, homes);
-      Await.until("a retired era", homes::status, status -> Ring.retiredStages(status) > 0);
-      assertThat(Ring.serving(homes.status()).homes()).isNotEmpty();
-      assertThat(Ring.serving(staged.status()).homes()).isEmpty();
-      assertThat(answers(homes)).isEqualTo(answers(staged));
+  void bothGiveTheSameAnswersThroughAKillAndACut() {
+    LocalCluster cluster = clusters.start(SPEC);
+    try (Ringstream client = connect(cluster)) {
+      sendPart("early", client);
+      Await.until("a retired era", client::status, status -> Ring.retiredStages(status) > 0);
+      assertThat(answers(client)).isEqualTo(plainAnswers());
 
-      sendPart("middle", staged, homes);
-      int victim = Ring.builder(homes.status()).host();
-      List.of(homeNodes, stagedNodes).forEach(cluster -> cluster.kill(victim));
-      sendPart("late", staged, homes);
-      assertThat(answers(homes)).isEqualTo(answers(staged));
-      assertThat(Ring.serving(homes.status()).homes()).isNotEmpty().doesNotContain(victim);
+      sendPart("middle", client);
+      int victim = Ring.builder(client.status()).host();
+      cluster.kill(victim);
+      sendPart("late", client);
+      assertThat(answers(client)).isEqualTo(plainAnswers());
+      assertThat(Ring.serving(client.status()).homes()).isNotEmpty().doesNotContain(victim);
 
-      List.of(staged, homes).forEach(client -> client.cut("middle", "sensor == 'middle'"));
+      client.cut("middle", "sensor == 'middle'");
       stored.removeIf(link -> link.sensor().equals("middle"));
-      sendPart("last", staged, homes);
-      List.of(staged, homes).forEach(client -> client.cuts().await("middle", _ -> {}));
-      assertThat(homes.summary().links()).isEqualTo(stored.size());
-      assertThat(answers(homes)).isEqualTo(answers(staged));
-      assertThat(Ring.serving(homes.status()).homes()).isNotEmpty();
+      sendPart("last", client);
+      client.cuts().await("middle", _ -> {});
+      assertThat(answers(client)).isEqualTo(plainAnswers());
+      assertThat(Ring.serving(client.status()).homes()).isNotEmpty();
     }
   }
 
-  private static LocalCluster start(boolean hasHomes) {
-    return clusters.start(Saboteur.preloading(SPEC, Path.of(""), "RINGSTREAM_HOMES=" + hasHomes));
-  }
-
-  private void sendPart(String sensor, Ringstream... clients) {
+  private void sendPart(String sensor, Ringstream client) {
     List<Link> links = Stream.generate(() -> nextLink(sensor)).limit(LINKS_PER_PART).toList();
     stored.addAll(links);
-    for (Ringstream client : clients) {
-      try (Producer producer = client.producer()) {
-        links.forEach(producer::send);
-      }
+    try (Producer producer = client.producer()) {
+      links.forEach(producer::send);
     }
   }
 
@@ -109,17 +99,64 @@ class HomesIT {
     return new Link("n" + src, "n" + dst, Instant.EPOCH, sensor, List.of());
   }
 
-  private Answers answers(Ringstream client) {
-    List<String> sample =
-        IntStream.range(0, SAMPLED_NAMES)
-            .mapToObj(i -> "n" + i * (names / SAMPLED_NAMES + 1))
+  private List<String> sample() {
+    return IntStream.range(0, SAMPLED_NAMES)
+        .mapToObj(i -> "n" + i * (names / SAMPLED_NAMES + 1))
+        .toList();
+  }
+
+  /** The members of each name's group. All of them share one list. */
+  private Map<String, List<String>> plainGroups() {
+    var groups = new HashMap<String, List<String>>();
+    for (Link link : stored) {
+      List<List<String>> ends =
+          Stream.of(link.src(), link.dst())
+              .map(name -> groups.computeIfAbsent(name, _ -> new ArrayList<>(List.of(name))))
+              .sorted(Comparator.comparingInt(List::size))
+              .toList();
+      if (!ends.getFirst().getFirst().equals(ends.getLast().getFirst())) {
+        ends.getLast().addAll(ends.getFirst());
+        ends.getFirst().forEach(name -> groups.put(name, ends.getLast()));
+      }
+    }
+    return groups;
+  }
+
+  private Answers plainAnswers() {
+    Map<String, List<String>> byName = plainGroups();
+    var firstNames = new HashMap<String, String>();
+    var groups = new ArrayList<String>();
+    var members = new ArrayList<List<String>>();
+    for (String name : sample()) {
+      List<String> group = byName.getOrDefault(name, List.of());
+      String id = group.isEmpty() ? "" : group.getFirst();
+      groups.add(firstNames.computeIfAbsent(id, _ -> name) + " " + group.size());
+      if (!group.isEmpty() && groups.size() % 100 == 0 && group.size() <= PAGE) {
+        members.add(group.stream().sorted().toList());
+      }
+    }
+    List<Long> sizes =
+        byName.entrySet().stream()
+            .filter(entry -> entry.getKey().equals(entry.getValue().getFirst()))
+            .map(entry -> (long) entry.getValue().size())
+            .sorted()
             .toList();
+    return new Answers(
+        List.of((long) stored.size(), (long) byName.size(), (long) sizes.size(), sizes.getLast()),
+        sizes.stream().collect(Collectors.groupingBy(Long::highestOneBit, Collectors.counting())),
+        sizes.reversed().subList(0, 20),
+        sizes.stream().filter(size -> size <= 3).toList(),
+        groups,
+        members);
+  }
+
+  private Answers answers(Ringstream client) {
     var firstNames = new HashMap<String, String>();
     var groups = new ArrayList<String>();
     var members = new ArrayList<List<String>>();
     Set<List<String>> pairs =
         stored.stream().map(link -> List.of(link.src(), link.dst())).collect(Collectors.toSet());
-    for (Answer.Entity entity : client.lookup(sample).entities()) {
+    for (Answer.Entity entity : client.lookup(sample()).entities()) {
       String first = firstNames.computeIfAbsent(entity.group(), _ -> entity.entity());
       groups.add(first + " " + entity.size());
       if (entity.group() != null && groups.size() % 100 == 0) {
@@ -133,7 +170,9 @@ class HomesIT {
     Answer.Summary summary = client.summary();
     return new Answers(
         List.of(summary.links(), summary.entities(), summary.groups(), summary.largest()),
-        client.histogram().buckets(),
+        client.histogram().buckets().stream()
+            .filter(bucket -> bucket.groups() > 0)
+            .collect(Collectors.toMap(Answer.Bucket::minSize, Answer.Bucket::groups)),
         client.largestGroups(20).groups().stream().map(Answer.Listed::size).toList(),
         sizesOfSmallGroups(client),
         groups,

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -54,12 +55,11 @@ class RepairIT {
   }
 
   @Test
-  void aStageOrAPartitionWithNoCopyLeftIsRebuiltFromTheShards() {
+  void namesOrAPartitionWithNoCopyLeftAreRebuiltFromTheShards() {
     try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES)) {
-      loseEverywhere(
-          drill,
-          ring -> "stages/%d-%d.journal".formatted(ring.id(), ring.stages().getLast().index()));
-      loseEverywhere(drill, ring -> "forest/%d/1".formatted(ring.id()));
+      drill.awaitStatus("a retired era above the base", status -> Ring.retiredStages(status) > 1);
+      loseEverywhere(drill, RepairIT::deleteNames);
+      loseEverywhere(drill, Folders::delete);
       drill.finish();
     }
   }
@@ -163,15 +163,22 @@ class RepairIT {
     }
   }
 
-  private static void loseEverywhere(Drill drill, Function<Status.Generation, String> path) {
+  private static void deleteNames(Path partition) {
+    Folders.files(partition).keySet().stream()
+        .filter(file -> file.toString().endsWith(".names") && !file.endsWith("0-1.names"))
+        .forEach(Folders::delete);
+  }
+
+  private static void loseEverywhere(Drill drill, Consumer<Path> lossInPartition) {
     Status.Generation ring = Ring.serving(drill.awaitStatus("a whole cluster", Status::whole));
-    Function<Integer, Path> copy = node -> drill.nodes.data(node).resolve(path.apply(ring));
+    Function<Integer, Path> copy =
+        node -> drill.nodes.data(node).resolve("forest/%d/1".formatted(ring.id()));
     List<Integer> holders =
         drill.nodes.all().stream().filter(node -> Files.exists(copy.apply(node))).toList();
     assertThat(holders).hasSize(3);
     long rebuilds = drill.nodes.logged(Drill.REBUILT_FROM_SHARDS);
     holders.forEach(drill.nodes::kill);
-    drill.nodes.all().stream().map(copy).forEach(Folders::delete);
+    drill.nodes.all().stream().map(copy).filter(Files::exists).forEach(lossInPartition);
     holders.forEach(drill.nodes::restart);
 
     drill.awaitHealthy();
@@ -184,9 +191,7 @@ class RepairIT {
             .allMatch(node -> gone.contains(node.id()) ? !node.control() : node.caughtUp())
         && status.shards().stream().allMatch(shard -> shard.copies() == 3)
         && Ring.serving(status).directory().replicasMissing() == 0
-        && Ring.serving(status).stages().stream()
-            .allMatch(
-                stage ->
-                    !gone.contains(stage.host()) && Collections.disjoint(stage.keepers(), gone));
+        && Ring.serving(status).stages().stream().allMatch(stage -> !gone.contains(stage.host()))
+        && Collections.disjoint(Ring.serving(status).homes(), gone);
   }
 }

@@ -27,6 +27,8 @@ class RetiringIT {
   private enum Step {
     /** The host has exported some of the stage's files. */
     EXPORTING("write */stages/%d-*.export/3.*.run.export.tmp"),
+    /** A home is writing the era's names, which only its memory has. */
+    WRITING_NAMES("write */%d-*.names.home.tmp"),
     /** A replica has fetched a run, and has not synced it. */
     FETCHING_RUN("sync */forest/%d/*.run.fetch.tmp"),
     /** A replica has fetched the stage's tree links, and has not synced them. */

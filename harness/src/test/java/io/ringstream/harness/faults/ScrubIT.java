@@ -2,6 +2,7 @@ package io.ringstream.harness.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.api.Status;
 import io.ringstream.harness.Clusters;
 import io.ringstream.harness.Ring;
 import io.ringstream.harness.cluster.ClusterSpec;
@@ -17,6 +18,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class ScrubIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
 
+  private double sentShare = 0.9;
+
   /** No analyst asks, so nothing but the scrub has a reason to read the files. */
   @Test
   void theScrubFindsDamageBeforeItIsNeeded() {
@@ -25,13 +28,15 @@ class ScrubIT {
       drill.recorder.sendUpTo(0.3, Pace.of(50_000));
       drill.recorder.awaitSent(0.3);
       drill.closeSegments();
-      drill.recorder.sendUpTo(0.9, Pace.of(50_000));
-      drill.recorder.awaitSent(0.9);
+      drill.recorder.sendUpTo(sentShare, Pace.of(50_000));
+      drill.recorder.awaitSent(sentShare);
       for (Damage damage : Damage.values()) {
         for (FileKind kind : FileKind.OF_LINKS_AND_FOREST) {
-          for (Role role : List.of(Role.BUILDER, Role.KEEPER)) {
-            int victim = drill.find(role);
-            damage.strike(drill, victim, kind).awaitMended();
+          if (kind == FileKind.JOURNAL) {
+            damage.strike(drill, builderWithAJournal(drill), kind).awaitMended();
+          } else {
+            damage.strike(drill, drill.find(Role.BUILDER), kind).awaitMended();
+            damage.strike(drill, drill.find(Role.HOME), kind).awaitMended();
           }
         }
       }
@@ -61,5 +66,18 @@ class ScrubIT {
       drill.recorder.sendUpTo(1, Pace.of(20_000));
       drill.finish();
     }
+  }
+
+  /** An era may have ended with the last batch, and the next one's journal is then empty. */
+  private int builderWithAJournal(Drill drill) {
+    drill.awaitHealthy();
+    Status status = drill.awaitStatus("one stage", seen -> Ring.serving(seen).stages().size() == 1);
+    if (Ring.builder(status).blocks() > 0) {
+      return Ring.builder(status).host();
+    }
+    sentShare += 0.01;
+    drill.recorder.sendUpTo(sentShare, Pace.of(50_000));
+    drill.recorder.awaitSent(sentShare);
+    return builderWithAJournal(drill);
   }
 }

@@ -9,7 +9,6 @@ import io.ringstream.harness.Ring;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.recorder.Pace;
 import io.ringstream.harness.workload.Traffic;
-import io.ringstream.harness.workload.Workload;
 import java.util.List;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.Tag;
@@ -21,55 +20,53 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class SealingIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
 
-  /** A stage holds about 70,000 entities. */
+  /** An era has about 53,000 new names, or fewer on slow nodes. */
   private static final ClusterSpec SPEC = ClusterSpec.ofNodes(6).withForestMemory("17m");
 
-  /** A tangle has three new entities to every four links. */
-  private static final int LINKS_PER_STAGE = 70_000 * 4 / 3;
+  /** Enough to end an era, since a tangle has three new entities to every four links. */
+  private static final int LINKS_PER_STRIKE = 80_000;
 
-  private static final double STAGES = 4.4;
+  private static final int STRIKES = 5;
 
   @Test
   void aSealOutlivesEachNodeThatHasAPartInIt() {
-    Workload tangle = Traffic.TANGLE.of(6, (long) (STAGES * LINKS_PER_STAGE));
-    try (var drill = new Drill(clusters, SPEC, tangle)) {
+    try (var drill = new Drill(clusters, SPEC, Traffic.TANGLE.of(6, STRIKES * LINKS_PER_STRIKE))) {
       drill.recorder.hireAnalysts(8);
       strike(drill, 1, (full, _) -> full.host());
       strike(drill, 2, (_, status) -> Ring.builder(status).host());
-      strike(drill, 3, (full, _) -> full.keepers().getFirst());
+      strike(drill, 3, (_, status) -> Role.HOME.in(status).orElseThrow());
       strike(drill, 4, (_, status) -> Role.CONTROL_LEADER.in(status).orElseThrow());
+      strike(drill, 5, (_, status) -> Role.HEAD.in(status).orElseThrow());
       assertThat(drill.nodes.logged(Drill.REBUILT_FROM_SHARDS)).isZero();
       drill.finish();
     }
   }
 
+  /** The homes write the era's names meanwhile, and none of those files may count afterwards. */
   @Test
-  void aBuilderMayDieWhenItIsAllButFull() {
-    Workload tangle = Traffic.TANGLE.of(7, (long) (STAGES * LINKS_PER_STAGE));
-    try (var drill = new Drill(clusters, SPEC, tangle)) {
+  void aBuilderMayDieWithAFullEraThatOnlyItHas() {
+    try (var drill = new Drill(clusters, SPEC, Traffic.TANGLE.of(7, STRIKES * LINKS_PER_STRIKE))) {
       drill.recorder.hireAnalysts(8);
-      for (int seal = 1; seal <= 2; seal++) {
-        drill.recorder.sendUpTo((seal - 0.2) / STAGES, Pace.of(50_000));
-        drill.recorder.sendUpTo((seal + 0.2) / STAGES, Pace.of(3_000));
-        int stages = seal;
-        Status status =
-            drill.awaitStatus("a nearly full builder", seen -> fill(seen, stages - 1) > 0.92);
-        assertThat(Ring.builder(status).index()).as("when it was killed").isEqualTo(stages - 1);
-        killAndBringBack(drill, Ring.builder(status).host());
+      for (int strike = 1; strike <= 2; strike++) {
+        drill.awaitHealthy();
+        drill.nodes.pauseNextAt("write *.export.tmp");
+        drill.recorder.sendUpTo((double) strike / STRIKES, Pace.of(15_000));
+        killAndBringBack(drill, drill.nodes.awaitPaused());
+        drill.recorder.awaitSent((double) strike / STRIKES);
       }
       drill.finish();
     }
   }
 
-  /** The next stage is named before the seal has been copied, so that is the sign to strike. */
+  /** The next stage is named before the head seals, so that is the sign to strike. */
   private static void strike(
-      Drill drill, int seal, BiFunction<Status.Stage, Status, Integer> victim) {
-    drill.awaitHealthy();
-    Status.Stage sealing = Ring.builder(drill.awaitStatus("a whole cluster", Status::whole));
-    assertThat(sealing.index()).as("the builder").isEqualTo(seal - 1);
-    drill.recorder.sendUpTo((seal + 0.3) / STAGES, Pace.of(15_000));
-    Status status = drill.awaitStatus("seal " + seal, seen -> Ring.builder(seen).index() >= seal);
+      Drill drill, int strike, BiFunction<Status.Stage, Status, Integer> victim) {
+    Status.Stage sealing = drill.serving().stages().getLast();
+    drill.recorder.sendUpTo((double) strike / STRIKES, Pace.of(15_000));
+    Status status =
+        drill.awaitStatus("a seal", seen -> Ring.builder(seen).index() > sealing.index());
     killAndBringBack(drill, victim.apply(sealing, status));
+    drill.recorder.awaitSent((double) strike / STRIKES);
   }
 
   private static void killAndBringBack(Drill drill, int victim) {
@@ -77,10 +74,5 @@ class SealingIT {
     drill.awaitStatus("the loss", List.of(victim), status -> !status.nodes().get(victim).up());
     drill.recorder.audit(Freshness.FRESH);
     drill.bringBack(victim);
-  }
-
-  private static double fill(Status status, int index) {
-    Status.Stage builder = Ring.builder(status);
-    return builder.index() == index ? (double) builder.blocks() / builder.capacity() : 0;
   }
 }

@@ -22,23 +22,20 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/**
- * A ring whose connection carries less than the senders need, while the shards could take it all.
- */
+/** A ring that is fed less than the senders need, while the shards could take it all. */
 @Tag("long")
 class SlowRingIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
 
-  /** One stage holds the whole scan, so the builder stays behind the narrow connection. */
   private static final ClusterSpec SPEC = ClusterSpec.ofNodes(5).withMemory("2g");
 
   private static final int LINKS = 1_800_000;
 
-  /** This share is sent before the connection is narrowed. */
+  /** This share is sent before the reads are slowed. */
   private static final double OPENING = 0.47;
 
   /** Enough for about a third of {@link #FLOOD}. */
-  private static final long BYTES_PER_SECOND = 600_000;
+  private static final int MICROS_PER_BYTE = 15;
 
   private static final Pace FLOOD = Pace.of(70_000).withoutProbes();
 
@@ -52,22 +49,20 @@ class SlowRingIT {
       drill.recorder.hireAnalysts(4);
       drill.recorder.sendUpTo(OPENING, Pace.of(200_000).withoutProbes());
       drill.recorder.awaitSent(OPENING);
-      int head = drill.find(Role.HEAD);
-      int builder = drill.find(Role.BUILDER);
-      assertThat(builder).isNotEqualTo(head);
+      drill.awaitHealthy();
 
-      drill.network.narrow((from, to) -> from == head && to == builder, BYTES_PER_SECOND);
-      long narrowedNanos = System.nanoTime();
+      drill.nodes.slowReadsOfLinks(MICROS_PER_BYTE);
+      long slowedNanos = System.nanoTime();
       drill.recorder.sendUpTo(1, FLOOD);
       List<Status> seen = watchUntilAllIsSaved(drill, workload);
-      drill.network.heal();
+      drill.nodes.endSlowReads();
 
       History history = Promises.assertKept(drill.recorder);
       assertThat(seen.stream().mapToLong(Status::lagLinks).max().orElseThrow())
           .as("the greatest lag")
           .isLessThan(MAX_LAG_LINKS);
       assertThat(seen.stream().anyMatch(Status::throttled)).as("a status says so").isTrue();
-      assertThatFloodsBoreTheRefusals(history, workload, narrowedNanos);
+      assertThatFloodsBoreTheRefusals(history, workload, slowedNanos);
     }
   }
 

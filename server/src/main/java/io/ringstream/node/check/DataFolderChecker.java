@@ -5,7 +5,6 @@ import io.ringstream.directory.ForestFolders;
 import io.ringstream.forest.file.CorruptPageException;
 import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.forest.file.PagedFile;
-import io.ringstream.forest.journal.StageJournal;
 import io.ringstream.metadata.ArchiveLog;
 import io.ringstream.metadata.AuditMark;
 import io.ringstream.metadata.ClusterId;
@@ -52,7 +51,6 @@ import org.jspecify.annotations.Nullable;
  * shard-N/log/…, links/…, purged     the same, and the segments up to that snapshot
  * shard-N/index/…                    the index of those segments
  * shard-N/producers/…                the producers that have left the table in that snapshot
- * stages/G-S.journal                 stage S of generation G, while it is in the ring
  * forest/G/P/                        partition P of the directory of generation G
  * </pre>
  */
@@ -134,15 +132,6 @@ public final class DataFolderChecker {
     }
     if (metadata != null && damage.size() == foundBefore) {
       checkArchive(metadata.retiredJobs());
-    }
-    for (Path journal : list(data.resolve("stages"))) {
-      // A node that starts deletes what it had exported.
-      if (Files.isRegularFile(journal)) {
-        check(
-            journal,
-            DataFolderChecker::checkJournal,
-            "Start the node: the journal is copied again, or rebuilt from the links.");
-      }
     }
     for (Path generation : numbered(new ForestFolders(data).forest())) {
       for (Path partition : numbered(generation)) {
@@ -350,16 +339,6 @@ public final class DataFolderChecker {
     for (CorruptFileException minor : recovery.repairable()) {
       damage.add(
           new CheckReport.Damage(minor.getMessage() + ".", "Start the node: it repairs that."));
-    }
-  }
-
-  private static void checkJournal(Path file) throws IOException {
-    try (var journal = new StageJournal(file)) {
-      long sound = journal.verify().bytes();
-      if (sound < Files.size(file)) {
-        throw new CorruptFileException(
-            file, "only " + sound + " of its " + Files.size(file) + " bytes are sound");
-      }
     }
   }
 

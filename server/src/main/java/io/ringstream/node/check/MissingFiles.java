@@ -40,15 +40,6 @@ record MissingFiles(Path data, int node, ClusterMetadata metadata) {
   private List<CheckReport.Damage> of(ForestGeneration serving) {
     var folders = new ForestFolders(data);
     var missing = new ArrayList<Path>();
-    serving
-        .ring()
-        .stageNumbers()
-        // No era is ever loaded from its journal.
-        .filter(_ -> !serving.directory().hasEras())
-        .filter(stage -> serving.ring().assignment(stage).holders().contains(node))
-        .mapToObj(stage -> folders.journal(serving.id(), stage))
-        .filter(Files::notExists)
-        .forEach(missing::add);
     for (int partition = 0; partition < serving.directory().partitions().size(); partition++) {
       if (serving.directory().replicas(partition).contains(node)) {
         Path folder = folders.generation(serving.id()).resolve(Integer.toString(partition));
