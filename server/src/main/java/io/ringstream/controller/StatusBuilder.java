@@ -220,6 +220,11 @@ record StatusBuilder(
     var warnings = new ArrayList<String>();
     String saving = recovery.takesLinks() ? " Links are still saved." : "";
     boolean isOutgrown = state.metadata().hasOutgrown(state.metadata().serving());
+    if (state.metadata().serving().wasDiscarded()) {
+      return List.of(
+          "The upgrade is building the forest again from the links, and questions wait for it."
+              + saving);
+    }
     if (state.metadata().isReplacingForest() && isOutgrown) {
       warnings.add(
           "A new forest is being built, to spread it over the added nodes. That needs nothing from you.");

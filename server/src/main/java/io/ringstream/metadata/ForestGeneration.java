@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One forest: its newest stages in a ring, and the retired ones in a directory on disk. A
- * generation that version 0.1 stored reads as one that has yet to be laid out, and is rebuilt.
+ * generation that version 0.1 stored reads as one that was discarded.
  *
  * @param jobsThrough it is the graph after that many jobs
  * @param ringEpoch grows whenever the ring has to start again from {@code base}
@@ -79,6 +79,11 @@ public record ForestGeneration(
 
   public boolean isLaidOut() {
     return !ring.stages().isEmpty();
+  }
+
+  /** Whether it only stands for the forest of an earlier release, until another replaces it. */
+  public boolean wasDiscarded() {
+    return ringEpoch > 0 && directory.partitions().isEmpty();
   }
 
   /**

@@ -56,7 +56,7 @@ public final class ForestRebuilder {
   }
 
   public boolean isLost(ForestGeneration generation) {
-    return unavailableMillis(generation) >= UNAVAILABLE_MILLIS;
+    return generation.wasDiscarded() || unavailableMillis(generation) >= UNAVAILABLE_MILLIS;
   }
 
   public void reconcile(NextControllerState pendingState) {

@@ -59,6 +59,9 @@ public final class RingReconciler {
   public void reconcile(NextControllerState pendingState) {
     for (ForestGeneration generation : pendingState.metadata().generations()) {
       ClusterMetadata metadata = pendingState.metadata();
+      if (generation.wasDiscarded()) {
+        continue;
+      }
       if (!generation.isLaidOut()) {
         RingCheckpoint start = generation.directory().start(metadata.shards().size());
         directory

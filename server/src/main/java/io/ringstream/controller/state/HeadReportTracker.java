@@ -144,7 +144,7 @@ public final class HeadReportTracker {
   public boolean mayTakeOver(ForestGeneration building, ForestGeneration serving, long newest) {
     return hasCaughtUp(building, newest)
         || isLevelWith(building, serving)
-        || (isStuck(serving) && hasNearlyCaughtUp(building));
+        || (serving.wasDiscarded() && hasNearlyCaughtUp(building));
   }
 
   /**
