@@ -31,7 +31,6 @@ public enum Role {
 
   /** Empty if no node plays it just now. */
   Optional<Integer> in(Status status, Status.Generation ring) {
-    List<Status.Stage> stages = ring.stages();
     Stream<Integer> players =
         switch (this) {
           case GATEWAY ->
