@@ -55,9 +55,10 @@ _REVISION_ONLY = "?revision_only=true"
 class UnknownEntity(UserWarning):
     """A question named something that is no entity, so a "no" may only be a misspelling."""
 
-    def __init__(self, name, suggestions=()):
+    def __init__(self, name, suggestions=(), view: "str | None" = None):
         hint = f" Did you mean {' or '.join(map(repr, suggestions))}?" if suggestions else ""
-        super().__init__(f"No unmuted link names {name!r}.{hint}")
+        link = "unmuted link" if view is None else f"link in the view {view}"
+        super().__init__(f"No {link} names {name!r}.{hint}")
         self.name = name
         self.suggestions = list(suggestions)
 
@@ -94,7 +95,8 @@ class Refusal(Exception):
 class Listing:
     """An iterator over the rows of an answer that has pages.
 
-    `watermark`, `stale` and `mutes` hold for all its rows. Reading one asks for the first page.
+    `watermark`, `stale` and `mutes` hold for all its rows, as do `view` and `view_now`, which are
+    None outside a view. Reading one asks for the first page.
     After a `Refusal`, reading on asks for the same page again.
     """
 
@@ -108,6 +110,8 @@ class Listing:
     watermark = property(lambda self: self._begin()["watermark"])
     stale = property(lambda self: self._begin()["stale"])
     mutes = property(lambda self: self._begin()["mutes"])
+    view = property(lambda self: self._begin().get("view"))
+    view_now = property(lambda self: self._begin().get("view_now"))
 
     def __iter__(self):
         return self
@@ -150,6 +154,7 @@ class Client:
     """A cluster, reached through any of its nodes. Threads may share it.
 
     With `frame=True`, a question returns its rows as a pandas frame. That needs pandas.
+    With `view=ID`, it is about that view alone, and its answer has "view" and "view_now".
 
     `watermark` is the highest that this client has been given. No answer is below it, so none is
     older than an earlier answer, or than a batch that it has seen saved.
@@ -220,9 +225,9 @@ class Client:
             warnings.warn(warning, stacklevel=2)
         return receipt
 
-    def connected(self, a, b):
+    def connected(self, a, b, *, view: "str | None" = None):
         """Whether a chain of links joins the two, as a bool. It warns of an UnknownEntity."""
-        return self.ask("connected", a=a, b=b)["connected"]
+        return self.ask("connected", a=a, b=b, view=view)["connected"]
 
     def group(self, entity, **options):
         return self.ask("group", entity=entity, **options)
@@ -299,19 +304,43 @@ class Client:
     def ask(self, question, **query):
         """The whole answer to GET /v1/QUESTION. `allow_stale=True` takes an older graph."""
         answer = self._call("GET", "/v1/" + question, self._not_older(query))
-        self._warn_of(answer.get("unknown", ()))
+        self._warn_of(answer.get("unknown", ()), answer.get("view"))
         return answer
 
-    def suggestions(self, unknown):
+    def suggestions(self, unknown, *, view: "str | None" = None):
         """The entities that an unknown name may have meant, such as host:10.1.2.3 for 10.1.2.3."""
         spellings = dict.fromkeys(p + name for name in (unknown, unknown.lower()) for p in _PREFIXES)
         names = [name for name in spellings if name != unknown and len(name.encode()) <= _NAME_BYTES]
         if not names:
             return []
-        query = {"min_watermark": self.watermark, "allow_stale": True}
+        query = {"min_watermark": self.watermark, "allow_stale": True, "view": view}
         found = self._call("POST", "/v1/lookup", query, body=_encode({"entities": names}))
         known = [each["entity"] for each in found["entities"] if each["group"] is not None]
-        return known + self._at_sites(unknown)
+        return known + self._at_sites(unknown, view)
+
+    def create_view(self, id: str, where: str, *, refresh_seconds: "int | None" = None, wait: float = 3600) -> dict:
+        """Keeps the groups of the links that match the CEL predicate, and returns the view.
+
+        It waits up to `wait` seconds for the view to be built, so look at its "state". The predicate's
+        `now` moves only when the view is built again, every `refresh_seconds`.
+        """
+        deadline = time.monotonic() + wait
+        refresh = {} if refresh_seconds is None else {"refresh_seconds": refresh_seconds}
+        view = self._call("PUT", _path("views", id), body=_encode({"where": where, **refresh}))
+        while view["state"] == "building" and time.monotonic() < deadline:
+            time.sleep(_POLL_SECONDS)
+            view = self.view(id)
+        return view
+
+    def view(self, id: str) -> dict:
+        return self._call("GET", _path("views", id))
+
+    def views(self) -> "list[dict]":
+        return self._call("GET", "/v1/views")["views"]
+
+    def drop_view(self, id: str) -> None:
+        """Drops a view. No link is deleted."""
+        self._call("DELETE", _path("views", id))
 
     def status(self):
         return self._call("GET", "/v1/status")
@@ -468,11 +497,12 @@ class Client:
             if not page:
                 time.sleep(_POLL_SECONDS)
 
-    def _at_sites(self, name):
+    def _at_sites(self, name, view: "str | None"):
         """The hosts that have this address at some site. A search that is refused finds none."""
         try:
             address = ipaddress.ip_address(name.partition("host:")[2] or name)
-            found = self.ask("search", q=f"host:{address}/{address.max_prefixlen}", limit=20, allow_stale=True)
+            network = f"host:{address}/{address.max_prefixlen}"
+            found = self.ask("search", q=network, limit=20, allow_stale=True, view=view)
         except (ValueError, Refusal):
             return []
         return [entity for entity in found["entities"] if "/" in entity]
@@ -502,8 +532,8 @@ class Client:
             yield page
         names = [query[end] for end in ("entity", "other") if query.get(end) is not None]
         if is_empty and names and "unknown" not in page:  # Pages of links do not say.
-            found = self.lookup(names, allow_stale=query.get("allow_stale"))["entities"]
-            self._warn_of(each["entity"] for each in found if each["group"] is None)
+            found = self.lookup(names, allow_stale=query.get("allow_stale"), view=query.get("view"))["entities"]
+            self._warn_of((each["entity"] for each in found if each["group"] is None), query.get("view"))
 
     def _page(self, question, query):
         """Yields each refusal, and asks again if the listing is read on."""
@@ -518,13 +548,13 @@ class Client:
         floor = 0 if query.get("cursor") else self.watermark
         return query | {"min_watermark": max(floor, int(query.get("min_watermark") or 0))}
 
-    def _warn_of(self, unknown):
+    def _warn_of(self, unknown, view: "str | None"):
         for name in unknown:
             try:
-                meant = self.suggestions(name)
+                meant = self.suggestions(name, view=view)
             except Refusal:
                 meant = []  # The answer stands without a suggestion.
-            warnings.warn(UnknownEntity(name, meant), stacklevel=4)
+            warnings.warn(UnknownEntity(name, meant, view), stacklevel=4)
 
     def _make_locks(self):
         self._sending = threading.Lock()
@@ -814,6 +844,8 @@ def _members_of(method, target):
         return ("sample" if target.endswith("&dry_run=true") else "watermark"), "links"
     if collection == "mappings":
         return ("text",) if id and method != "DELETE" else ("stored",)
+    if collection == "views":
+        return ("state", "where") if id and method != "DELETE" else ("views",)
     if collection == "assets":
         return ("csv",) if method == "GET" else ("rows",)
     if (method, collection) == ("PUT", "watches"):

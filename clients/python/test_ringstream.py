@@ -70,6 +70,21 @@ class ClientTest(unittest.TestCase):
         self.client = Client()
         self.hub = "hub:" + secrets.token_hex(4) + " é+&"
 
+    def test_a_view_has_its_own_groups_and_its_answers_name_it(self):
+        view = "python-" + secrets.token_hex(4)
+        inside, outside = self.hub + "/in", self.hub + "/out"
+        self.client.send([{"src": self.hub, "dst": inside, "kind": view}, (self.hub, outside)])
+
+        self.assertEqual(self.client.create_view(view, f'kind == "{view}"')["state"], "ready")
+
+        members = self.client.members(self.hub, page_size=1, view=view)
+        self.assertEqual(sorted(members), [self.hub, inside])
+        self.assertEqual((members.view, members.view_now), (view, self.client.view(view)["now"]))
+        with self.assertWarnsRegex(UnknownEntity, "in the view " + view):
+            self.assertFalse(self.client.connected(inside, outside, view=view))
+        self.client.drop_view(view)
+        self.assertNotIn(view, [each["id"] for each in self.client.views()])
+
     def test_links_in_several_batches_are_all_members(self):
         names = [f"{self.hub}/{number:0200}" for number in range(6000)]
 

@@ -47,6 +47,7 @@ import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.StandardOutput;
 import io.ringstream.cli.terminal.Terminal;
+import io.ringstream.cli.view.ViewCommand;
 import io.ringstream.cli.watch.AlertsCommand;
 import io.ringstream.cli.watch.WatchCommand;
 import io.ringstream.platform.config.LocalPath;
@@ -104,6 +105,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       GroupsCommand.class,
       HubsCommand.class,
       ExportCommand.class,
+      ViewCommand.class,
       ConsoleCommand.class,
       WatchCommand.class,
       AlertsCommand.class,

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 
 /** The cluster's cuts, its mutes or its taggings. */
 public final class Jobs {
-  private static final Duration POLL = Duration.ofMillis(200);
 
   private final Transport transport;
   private final String path;
@@ -39,18 +38,10 @@ public final class Jobs {
 
   /** Waits until the job is done, cancelled or failed, and shows each look to the watcher. */
   public Job await(String id, Consumer<Job> watcher) {
-    while (true) {
-      Job job = find(id);
-      watcher.accept(job);
-      if (job.state() != Job.State.QUEUED && job.state() != Job.State.RUNNING) {
-        return job;
-      }
-      try {
-        Thread.sleep(POLL);
-      } catch (InterruptedException interrupt) {
-        throw Transport.cancelled();
-      }
-    }
+    return Polling.asLongAs(
+        job -> job.state() == Job.State.QUEUED || job.state() == Job.State.RUNNING,
+        () -> find(id),
+        watcher);
   }
 
   Job place(String id, Map<String, ?> body) {

@@ -82,6 +82,7 @@ final class Replies {
   static long watermarkOf(Object result) {
     return switch (result) {
       case Answer answer -> answer.watermark();
+      case ViewScope.Reply reply -> reply.members().path("watermark").longValue();
       case Receipt receipt -> receipt.watermark();
       case Status status -> status.watermark();
       case DryRun dryRun -> dryRun.watermark();
@@ -98,6 +99,7 @@ final class Replies {
     return switch (result) {
       case Receipt _ -> hasWatermark && members.path("links").isIntegralNumber();
       case Answer _ -> hasWatermark && members.path("stale").isBoolean();
+      case ViewScope.Reply _ -> hasWatermark && members.path("view_now").isTextual();
       case Job _ -> members.hasNonNull("state") && members.path("scope").isIntegralNumber();
       default -> hasFirstComponent(result, members);
     };

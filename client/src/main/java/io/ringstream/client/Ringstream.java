@@ -40,6 +40,7 @@ public final class Ringstream implements AutoCloseable {
   private final Transport transport;
   private final Duration timeout;
   private final boolean allowStale;
+  private final @Nullable ViewScope view;
 
   private record AuditPage(List<AuditEntry> entries) {}
 
@@ -98,14 +99,16 @@ public final class Ringstream implements AutoCloseable {
         http.sslContext(trust);
       }
       return new Ringstream(
-          new Transport(http.build(), rotation, token, replyLimit, onRetry), timeout, false);
+          new Transport(http.build(), rotation, token, replyLimit, onRetry), timeout, false, null);
     }
   }
 
-  private Ringstream(Transport transport, Duration timeout, boolean allowStale) {
+  private Ringstream(
+      Transport transport, Duration timeout, boolean allowStale, @Nullable ViewScope view) {
     this.transport = transport;
     this.timeout = timeout;
     this.allowStale = allowStale;
+    this.view = view;
   }
 
   /** Nothing is sent until the first request. */
@@ -119,7 +122,26 @@ public final class Ringstream implements AutoCloseable {
 
   /** The same connections and watermark, but questions take an older graph over a refusal. */
   public Ringstream allowingStale() {
-    return new Ringstream(transport, timeout, true);
+    return new Ringstream(transport, timeout, true, view);
+  }
+
+  /**
+   * The same connections and watermark, but every question is about that view. Jobs, dry runs and
+   * watches are not confined to it.
+   */
+  public Ringstream inView(String id) {
+    return new Ringstream(transport, timeout, allowStale, new ViewScope(id));
+  }
+
+  /**
+   * Gives one of this client's answers together with its view, and the {@code now} that the view
+   * had. The client must come from {@link #inView}.
+   */
+  public <A extends Answer> Answer.InView<A> withView(A answer) {
+    if (view == null) {
+      throw new IllegalStateException("This client asks about no view: use inView first.");
+    }
+    return view.describe(answer);
   }
 
   /** The highest watermark that this client has been given. */
@@ -444,7 +466,10 @@ public final class Ringstream implements AutoCloseable {
 
   private <T extends Answer> T ask(Request question, Class<T> type, long minWatermark) {
     question.query("min_watermark", minWatermark);
-    return call(allowStale ? question.query("allow_stale", true) : question, type);
+    question.queryIfGiven("allow_stale", allowStale ? "true" : null);
+    return view == null
+        ? call(question, type)
+        : view.read(call(question.query("view", view.id()), ViewScope.Reply.class), type);
   }
 
   <T extends Answer> T after(T previous, @Nullable String next, Request page, Class<T> type) {

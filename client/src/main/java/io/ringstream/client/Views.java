@@ -3,6 +3,7 @@ package io.ringstream.client;
 import io.ringstream.api.View;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Creates, lists and deletes views: named forests over the links that match a predicate. */
 public final class Views {
@@ -23,6 +24,12 @@ public final class Views {
 
   public View find(String id) {
     return transport.call(new Request("GET", PATH, id), View.class, timeout);
+  }
+
+  /** Waits until the view is ready or has failed, and shows it to {@code onProgress} meanwhile. */
+  public View await(String id, Consumer<View> onProgress) {
+    return Polling.asLongAs(
+        view -> view.state() == View.State.BUILDING, () -> find(id), onProgress);
   }
 
   public List<View> list() {

@@ -46,6 +46,7 @@ class DemoIT {
             "account:svc-backup@depot",
             "host:10.5.0.5",
             "tcp/3389",
+            "members. In the view lateral",
             "38 links matched",
             "links dropped",
             "7 of them by a hold")

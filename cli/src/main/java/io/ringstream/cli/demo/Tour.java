@@ -32,6 +32,7 @@ final class Tour {
   private static final int LIVE_LINKS_PER_TICK = 100;
   private static final Duration TICK = Duration.ofMillis(100);
   private static final int MOST_TICKS_FOR_AN_ALERT = 600;
+  private static final String VIEW = "lateral";
   private static final String ROW = "  %10s %10s %10s %10s";
 
   private final Ringstream cluster;
@@ -60,6 +61,7 @@ final class Tour {
     try {
       Future<?> stream = background.submit(this::streamLive);
       intrude();
+      narrow();
       cut();
       encore.play(stream);
     } finally {
@@ -101,6 +103,14 @@ final class Tour {
     run("alerts", "--after", "1");
     tell("How? Ask for the path, through the links of the last four hours.");
     run("path", COMMAND_SERVER, BUILD_SERVER, "--where", "time > now - duration(\"4h\")");
+  }
+
+  private void narrow() throws InterruptedException {
+    tell("What else did the intruder enter? Three sites are now one group, far too large to tell.");
+    run("groups", "--limit", "1");
+    tell("A view keeps the groups of some links only: here, a week of logons and remote desktops.");
+    run("view", "create", VIEW, "--where", "kind in [\"logon\", \"tcp/3389\"]", "--last", "7d");
+    run("members", BUILD_SERVER, "--view", VIEW);
   }
 
   private void cut() throws InterruptedException {

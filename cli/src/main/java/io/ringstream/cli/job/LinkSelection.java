@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Which links a job is about. A link must meet every option that is given. */
-final class LinkSelection {
+public final class LinkSelection {
   @Option(
       names = "--older-than",
       paramLabel = "TIME",
@@ -49,8 +49,7 @@ final class LinkSelection {
       terms.add("time < now - duration(" + quote(celDuration(olderThan)) + ")");
     }
     if (!entities.isEmpty()) {
-      String names = entities.stream().map(LinkSelection::quote).collect(Collectors.joining(", "));
-      terms.add("(src in [" + names + "] || dst in [" + names + "])");
+      terms.add(touching(entities));
     }
     if (where != null) {
       terms.add(terms.isEmpty() && exceptTags.isEmpty() ? where : "(" + where + ")");
@@ -67,7 +66,7 @@ final class LinkSelection {
     return submit(terminal, predicate(), request);
   }
 
-  static <T> T submit(Terminal terminal, String predicate, Function<String, T> request) {
+  public static <T> T submit(Terminal terminal, String predicate, Function<String, T> request) {
     Formatting.requireNoSpelling(predicate);
     try {
       return request.apply(predicate);
@@ -107,15 +106,21 @@ final class LinkSelection {
     }
   }
 
+  /** The predicate for links with one of these entities at either end. */
+  public static String touching(List<String> entities) {
+    String names = entities.stream().map(LinkSelection::quote).collect(Collectors.joining(", "));
+    return "(src in [" + names + "] || dst in [" + names + "])";
+  }
+
   /** CEL knows no days. */
-  static String celDuration(Duration age) {
+  public static String celDuration(Duration age) {
     return age.equals(Duration.ofHours(age.toHours()))
         ? age.toHours() + "h"
         : age.toMillis() % 1000 == 0 ? Formatting.period(age) : age.toMillis() + "ms";
   }
 
   /** A name may have been chosen by an attacker, and must not be able to widen a cut. */
-  static String quote(String text) {
+  public static String quote(String text) {
     String escaped = text.replace("\\", "\\\\").replace("\"", "\\\"");
     return '"' + escaped.replace("\n", "\\n").replace("\r", "\\r") + '"';
   }

@@ -35,7 +35,7 @@ public final class GroupCommand extends Question {
     return Exit.yesIf(found.stream().allMatch(entity -> entity.group() != null));
   }
 
-  private static String describe(Ringstream cluster, Answer answer, Answer.Entity found) {
+  private String describe(Ringstream cluster, Answer answer, Answer.Entity found) {
     return found.group() == null
         ? unknown(cluster, answer, found.entity())
         : "%s is in group %s, of %s."

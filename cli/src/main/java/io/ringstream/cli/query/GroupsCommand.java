@@ -71,7 +71,7 @@ public final class GroupsCommand extends Question {
   }
 
   private int list(Answer.Groups page) {
-    remote.show(page, terminal -> page.groups().forEach(group -> terminal.print(line(group))));
+    showPart(page, terminal -> page.groups().forEach(group -> terminal.print(line(group))));
     return page.groups().size();
   }
 

@@ -43,7 +43,7 @@ public final class MembersCommand extends Question {
   }
 
   private int list(Answer.Members page) {
-    remote.show(page, terminal -> page.members().forEach(terminal::print));
+    showPart(page, terminal -> page.members().forEach(terminal::print));
     return page.members().size();
   }
 

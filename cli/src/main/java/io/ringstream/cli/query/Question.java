@@ -10,10 +10,11 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** What all questions share: how fresh the answer must be, and saying how fresh it was. */
+/** What all questions share: which graph they are about, how fresh it must be, and saying so. */
 abstract class Question implements Callable<Integer> {
   @Mixin Remote remote;
 
@@ -26,6 +27,11 @@ abstract class Question implements Callable<Integer> {
       description = "Take no answer below this watermark, such as one that send printed.")
   private long minWatermark;
 
+  @Option(names = "--view", paramLabel = "ID", description = "Ask about this view's links alone.")
+  private @Nullable String view;
+
+  private Ringstream graph;
+
   /** Returns the exit code. */
   abstract int ask(Ringstream cluster);
 
@@ -33,17 +39,24 @@ abstract class Question implements Callable<Integer> {
   public Integer call() throws IOException {
     try (Ringstream cluster = remote.connect()) {
       cluster.require(minWatermark);
-      return ask(allowStale ? cluster.allowingStale() : cluster);
+      graph = view == null ? cluster : cluster.inView(view);
+      return ask(allowStale ? graph.allowingStale() : graph);
     }
   }
 
   void show(Answer answer, Consumer<Terminal> readably) {
-    remote.show(answer, readably.andThen(terminal -> terminal.note(standing(answer))));
+    showPart(answer, readably.andThen(terminal -> terminal.note(standing(answer))));
+  }
+
+  /** For a caller that states the answer's {@link #standing} itself. */
+  void showPart(Answer answer, Consumer<Terminal> readably) {
+    remote.show(view == null ? answer : graph.withView(answer), readably);
   }
 
   /** Says that a name is no entity, and what it may have meant. */
-  static String unknown(Ringstream cluster, Answer answer, String name) {
-    String fact = (answer.mutes().isEmpty() ? "No link names " : "No unmuted link names ") + name;
+  String unknown(Ringstream cluster, Answer answer, String name) {
+    String link = answer.mutes().isEmpty() ? "link" : "unmuted link";
+    String fact = "No " + (view == null ? link : "link in the view " + view) + " names " + name;
     try {
       List<String> meant = cluster.suggestions(name);
       return fact + (meant.isEmpty() ? "." : ". Did you mean " + String.join(" or ", meant) + "?");
@@ -53,15 +66,21 @@ abstract class Question implements Callable<Integer> {
   }
 
   /** "Not connected" would read as an all-clear, so it is said only of two known entities. */
-  static void printApart(Ringstream cluster, Answer answer, List<String> unknown, Terminal out) {
+  void printApart(Ringstream cluster, Answer answer, List<String> unknown, Terminal out) {
     if (unknown.isEmpty()) {
-      out.print("Not connected.");
+      out.print(view == null ? "Not connected." : "Not connected in the view " + view + ".");
     }
     unknown.forEach(name -> out.print(unknown(cluster, answer, name)));
   }
 
-  static String standing(Answer answer) {
-    return "At watermark "
+  String standing(Answer answer) {
+    String opening =
+        view == null
+            ? "At"
+            : "In the view %s (now = %s), at"
+                .formatted(view, Formatting.time(graph.withView(answer).viewNow()));
+    return opening
+        + " watermark "
         + Formatting.number(answer.watermark())
         + (answer.stale() ? ", which is STALE: newer links are left out" : "")
         + (answer.mutes().isEmpty() ? "" : "; muted: " + String.join(", ", answer.mutes()))

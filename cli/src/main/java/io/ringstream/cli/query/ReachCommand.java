@@ -45,7 +45,7 @@ public final class ReachCommand extends LinkQuestion {
     if (export.format != null) {
       export.format.writeReach(reach.entities(), terminal.linesOf(export.format));
     } else {
-      remote.show(reach, out -> reach.entities().forEach(row -> print(row, out)));
+      showPart(reach, out -> reach.entities().forEach(row -> print(row, out)));
     }
     reach.unknown().forEach(name -> terminal.note(unknown(cluster, reach, name)));
     terminal.note(

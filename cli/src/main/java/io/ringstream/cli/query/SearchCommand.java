@@ -41,7 +41,7 @@ public final class SearchCommand extends LinkQuestion {
     if (export.format != null) {
       export.format.writeNames(found.entities(), terminal.linesOf(export.format));
     } else {
-      remote.show(found, out -> found.entities().forEach(out::print));
+      showPart(found, out -> found.entities().forEach(out::print));
     }
     terminal.note(
         Formatting.count(found.entities().size(), "name")

@@ -1,0 +1,2 @@
+/** The commands that create, list and drop views. */
+package io.ringstream.cli.view;
