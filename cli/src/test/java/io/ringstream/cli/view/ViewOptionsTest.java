@@ -3,6 +3,8 @@ package io.ringstream.cli.view;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.platform.config.UnitParser;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
@@ -47,6 +49,10 @@ class ViewOptionsTest {
   }
 
   private static ViewOptions parse(String... words) {
-    return CommandLine.populateCommand(new ViewOptions(), words);
+    var options = new ViewOptions();
+    new CommandLine(options)
+        .registerConverter(Duration.class, UnitParser::duration)
+        .parseArgs(words);
+    return options;
   }
 }
