@@ -1,5 +1,7 @@
 package io.ringstream.cli.query;
 
+import static java.util.Objects.requireNonNull;
+
 import io.ringstream.api.Answer;
 import io.ringstream.api.Refusal;
 import io.ringstream.cli.remote.Remote;
@@ -30,7 +32,7 @@ abstract class Question implements Callable<Integer> {
   @Option(names = "--view", paramLabel = "ID", description = "Ask about this view's links alone.")
   private @Nullable String view;
 
-  private Ringstream graph;
+  private @Nullable Ringstream graph;
 
   /** Returns the exit code. */
   abstract int ask(Ringstream cluster);
@@ -50,7 +52,7 @@ abstract class Question implements Callable<Integer> {
 
   /** For a caller that states the answer's {@link #standing} itself. */
   void showPart(Answer answer, Consumer<Terminal> readably) {
-    remote.show(view == null ? answer : graph.withView(answer), readably);
+    remote.show(view == null ? answer : requireNonNull(graph).withView(answer), readably);
   }
 
   /** Says that a name is no entity, and what it may have meant. */
@@ -78,7 +80,7 @@ abstract class Question implements Callable<Integer> {
         view == null
             ? "At"
             : "In the view %s (now = %s), at"
-                .formatted(view, Formatting.time(graph.withView(answer).viewNow()));
+                .formatted(view, Formatting.time(requireNonNull(graph).withView(answer).viewNow()));
     return opening
         + " watermark "
         + Formatting.number(answer.watermark())
