@@ -70,6 +70,9 @@ public final class DirectoryServer {
   /** The generations that may have files here; null until the folder has been looked at. */
   private volatile @Nullable Set<Long> generationsOnDisk;
 
+  private long nextRoomCheckMillis = Long.MIN_VALUE;
+  private boolean hadRoomForViews;
+
   private record ReplicaId(long generation, int partition) {}
 
   public DirectoryServer(
@@ -397,10 +400,20 @@ public final class DirectoryServer {
         ledger);
   }
 
+  /** Every report asks this for every replica, and the ledger asks the file system. */
+  private boolean hasRoomForViews() {
+    long nowMillis = endpoint.loop().nowMillis();
+    if (nowMillis >= nextRoomCheckMillis) {
+      nextRoomCheckMillis = nowMillis + REPORT_EVERY_MILLIS;
+      hadRoomForViews = ledger.availableBytes(DiskLedger.Priority.VIEW) > 0;
+    }
+    return hadRoomForViews;
+  }
+
   /** The last of a disk's room is kept for the generation that a cut builds. */
   private boolean mayGrow(long generation) {
     if (ForestGeneration.isOfView(generation)) {
-      return ledger.availableBytes(DiskLedger.Priority.VIEW) > 0;
+      return hasRoomForViews();
     }
     return generation != metadataCache.metadata().serving().id() || !disk.get().hasOnlyItsReserve();
   }

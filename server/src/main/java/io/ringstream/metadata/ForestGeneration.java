@@ -33,6 +33,8 @@ public record ForestGeneration(
   /** The ids of views' generations are above this, so a folder's name says whose files it has. */
   private static final long VIEW_IDS = 1_000_000_000_000L;
 
+  private static final long VIEW_REST_MILLIS = 500;
+
   public ForestGeneration {
     ring = requireNonNullElse(ring, RingAssignment.NONE);
     directory = requireNonNullElse(directory, DirectoryAssignment.NONE);
@@ -102,6 +104,18 @@ public record ForestGeneration(
     }
     return Math.min(
         metadata.maxStages(), directory.hasEras() ? HomeAssignment.MAX_STAGES : Integer.MAX_VALUE);
+  }
+
+  /**
+   * How long a view's head and journals rest between their regular messages, which cost it more
+   * than its links do. No question waits for that. A sealed stage does, to be retired.
+   */
+  public long restMillis(ClusterMetadata metadata) {
+    if (!isOfView()) {
+      return 0;
+    }
+    int stages = Math.max(1, ring.stages().size());
+    return stages >= maxStages(metadata) ? VIEW_REST_MILLIS / 10 : VIEW_REST_MILLIS / stages;
   }
 
   public int head() {

@@ -10,11 +10,15 @@ import io.ringstream.controller.state.PausedForests;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.Forest;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.StoredView;
 import io.ringstream.metadata.ViewMemory;
 import io.ringstream.platform.disk.DiskLedger;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +44,8 @@ final class ViewRoom {
   private final long filterCacheBytes;
   private final Map<Long, Long> blockedSinceMillis = new HashMap<>();
 
+  private record Blocked(ForestGeneration generation, int node, long millis) {}
+
   ViewRoom(
       NodeLiveness liveness, BuildReconciler builds, LongSupplier clock, long filterCacheBytes) {
     this.liveness = liveness;
@@ -57,8 +63,8 @@ final class ViewRoom {
     blockedSinceMillis.keySet().removeIf(id -> pendingState.metadata().generation(id).isEmpty());
     for (String id : pendingState.metadata().views().keySet()) {
       fitMemory(pendingState, id);
-      fitDisks(pendingState, id);
     }
+    fitDisks(pendingState);
   }
 
   private void fitMemory(NextControllerState pendingState, String id) {
@@ -99,51 +105,72 @@ final class ViewRoom {
         .sum();
   }
 
-  /** While a cut is about to make room, the view gives way to it and tries again afterwards. */
-  private void fitDisks(NextControllerState pendingState, String id) {
+  /**
+   * While a cut is about to make room, views give way to it and try again afterwards. Otherwise the
+   * largest of those that lack room fails, and the others wait anew for the room that this frees.
+   */
+  private void fitDisks(NextControllerState pendingState) {
     ClusterMetadata metadata = pendingState.metadata();
-    Forest forest = metadata.forest(id);
-    for (ForestGeneration generation : forest.generations()) {
-      Optional<Integer> full = longBlockedBy(generation);
-      if (full.isPresent()) {
-        StoredView view = metadata.view(id);
-        Forest rest = metadata.serves(generation) ? Forest.NONE : forest.withBuilding(null);
-        pendingState.revise(
-            metadata.jobs().stream()
-                .filter(job -> job.kind() == Job.Kind.CUT && !job.isSettled())
-                .findFirst()
-                .map(cut -> metadata.withView(id, view.pausedFor(cut.number()), rest))
-                .orElseGet(
-                    () ->
-                        metadata.withView(
-                            id,
-                            view.failed(lackOfDisk(metadata, generation, full.get())),
-                            Forest.NONE)));
-        return;
-      }
+    List<Blocked> blocked =
+        metadata.generations().stream()
+            .filter(it -> it.isOfView())
+            .flatMap(it -> observe(it).stream())
+            .toList();
+    if (blocked.stream().noneMatch(it -> it.millis() >= NO_ROOM_MILLIS)) {
+      return;
     }
+    blockedSinceMillis.clear();
+    Optional<JobRecord> cut =
+        metadata.jobs().stream()
+            .filter(job -> job.kind() == Job.Kind.CUT && !job.isSettled())
+            .findFirst();
+    if (cut.isPresent()) {
+      blocked.forEach(it -> pause(pendingState, it.generation(), cut.get()));
+      return;
+    }
+    Blocked largest =
+        Collections.max(blocked, Comparator.comparingLong(it -> bytesOf(it.generation())));
+    String id = largest.generation().scope().id();
+    String reason = lackOfDisk(metadata, largest.generation(), largest.node());
+    pendingState.revise(metadata.withView(id, metadata.view(id).failed(reason), Forest.NONE));
   }
 
-  private Optional<Integer> longBlockedBy(ForestGeneration generation) {
+  private static void pause(
+      NextControllerState pendingState, ForestGeneration generation, JobRecord cut) {
+    ClusterMetadata metadata = pendingState.metadata();
+    String id = generation.scope().id();
+    Forest rest =
+        metadata.serves(generation) ? Forest.NONE : metadata.forest(id).withBuilding(null);
+    pendingState.revise(metadata.withView(id, metadata.view(id).pausedFor(cut.number()), rest));
+  }
+
+  private Optional<Blocked> observe(ForestGeneration generation) {
     Optional<Integer> node =
         builds
             .nodeWithoutRoom(generation)
             .or(() -> new PausedForests(liveness).blockingNode(generation));
     if (node.isEmpty()) {
       blockedSinceMillis.remove(generation.id());
-      return node;
     }
     long now = clock.getAsLong();
-    long since = blockedSinceMillis.computeIfAbsent(generation.id(), _ -> now);
-    return node.filter(_ -> now - since >= NO_ROOM_MILLIS);
+    return node.map(
+        full ->
+            new Blocked(
+                generation,
+                full,
+                now - blockedSinceMillis.computeIfAbsent(generation.id(), _ -> now)));
+  }
+
+  private long bytesOf(ForestGeneration generation) {
+    return Math.max(builds.expectedSpillBytes(generation), liveness.bytesOf(generation));
   }
 
   private String lackOfDisk(ClusterMetadata metadata, ForestGeneration generation, int node) {
     NodeReport.Disk disk = liveness.lastNodeReport(node).orElseThrow().disk();
-    long own = Math.max(builds.expectedSpillBytes(generation), liveness.bytesOf(generation));
+
     long bytes =
         Math.max(0, DiskLedger.MARGINS_BEYOND_VIEWS * disk.marginBytes() - disk.freeBytes())
-            + own / metadata.workers().size();
+            + bytesOf(generation) / metadata.workers().size();
     return String.format(
         Locale.ROOT,
         "It needs about %,d MiB more on the disk of node %d. Free that much, order a cut, or narrow its predicate. Then delete it and create it again.",

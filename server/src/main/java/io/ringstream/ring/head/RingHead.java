@@ -52,7 +52,6 @@ public final class RingHead {
   private static final long FULL_RING_MESSAGE_BYTES = 256 * 1024;
   private static final long POLL_TIMEOUT_MILLIS = 2_000;
   private static final long TICK_MILLIS = 100;
-  private static final long VIEW_PAUSE_MILLIS = 250;
 
   // Reads of the controller overlap, so that a question's read goes into the next round and not the
   // one after.
@@ -345,16 +344,8 @@ public final class RingHead {
     }
   }
 
-  /**
-   * A view skips most watermarks, because a round costs it more in messages than in links. No
-   * question waits for that, since it reads the controller itself. A sealed stage does, to be
-   * retired.
-   */
   private long pauseMillis() {
-    if (!generation.isOfView()) {
-      return 0;
-    }
-    return generation.ring().stages().size() > 1 ? TICK_MILLIS : VIEW_PAUSE_MILLIS;
+    return generation.restMillis(context.metadataCache().metadata());
   }
 
   private void read() {

@@ -217,7 +217,8 @@ public final class StageReplica {
       sync();
       scrub();
     }
-    context.loop().after(TICK_MILLIS, this::tick);
+    long restMillis = generation.restMillis(context.metadataCache().metadata());
+    context.loop().after(Math.max(TICK_MILLIS, restMillis), this::tick);
   }
 
   private void sync() {
