@@ -98,4 +98,4 @@ retries, the deadline and the forms of the answers stay in `GroupQueryService`, 
 ## What the next steps must still settle
 
 - **A generation's kind** became a flag of its directory, and no sealed type, because [homes](homes.md) use the same ring, directory and checkpoints.
-- **`serving()` and `building()` without a view** mean the main forest. Their callers, the freeze and the memory budget need a view when views are built.
+- **`serving()` and `building()` without a view** mean the main forest. [Views](views.md) have their own rules for jobs and for memory.

@@ -82,7 +82,8 @@ final class EraReconciler {
       NextControllerState pendingState, ForestGeneration generation, boolean hasJustRetired) {
     ClusterMetadata metadata = pendingState.metadata();
     int slowHome = ringProgress.eras(generation).slowHome();
-    if (slowHome != RpcException.NOBODY) {
+    // A penalty would move the main forest's homes too, so a view's head cannot give one.
+    if (slowHome != RpcException.NOBODY && !generation.isOfView()) {
       placer.heldUp(slowHome);
     }
     // A move would discard a replay that questions or a job are waiting for.

@@ -299,7 +299,8 @@ final class RoundFetcher implements LinkFetcher {
                   shard,
                   ends[shard] + share * part / parts,
                   ends[shard] + share * (part + 1) / parts,
-                  isHot ? part : 0));
+                  isHot ? part : 0,
+                  generation.isOfView() && part == parts - 1));
         }
         ends[shard] += share;
       }
@@ -382,10 +383,10 @@ final class RoundFetcher implements LinkFetcher {
               shard,
               goal.epochs()[shard],
               range.from(),
-              range.to(),
+              range.mayGoOn() ? goal.positions()[shard] : range.to(),
               shared.ringEpoch(),
               shared.retired(),
-              Integer.MAX_VALUE,
+              range.mayGoOn() ? (int) (2 * (range.to() - range.from())) : Integer.MAX_VALUE,
               live);
       return new FeedWindow(read, shared.era(), shared.watermark(), route);
     }
@@ -439,9 +440,11 @@ final class RoundFetcher implements LinkFetcher {
         heldRetired = Math.min(heldRetired, shared.retired());
         heldBytes += outcome.bundle().length;
       }
+      ends[range.shard()] = Math.max(ends[range.shard()], reply.reached());
       if (reply.reached() < range.to()) {
         feedUnlessClosed(
-            new Range(range.shard(), reply.reached(), range.to(), range.turn()), refusals);
+            new Range(range.shard(), reply.reached(), range.to(), range.turn(), range.mayGoOn()),
+            refusals);
       } else if (--windows == 0) {
         log = log.roundEnded(beganMillis, context.loop().nowMillis(), era, outcome.steps());
         finish();
@@ -468,6 +471,11 @@ final class RoundFetcher implements LinkFetcher {
   /** One attempt at a window, from the replica on that node. */
   private record Order(Range range, int refusals, int source) {}
 
-  /** The positions of a window, and which of its shard's replicas to ask first. */
-  private record Range(int shard, long from, long to, int turn) {}
+  /**
+   * The positions of a window, and which of its shard's replicas to ask first.
+   *
+   * @param mayGoOn a view's last window of a shard may read past its end, as long as it selects no
+   *     more links than it has positions
+   */
+  private record Range(int shard, long from, long to, int turn, boolean mayGoOn) {}
 }

@@ -7,6 +7,7 @@ import io.ringstream.home.WindowFeeder;
 import io.ringstream.metadata.AppliedJobs;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.model.Chunk;
 import io.ringstream.model.HeapSize;
@@ -44,6 +45,7 @@ import java.util.function.IntFunction;
  */
 public final class ShardReadService {
   private static final int SERVE_RANGE_LINKS = 200_000;
+  private static final long VIEW_WINDOW_MILLIS = 50;
   private static final long SHARED_FEED_BYTES = 12 << 20;
   private static final long SHARED_BUILD_BYTES = 8 << 20;
 
@@ -88,7 +90,8 @@ public final class ShardReadService {
     feed.peers()
         .serve(
             FeedWindow.class,
-            new WindowFeedService(feed.loop(), workers, scan.loop(), this::feedSlice, homes)::feed);
+            new WindowFeedService(feed.loop(), workers, scan.loop(), this::windowSlice, homes)
+                ::feed);
     feed.answerReadOnly(Fetch.class, this::fetch);
     scan.answer(FetchRange.class, this::serveRange);
     scan.answerReadOnly(
@@ -146,26 +149,66 @@ public final class ShardReadService {
   }
 
   private FeedSlice feedSlice(Feed request) {
-    ClusterMetadata metadata = metadataCache.inEpoch(request.shard(), request.epoch());
-    // Addresses in a bundle are counted from its first, in 31 bits.
-    var span =
-        new PositionRange(
-            request.from(), Math.min(request.to(), request.from() + Integer.MAX_VALUE));
-    GenerationLinks stored =
-        readFor(
-            request.ringEpoch().generation(),
-            request.shard(),
-            span,
-            Math.min(Feed.MAX_LINKS, Math.min(feedLabels, request.maxLabels()) / 2),
-            sharedByFeeds);
-    BundleBuilder bundler =
-        BUNDLER
-            .get()
-            .begin(
-                metadata.key(), LinkAddress.of(request.shard(), span.from()), stored.storedLinks());
+    GenerationLinks stored = readFor(request, new PositionRange(request.from(), endOf(request)));
+    BundleBuilder bundler = beginBundle(request, stored.storedLinks());
     GenerationLinks.Totals totals = stored.filterInto(bundler::add);
     return new FeedSlice(
         totals.reached(), totals.links(), totals.counts(), bundler.bundle().copy());
+  }
+
+  /** A view's window is limited by the links that it selects, and not by those that it reads. */
+  private FeedSlice windowSlice(Feed request) {
+    if (!ForestGeneration.isOfView(request.ringEpoch().generation())) {
+      return feedSlice(request);
+    }
+    int maxLinks = maxLinksOf(request);
+    long untilMillis = clock.nowMillis() + VIEW_WINDOW_MILLIS;
+    BundleBuilder bundler = beginBundle(request, maxLinks);
+    long reached = request.from();
+    long links = 0;
+    do {
+      var span = new PositionRange(reached, Math.min(endOf(request), reached + maxLinks - links));
+      GenerationLinks stored;
+      try {
+        stored = readFor(request, span);
+      } catch (RpcException lacking) {
+        // A replica that is behind, or has a gap, replies with what it has.
+        if (reached == request.from()) {
+          throw lacking;
+        }
+        break;
+      }
+      GenerationLinks.Totals totals = stored.filterInto(bundler::add);
+      reached = totals.reached();
+      links += totals.links();
+    } while (reached < endOf(request) && links < maxLinks / 2 && clock.nowMillis() < untilMillis);
+    return new FeedSlice(reached, links, JobMatchCounts.NONE, bundler.bundle().copy());
+  }
+
+  private GenerationLinks readFor(Feed request, PositionRange span) {
+    metadataCache.inEpoch(request.shard(), request.epoch());
+    return readFor(
+        request.ringEpoch().generation(),
+        request.shard(),
+        span,
+        maxLinksOf(request),
+        sharedByFeeds);
+  }
+
+  private BundleBuilder beginBundle(Feed request, int links) {
+    return BUNDLER
+        .get()
+        .begin(
+            metadataCache.metadata().key(), LinkAddress.of(request.shard(), request.from()), links);
+  }
+
+  private int maxLinksOf(Feed request) {
+    return Math.min(Feed.MAX_LINKS, Math.min(feedLabels, request.maxLabels()) / 2);
+  }
+
+  /** Addresses in a bundle are counted from its first, in 31 bits. */
+  private static long endOf(Feed request) {
+    return Math.min(request.to(), request.from() + Integer.MAX_VALUE);
   }
 
   private Fetched fetch(Fetch request) {

@@ -153,6 +153,9 @@ class ViewJobsTest extends JobQueueFixture {
   void aViewThatLacksAQuarterOfAllLinksCatchesUpInBulk() {
     ready("v", "true");
     commit(NextControllerState::nextWatermark);
+    ring.committed(state());
+    nowMillis += 5_000;
+    ring.heard(forest("v").serving().ringEpochId(), forest("v").serving().base(), 0);
     RingCheckpoint loaded = ForestBase.unbuilt(new long[] {1_000_000, 0}).checkpoint();
     ring.heard(state().metadata().serving().ringEpochId(), loaded, state().ledger().watermark());
 
