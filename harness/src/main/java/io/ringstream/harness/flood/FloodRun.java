@@ -180,7 +180,7 @@ final class FloodRun {
 
   private void cut() {
     Await.sleep(Duration.ofSeconds(options.cutAtSeconds));
-    cuts.time(options.cutWeeks);
+    cuts.time(options.cutWeeks, () -> started < log.size());
   }
 
   private void reportEachPeriod() {

@@ -10,18 +10,23 @@ import io.ringstream.harness.http.Request;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** The cuts of a flood's oldest weeks, whichever generator ordered them. */
 record WeeklyCuts(Function<Request, Reply> cluster) {
 
-  /** Orders the cut, and prints when each of its steps began. Returns once it is purged. */
-  void time(int weeks) {
+  /**
+   * Orders the cut, and prints when each of its steps began. It waits for the purge only while the
+   * run goes on, since a lost node holds that up until it is removed.
+   */
+  void time(int weeks, BooleanSupplier runGoesOn) {
     long orderedNanos = System.nanoTime();
     Request order = Request.put(path(weeks), Map.of("drop", Sites.dropOldest(weeks)));
     Job cut = cluster.apply(order).as(Job.class);
-    for (String shown = ""; !cut.purged(); ) {
+    String shown = "";
+    while (!Client.hasEnded(cut) || (!cut.purged() && runGoesOn.getAsBoolean())) {
       Await.sleep(Duration.ofSeconds(1));
       cut = cluster.apply(Request.get(path(weeks))).as(Job.class);
       if (Client.hasEnded(cut) && cut.state() != Job.State.DONE) {
