@@ -85,7 +85,7 @@ public record ForestGeneration(
 
   /** Whether it only stands for the forest of an earlier release, until another replaces it. */
   public boolean wasDiscarded() {
-    return ringEpoch > 0 && directory.partitions().isEmpty();
+    return ringEpoch > 0 && !isLaidOut() && directory.partitions().isEmpty();
   }
 
   /**

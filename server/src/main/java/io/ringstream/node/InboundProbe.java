@@ -72,6 +72,11 @@ final class InboundProbe {
     callBackFailed = false;
   }
 
+  /** Nobody can call a node that has yet to be added, and that is no fault of its port. */
+  void forgetFailures() {
+    failedSamples = 0;
+  }
+
   private CompletableFuture<CallBackResult> callBack(CallBack request) {
     return peers
         .call(request.caller().id(), new LatencyProbes.Ping(), CALL_BACK_MILLIS)

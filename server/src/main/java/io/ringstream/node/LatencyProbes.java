@@ -152,6 +152,9 @@ public final class LatencyProbes {
     }
     loop.when(quickest, network::add, _ -> {});
     inbound.sample(pinged);
+    if (metadata != null && metadata.member(peers.self()).isEmpty()) {
+      inbound.forgetFailures();
+    }
   }
 
   /** One of the last few samples, by rank. Those not yet taken count as 0. */

@@ -249,7 +249,7 @@ final class Storm {
     if (file != null) {
       world.happened(Event.DAMAGED_FOREST_FILE, file);
       Path inData = host.disk().data().relativize(file);
-      for (Host other : world.chance(0.3) ? fleet.hosts() : List.<Host>of()) {
+      for (Host other : world.chance(0.6) ? fleet.hosts() : List.<Host>of()) {
         other.disk().damage(path -> other != host && path.endsWith(inData));
       }
     }
