@@ -6,8 +6,7 @@
  *  - The next sync of a file whose path contains the target of the symbolic link "fail-sync" fails,
  *    and removes that link. A second try would succeed, as it does on Linux with the data gone.
  *  - While a file named "slow-sync" exists, every sync takes 450 ms longer.
- *  - While the symbolic link "slow-read" points to a number, each byte that is read of the stored
- *    links takes that many microseconds.
+ *  - While a file named "hold-reads" exists, every read of the stored links waits.
  *  - The first node whose next call, as "write PATH" or "sync PATH", matches the target of the
  *    symbolic link "../stop-at" moves that link to "stopped", and stops as if by SIGSTOP.
  *  - Writes and syncs are noted in the file "writes", from which PowerLoss.java undoes the former:
@@ -37,6 +36,7 @@
 
 #define PORTS_PER_NODE 20
 #define SLOW_SYNC_MICROS 450000
+#define HELD_READ_MICROS 100000
 #define REAL(name) \
   static __typeof__(name) *real; \
   if (!real) real = dlsym(RTLD_NEXT, #name)
@@ -91,13 +91,10 @@ static void stop_if_wanted(const char *call, int fd) {
 
 ssize_t pread64(int fd, void *bytes, size_t length, off64_t offset) {
   REAL(pread64);
-  ssize_t count = real(fd, bytes, length, offset);
-  char micros[16] = "";
-  if (node >= 0 && count > 0 && readlink("slow-read", micros, sizeof micros - 1) > 0 &&
-      matches("read */links/*", "read", fd)) {
-    usleep(count * atoi(micros));
+  while (node >= 0 && access("hold-reads", F_OK) == 0 && matches("read */links/*", "read", fd)) {
+    usleep(HELD_READ_MICROS);
   }
-  return count;
+  return real(fd, bytes, length, offset);
 }
 
 /* An offset of -1 stands for the file's own position. */

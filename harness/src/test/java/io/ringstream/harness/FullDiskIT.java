@@ -39,10 +39,10 @@ class FullDiskIT {
   private static final ClusterSpec SPEC = Ring.withTinyStages(3).withSetting("disk-limit=128m");
 
   /** More than the disks hold. Each test sends only a little more than fits. */
-  private static final Workload SCAN = Traffic.SCAN.of(51, 1_000_000);
+  private static final Workload SCAN = Traffic.SCAN.of(51, 2_000_000);
 
   private static final Pace PACE = Pace.of(100_000).withoutProbes();
-  private static final double STEP = 0.01;
+  private static final double STEP = 0.005;
 
   private LocalCluster cluster;
   private Client client;

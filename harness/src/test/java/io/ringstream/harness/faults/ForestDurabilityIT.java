@@ -2,14 +2,12 @@ package io.ringstream.harness.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Stopwatch;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Status;
 import io.ringstream.harness.Clusters;
 import io.ringstream.harness.Ring;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Folders;
-import io.ringstream.harness.http.Reply;
 import io.ringstream.harness.recorder.Pace;
 import io.ringstream.harness.workload.Traffic;
 import java.nio.file.Files;
@@ -114,24 +112,25 @@ class ForestDurabilityIT {
 
   @Test
   void anEraThatTakesLongToReplayIsNotThrownAway() {
-    try (var drill = new Drill(clusters, ClusterSpec.ofNodes(3), Traffic.TANGLE.of(75, 60_000))) {
+    try (var drill = new Drill(clusters, ClusterSpec.ofNodes(3), Traffic.WEEKS.of(75, 200_000))) {
       // These are too few for the era to end, so all are fed again.
-      drill.recorder.sendUpTo(0.5, Pace.of(50_000).withoutProbes());
-      drill.recorder.awaitSent(0.5);
+      drill.recorder.sendUpTo(0.9, Pace.of(50_000).withoutProbes());
+      drill.recorder.awaitSent(0.9);
       Status.Generation before = drill.serving();
       int builder = before.stages().getLast().host();
-      drill.nodes.slowReadsOfLinks(150);
+      drill.nodes.all().forEach(node -> drill.nodes.holdReadsOfLinks(node, true));
       drill.recorder.hireAnalysts(8);
 
       drill.nodes.kill(builder);
-      Stopwatch replay = Stopwatch.createStarted();
-      drill.await(
-          "a fresh answer",
-          () -> drill.recorder.askAt((builder + 1) % 3, Drill.FRESH_SUMMARY),
-          Reply::isSuccess);
+      drill.watch(
+          Duration.ofSeconds(25),
+          () ->
+              assertThat(drill.recorder.askAt((builder + 1) % 3, Drill.FRESH_SUMMARY).isSuccess())
+                  .as("an answer before the replay")
+                  .isFalse());
 
-      assertThat(replay.elapsed()).isGreaterThan(Duration.ofSeconds(21));
-      drill.nodes.endSlowReads();
+      drill.nodes.all().forEach(node -> drill.nodes.holdReadsOfLinks(node, false));
+      drill.recorder.audit(Freshness.FRESH);
       drill.recorder.sendUpTo(1, Pace.of(15_000));
       drill.bringBack(builder);
       assertThat(drill.serving().id()).isEqualTo(before.id());

@@ -173,18 +173,10 @@ final class Nodes {
     note("the syncs of node " + node + (slow ? " are slow" : " are quick again"));
   }
 
-  /** Every node reads its stored links that slowly. Saving them is as quick as ever. */
-  void slowReadsOfLinks(int microsPerByte) {
-    for (int node : all()) {
-      Path flag = folder(node).resolve("slow-read");
-      Io.run(() -> Files.createSymbolicLink(flag, Path.of(Integer.toString(microsPerByte))));
-    }
-    note("links are read slowly");
-  }
-
-  void endSlowReads() {
-    all().forEach(node -> Io.run(() -> Files.delete(folder(node).resolve("slow-read"))));
-    note("links are read quickly again");
+  void holdReadsOfLinks(int node, boolean hold) {
+    Path flag = folder(node).resolve("hold-reads");
+    Io.run(hold ? () -> Files.createFile(flag) : () -> Files.delete(flag));
+    note("node " + node + (hold ? " must wait to read links" : " reads links again"));
   }
 
   /** Has the first node pause just before a call like "sync *.run", or like "write *.journal". */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.api.Status;
 import io.ringstream.harness.Clusters;
 import io.ringstream.harness.Promises;
+import io.ringstream.harness.Ring;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.history.History;
 import io.ringstream.harness.history.History.Sending;
@@ -15,6 +16,7 @@ import io.ringstream.harness.workload.Batch;
 import io.ringstream.harness.workload.Naming;
 import io.ringstream.harness.workload.Traffic;
 import io.ringstream.harness.workload.Workload;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,15 +29,16 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class SlowRingIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
 
-  private static final ClusterSpec SPEC = ClusterSpec.ofNodes(5).withMemory("2g");
+  /** Its rounds and eras are small, and each takes several round trips. A save takes only two. */
+  private static final ClusterSpec SPEC = Ring.withTinyStages(5).withMemory("2g");
 
-  private static final int LINKS = 1_800_000;
+  private static final int LINKS = 1_060_000;
 
-  /** This share is sent before the reads are slowed. */
-  private static final double OPENING = 0.47;
+  /** This share is sent before the network is slowed. */
+  private static final double OPENING = 0.1;
 
-  /** Enough for about a third of {@link #FLOOD}. */
-  private static final int MICROS_PER_BYTE = 15;
+  /** It leaves the ring about a third of {@link #FLOOD}. */
+  private static final Duration DELAY = Duration.ofMillis(60);
 
   private static final Pace FLOOD = Pace.of(70_000).withoutProbes();
 
@@ -51,11 +54,11 @@ class SlowRingIT {
       drill.recorder.awaitSent(OPENING);
       drill.awaitHealthy();
 
-      drill.nodes.slowReadsOfLinks(MICROS_PER_BYTE);
+      drill.network.degrade(DELAY, 0);
       long slowedNanos = System.nanoTime();
       drill.recorder.sendUpTo(1, FLOOD);
       List<Status> seen = watchUntilAllIsSaved(drill, workload);
-      drill.nodes.endSlowReads();
+      drill.network.heal();
 
       History history = Promises.assertKept(drill.recorder);
       assertThat(seen.stream().mapToLong(Status::lagLinks).max().orElseThrow())

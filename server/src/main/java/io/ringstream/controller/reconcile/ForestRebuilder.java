@@ -64,6 +64,9 @@ public final class ForestRebuilder {
     observe(metadata);
     ForestGeneration serving = metadata.serving();
     ForestGeneration building = metadata.building();
+    if (isLost(serving)) {
+      ringProgress.stuck(serving.ringEpochId());
+    }
     if (building == null) {
       if (isLost(serving)) {
         LOG.warn("Part of generation {} is missing, so a replacement is built", serving.id());
@@ -127,7 +130,7 @@ public final class ForestRebuilder {
     for (ForestGeneration generation : metadata.generations()) {
       if (isAvailable(generation)) {
         unavailableSinceMillis.remove(generation.id());
-      } else if (ringProgress.isStuck(generation) || !hasDirectory(generation)) {
+      } else if (!hasDirectory(generation)) {
         unavailableSinceMillis.putIfAbsent(generation.id(), clock.getAsLong());
       } else {
         // The forest is only being repaired, and a repair has no time limit.

@@ -57,7 +57,7 @@ public final class HeadReportTracker {
     return eras.getOrDefault(generation.ringEpochId(), EraReport.NONE);
   }
 
-  /** A stage's host repeats this for as long as it finds no usable replica of the journal. */
+  /** This is repeated for as long as part of the forest is lost. */
   public void stuck(RingEpochId ringEpoch) {
     stuckAtMillis.put(ringEpoch, clock.getAsLong());
   }
@@ -144,7 +144,7 @@ public final class HeadReportTracker {
   public boolean mayTakeOver(ForestGeneration building, ForestGeneration serving, long newest) {
     return hasCaughtUp(building, newest)
         || isLevelWith(building, serving)
-        || (serving.wasDiscarded() && hasNearlyCaughtUp(building));
+        || (isStuck(serving) && hasNearlyCaughtUp(building));
   }
 
   /**

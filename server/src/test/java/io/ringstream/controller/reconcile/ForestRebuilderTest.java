@@ -8,6 +8,7 @@ import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.DirectoryAssignment;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.TestMetadata;
@@ -75,12 +76,13 @@ class ForestRebuilderTest {
   }
 
   private ClusterMetadata afterAMinuteWithoutTheServingForest(WatchState watches) {
+    var unreported = new DirectoryAssignment(List.of(List.of(0)), 1, 1);
+    ClusterMetadata lost = metadata.with(metadata.serving().with(unreported));
     var pendingState =
         new NextControllerState(
-            new ControllerState(1, metadata.building(1), stateAt(1).ledger(), List.of(), watches));
+            new ControllerState(1, lost.building(1), stateAt(1).ledger(), List.of(), watches));
     for (int second = 0; second < 60; second++) {
       nowMillis += 1_000;
-      reports.stuck(metadata.serving().ringEpochId());
       rebuilder.reconcile(pendingState);
     }
     return pendingState.metadata();
