@@ -61,7 +61,7 @@ class ForestDurabilityIT {
 
       for (int node : drill.nodes.all()) {
         Path data = drill.nodes.data(node);
-        for (FileKind kind : List.of(FileKind.RUN, FileKind.RETIRED_STAGE)) {
+        for (FileKind kind : List.of(FileKind.RUN, FileKind.NAME_RUN, FileKind.RETIRED_STAGE)) {
           List<String> had = stagesCovered(kind, data);
           assertThat(had).isNotEmpty();
           kind.in(data).forEach(Folders::delete);
@@ -178,9 +178,10 @@ class ForestDurabilityIT {
     return 2 * members.stream().filter(node -> absent.contains(node.id())).count() < members.size();
   }
 
-  /** Each as "PARTITION/STAGE". Merges change the files, but not the stages that they cover. */
+  /** The retired ones, as "PARTITION/STAGE". Merges change the files, but not these. */
   private static List<String> stagesCovered(FileKind kind, Path data) {
     return kind.in(data).stream()
+        .filter(file -> !file.getFileName().toString().startsWith("epoch-"))
         .flatMap(
             file -> {
               String[] range = file.getFileName().toString().split("[-.]", -1);
