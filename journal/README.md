@@ -26,6 +26,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [A bulk build hooks names on in stars, and the hooks are its trees](bulk-build.md) | Yes | Before and after |
 | [Sealed stages retire, instead of each entity having a home node](retire-or-homes.md) | Yes | Rivals |
 | [Names get homes, and the ring joins only sets](homes.md) | Open | Tests |
+| [Rounds go over a grid, and a home keeps one table](homes-tuning.md) | Yes | Single runs |
 | [Sixty-four machines, for version 0.3](sixty-four-machines.md) | Open | Measured |
 | [Retired stages form a directory of sorted runs](directory.md) | Yes | Before and after |
 | [Lookups read less, and the ring's thread goes first](directory-speed.md) | In part | Rivals |

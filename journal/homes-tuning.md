@@ -51,6 +51,9 @@ Most nodes were a quarter idle, but the head was full. Three more changes follow
 | 268 a second for windows | One node of each row hands them out. |
 | A third of the relayed requests were empty | A second bind is common to all only if most windows of the last round needed one. |
 
+With those, and with other work on the cost of a link, the scan reached 3.0 to 3.4 million. At 900,000 a round took 210 to 420 ms, and a link was answered in 0.95 s at the median and 2.1 to 3.6 s at the 99th percentile.
+The limit was then the slowest machine, which had no idle time while the mean had 38%. It was also a builder, but that took only 4% of its core. Moving its homes away at full speed cost gaps of 8 s.
+
 Letters of different steps never share a request. A combined reply waits for its slowest letter, and a bind that awaits a leaf could otherwise hold back the reply that the leaf's window needs.
 
 ## Memory
@@ -58,6 +61,15 @@ Letters of different steps never share a request. A combined reply waits for its
 A memtable takes one stage's memory, which with 2 GB is a million names, and those of all views take another. The head starts no round while three eras' names are unretired.
 On four nodes or more and without views, memtables use the idle room for stages. Otherwise they come out of the filter caches, which keep at least a quarter.
 A home that has taken over other partitions, or lags behind the rest, exceeds its share.
+
+## Recovery
+
+Four nodes took a scan at 90,000 links a second on the overloaded machine. These are the longest times without a fresh answer, from one run each, and they include the cold start. No answer was wrong.
+
+| The node | Killed (target 2 s) | Silent (target 3 s) |
+|---|--:|--:|
+| A plain home | 2.1 s | 2.8 s |
+| The head | 3.5 s | 2.4 s |
 
 ## Stalls on starved cores
 
@@ -74,4 +86,5 @@ The same cause would explain the earlier gaps of 43 to 98 s, but those were not 
 
 - A question still takes about two rounds. Starting a round as soon as the last one's claims are in should save a quarter of that.
 - Traffic that mixes all sites is still slower than without homes: 242,000 links a second against 313,000, with a cut. Each node learns every name and set for itself.
+- A home that is only somewhat slow could wait for a short replay before it moves.
 - A directory larger than memory has not been timed with homes.

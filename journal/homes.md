@@ -102,4 +102,5 @@ One staged run under similar load had a gap of 6 s. Without those other clusters
 - **Moving a home without a replay.** Every move is a new ring epoch, also the one that evens out the load 20 s after a node has returned. Open cursors expire with it.
   The directory moves one replica at a time, so a node that joins causes an epoch for each home that it takes.
 - **A test of a narrow link on real processes.** Only unit tests cover the detection of a slow home.
-- **A share of memory for memtables.** They use the room for stages, which most nodes leave empty. On one or two nodes, four full stages and four full memtables could exceed it.
+
+[The later tuning](homes-tuning.md) changed the pace of rounds and the memtables, and looked into the stalls.
