@@ -1413,7 +1413,9 @@ paths:
         A request that takes a name or a target away first has the old lists checked against every
         acknowledged link, as the removal of a watch does. It gets 503 while that is not possible.
 
-        There may be 1,000 watches, with 250,000 names and 16 MiB of names in all.
+        Without `b`, muted links count too, and a name may be a network or a suffix such as `*.bad.example`.
+
+        A watch may have 250,000 names. There may be 1,000 watches, with a million names in all.
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/IfMatch"
@@ -1430,6 +1432,7 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/SavedWatch"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
         "412": {$ref: "#/components/responses/PreconditionFailed"}
         "413": {$ref: "#/components/responses/TooLarge"}
@@ -2440,6 +2443,10 @@ components:
       properties:
         a: {$ref: "#/components/schemas/WatchNames"}
         b: {oneOf: [{$ref: "#/components/schemas/WatchNames"}, {type: "null"}]}
+        view: {type: string}
+        each_neighbor: {type: boolean}
+        max_alerts: {type: integer}
+        expires: {type: object, additionalProperties: {type: string, format: date-time}}
     WatchDefinition:
       type: object
       required: [a]
@@ -2453,15 +2460,31 @@ components:
         secret:
           type: [string, "null"]
           description: The key that signs them, as in Standard Webhooks. By default the cluster makes one for each new URL.
+        format:
+          type: [string, "null"]
+          enum: [slack, splunk, null]
+          description: Makes each post a message for Slack's incoming webhooks, or an event for Splunk's HTTP Event Collector.
+        view: {type: [string, "null"], description: "With `b`, the view in whose groups the names must meet. That view cannot be deleted meanwhile."}
+        each_neighbor: {type: [boolean, "null"], description: "Without `b`, alerts once for each pair of a name and a neighbour."}
+        max_alerts: {type: [integer, "null"], minimum: 1, maximum: 100000, description: "How many such alerts the watch may raise in all. The default is 10,000."}
+        expires:
+          type: [object, "null"]
+          additionalProperties: {type: string, format: date-time}
+          description: For some names of `a`, the time from which they raise no alert.
     Watch:
       type: object
-      required: [id, names, targets, alerting, last_alert, webhook, set_by, set_at]
+      required: [id, names, targets, alerting, last_alert, webhook, set_by, set_at, view, suspended, each_neighbor, max_alerts, limited]
       properties:
         id: {type: string}
         names: {type: integer, description: The distinct names in `a`.}
         targets: {type: [integer, "null"], description: The distinct names in `b`.}
         alerting: {type: integer, description: The names that have alerted and still match.}
         last_alert: {type: integer, description: "The number of its newest alert, or 0."}
+        view: {type: [string, "null"]}
+        suspended: {type: boolean, description: "Its view is not ready, so it is not being checked."}
+        each_neighbor: {type: boolean}
+        max_alerts: {type: [integer, "null"]}
+        limited: {type: boolean, description: "It has raised `max_alerts` alerts, and raises no more."}
         webhook: {oneOf: [{$ref: "#/components/schemas/WebhookDelivery"}, {type: "null"}]}
         set_by: {type: string}
         set_at: {type: string, format: date-time}
@@ -2485,7 +2508,7 @@ components:
         watches: {type: array, items: {$ref: "#/components/schemas/Watch"}}
     Alert:
       type: object
-      required: [number, watch, a, b, watermark, at]
+      required: [number, watch, a, b, watermark, at, link]
       properties:
         number: {type: integer, minimum: 1}
         watch: {type: string}
@@ -2493,6 +2516,9 @@ components:
         b: {oneOf: [{$ref: "#/components/schemas/Name"}, {type: "null"}]}
         watermark: {$ref: "#/components/schemas/Watermark"}
         at: {type: string, format: date-time, description: When the cluster raised it.}
+        link:
+          description: A stored link that shows the match. It is null once a cut has dropped it, and for a watch with `b`.
+          oneOf: [{$ref: "#/components/schemas/Link"}, {type: "null"}]
     Alerts:
       type: object
       required: [alerts, oldest, newest]

@@ -117,7 +117,8 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [Aging trims the largest senders](aging-by-sender.md) | Yes | Before and after |
 | [A dry run can be continued until it is exact](exact-counts.md) | Yes | Before and after |
 | [The controller polls the forest for watched names](watches.md) | Yes | Before and after |
-| [A watch without targets sees muted links](watches-see-muted-links.md) | Yes | Tests |
+| [A watch without targets sees muted links](watches-see-muted-links.md) | Replaced | Tests |
+| [The shards match indicators, and views are checked like cuts](indicators.md) | Yes | Tests, and one run |
 | [A confirmed cut is bound to its number and to its holds](confirmed-cuts.md) | Yes | Tests |
 | [The console's canvas grows as a tree](console.md) | Yes | Before and after |
 | [Every node has the tokens' hashes, under a lease](tokens.md) | Yes | Reasoned |

@@ -1,9 +1,9 @@
 # A watch without targets sees muted links
 
 - **Decision:** While a mute is in force, each pass over the watches also asks the shards which of the names that the forest lacks are in their links. It reads on from where the last pass ended.
-- **Stands:** yes.
+- **Stands:** no. Such watches now [always read the links](indicators.md).
 - **Evidence:** Tests and the simulation. The costs below are computed, not measured.
-- **Repeat it:** `WatchesIT`, `MutedLinkSearchTest` and `bin/simulate 1 200`.
+- **Repeat it:** `WatchesIT` and `bin/simulate 1 200`.
 
 ## The problem
 

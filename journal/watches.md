@@ -1,7 +1,7 @@
 # Watches
 
 - **Decision:** control's leader polls the forest for the watched names, and control's log holds the watches and the alerts.
-- **Stands:** yes, except that [a freeze of the rings](bugs/alert-lost-when-a-cut-goes-ahead-unchecked.md) has replaced the hold on acknowledgements, and its exceptions.
+- **Stands:** for watches with targets ([the others read links](indicators.md)), except that [a freeze of the rings](bugs/alert-lost-when-a-cut-goes-ahead-unchecked.md) has replaced the hold on acknowledgements, and its exceptions.
 - **Evidence:** reasoned; the cost and the delay were measured with and without a watch, and before and after the search of the newest stages.
 - **Repeat it:** `bin/bench --nodes 11 --pin 0 --rate 900k --warm-up 35 --duration 30 --analysts 20 --watch 100k`, and the same without `--watch`.
 

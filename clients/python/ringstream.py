@@ -449,16 +449,41 @@ class Client:
         """Ends a hold. Cuts that were ordered before still spare its links."""
         self._call("DELETE", "/v1/holds/" + urllib.parse.quote(id, safe=""))
 
-    def watch(self, id, a, b=None, *, webhook=None, authorization=None):
+    def watch(
+        self,
+        id,
+        a,
+        b=None,
+        *,
+        webhook=None,
+        authorization=None,
+        format: "str | None" = None,
+        view: "str | None" = None,
+        each_neighbor: bool = False,
+        max_alerts: "int | None" = None,
+        expires: "collections.abc.Mapping[str, datetime.datetime] | None" = None,
+    ):
         """Sets a watch, which alerts once for each name in `a` that is connected to one in `b`.
 
-        Without `b`, it alerts for each name that is an entity. The same call again changes nothing.
+        Without `b`, it alerts for each name that a link has, or with `each_neighbor` for each of its
+        neighbours. A name may then be a network or a suffix such as `*.bad.example`. The `format` of
+        a webhook's posts may be "slack" or "splunk". The same call again changes nothing.
         """
         lists = {"a": _names(a), "b": None if b is None else _names(b)}
         bare = [name for name in lists["a"] + (lists["b"] or []) if not _PREFIXED.match(name)]
+        if b is None:
+            bare = [name for name in bare if not re.search(r"^\*\.|/\d{1,3}$", name)]
         if bare:
             hint = "a prefix such as host: or domain:, which names from logs always have."
             warnings.warn(f"{len(bare)} of the names, such as {bare[0]!r}, lack {hint}", stacklevel=2)
+        options = {
+            "format": format,
+            "view": view,
+            "each_neighbor": each_neighbor or None,
+            "max_alerts": max_alerts,
+            "expires": expires,
+        }
+        lists.update({field: value for field, value in options.items() if value is not None})
         body = _encode({**lists, "webhook": webhook, "authorization": authorization})
         return self._call("PUT", "/v1/watches/" + urllib.parse.quote(id, safe=""), body=body)
 

@@ -1,7 +1,10 @@
 package io.ringstream.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param targets how many its list {@code b} has, or {@code null} without one
  * @param alerting how many names have alerted and still match
  * @param lastAlert the number of its newest alert, or 0
+ * @param suspended its view is not ready, so it is not being checked
+ * @param limited it has raised {@code maxAlerts} alerts, and raises no more
  */
 public record Watch(
     String id,
@@ -20,9 +25,17 @@ public record Watch(
     long lastAlert,
     @Nullable Delivery webhook,
     String setBy,
-    Instant setAt) {
-  /** The most names that all watches may have together. */
+    Instant setAt,
+    @Nullable String view,
+    boolean suspended,
+    boolean eachNeighbor,
+    @Nullable Integer maxAlerts,
+    boolean limited) {
+  /** The most names of one watch, and of all watches with targets together. */
   public static final int MAX_NAMES = 250_000;
+
+  public static final int DEFAULT_MAX_ALERTS = 10_000;
+  public static final int HIGHEST_MAX_ALERTS = 100_000;
 
   /**
    * The most that the names of one watch may have, since it travels between nodes as one message.
@@ -40,20 +53,69 @@ public record Watch(
    * @param webhook the URL to which each alert is posted
    * @param authorization the value of the {@code Authorization} header of those posts
    * @param secret the key that signs them. The cluster makes one if none is given.
+   * @param view the view in which they must be connected, in place of the main graph
+   * @param eachNeighbor without {@code b}: a name alerts once for each of its neighbours
+   * @param maxAlerts how many such alerts the watch may raise in all
+   * @param expires for some names of {@code a}, the time from which they raise no alert
+   * @param format the form of the posts, if they are not to be plain alerts
    */
   public record Definition(
       List<String> a,
       @Nullable List<String> b,
       @Nullable String webhook,
       @Nullable String authorization,
-      @Nullable String secret) {
+      @Nullable String secret,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String view,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean eachNeighbor,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer maxAlerts,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Instant> expires,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Format format) {
+    public Definition {
+      expires = Objects.requireNonNullElse(expires, Map.of());
+    }
+
+    public Definition(
+        List<String> a,
+        @Nullable List<String> b,
+        @Nullable String webhook,
+        @Nullable String authorization,
+        @Nullable String secret) {
+      this(a, b, webhook, authorization, secret, null, false, null, Map.of(), null);
+    }
+
     public static Definition of(List<String> a, @Nullable List<String> b) {
       return new Definition(a, b, null, null, null);
     }
 
-    public Definition withoutWebhook() {
-      return of(a, b);
+    public Definition inView(String id) {
+      return new Definition(
+          a, b, webhook, authorization, secret, id, eachNeighbor, maxAlerts, expires, format);
     }
+
+    public Definition forEachNeighbor(int mostAlerts) {
+      return new Definition(
+          a, b, webhook, authorization, secret, view, true, mostAlerts, expires, format);
+    }
+
+    public Definition expiring(Map<String, Instant> times) {
+      return new Definition(
+          a, b, webhook, authorization, secret, view, eachNeighbor, maxAlerts, times, format);
+    }
+
+    public Definition postedAs(Format form) {
+      return new Definition(
+          a, b, webhook, authorization, secret, view, eachNeighbor, maxAlerts, expires, form);
+    }
+
+    public Definition withoutWebhook() {
+      return new Definition(a, b, null, null, null, view, eachNeighbor, maxAlerts, expires, null);
+    }
+  }
+
+  /** A message for Slack's incoming webhooks, or an event for Splunk's HTTP Event Collector. */
+  public enum Format {
+    SLACK,
+    SPLUNK
   }
 
   /**

@@ -100,7 +100,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -206,7 +205,14 @@ final class ActiveController implements CommitBatcher.Listener {
     this.polls = new LongPolls(loop, rounds::state, pace);
     this.fence = new ChangeFence(log, loop.nowMillis());
     this.progressFence = new ProgressFence(fence::issue);
-    this.watches = new WatchCoordinator(rounds, fence, loop, calendar, watchEnvironment);
+    this.watches =
+        new WatchCoordinator(
+            rounds,
+            fence,
+            loop,
+            calendar,
+            watchEnvironment,
+            new WatchSwitchGuard.RingHealth(ringProgress, rebuilder::isLost));
 
     liveness
         .archives()
@@ -367,7 +373,12 @@ final class ActiveController implements CommitBatcher.Listener {
 
   CompletableFuture<Done> counted(ReportTaggingCount report) {
     return rounds.pendingRequest(
-        pendingState -> jobs.counted(pendingState, report), _ -> Done.DONE);
+        pendingState ->
+            jobs.counted(
+                pendingState,
+                report,
+                tagging -> watches.switchGuard().prepareTagging(pendingState, tagging)),
+        _ -> Done.DONE);
   }
 
   CompletableFuture<Usage> usage() {
@@ -553,13 +564,13 @@ final class ActiveController implements CommitBatcher.Listener {
     if (loop.nowMillis() >= nextReconcileMillis) {
       nextReconcileMillis = loop.nowMillis() + pace.waitMillis(RECONCILE_EVERY_MILLIS);
       WatchSwitchGuard guard = watches.switchGuard();
-      guard.reconcile(pendingState, this::isRunning);
-      jobs.reconcile(pendingState, _ -> guard.prepareSwitch(pendingState, lagAtMost(pendingState)));
+      guard.reconcile(pendingState);
+      jobs.reconcile(pendingState, building -> guard.prepareJobs(pendingState, building));
       heartbeats.recordStatements(pendingState);
       slowNodes.reconcile(pendingState);
       retention.reconcile(pendingState, jobs.purgedEverywhere());
       rebuilder.reconcile(pendingState);
-      views.reconcile(pendingState);
+      views.reconcile(pendingState, building -> guard.prepareRefresh(pendingState, building));
       builds.reconcile(pendingState);
       builds.drive(rounds.state().metadata());
       ring.reconcile(pendingState);
@@ -604,20 +615,6 @@ final class ActiveController implements CommitBatcher.Listener {
             throttle::ringStands);
     throttle.catchUp().committed(state, ringProgress, loop.nowMillis());
     polls.releaseDue(state);
-  }
-
-  private boolean isRunning(ForestGeneration generation) {
-    return !rebuilder.isLost(generation) && ringProgress.progress(generation).isPresent();
-  }
-
-  /** Whether the main forest's rings run, and lag by no more than some milliseconds. */
-  private LongPredicate lagAtMost(NextControllerState pendingState) {
-    return millis ->
-        pendingState.metadata().mainGenerations().stream()
-            .allMatch(
-                generation ->
-                    isRunning(generation)
-                        && ringProgress.lagsAtMost(generation, pendingState.watermark(), millis));
   }
 
   private boolean hasReachedFreeze(ForestGeneration generation, ControllerState state) {

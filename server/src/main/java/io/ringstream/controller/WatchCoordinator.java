@@ -3,11 +3,11 @@ package io.ringstream.controller;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.ringstream.api.Alert;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
 import io.ringstream.api.Watch;
+import io.ringstream.controller.protocol.WatchMessages;
 import io.ringstream.controller.protocol.WatchMessages.Definition;
 import io.ringstream.controller.protocol.WatchMessages.DeleteWatch;
 import io.ringstream.controller.protocol.WatchMessages.GetPrefixes;
@@ -20,6 +20,8 @@ import io.ringstream.controller.protocol.WatchMessages.SetPrefixes;
 import io.ringstream.controller.protocol.WatchMessages.Watches;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.Forest;
 import io.ringstream.platform.fair.TokenBuckets;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
@@ -30,7 +32,6 @@ import io.ringstream.watch.GroupLookup;
 import io.ringstream.watch.StoredWatch;
 import io.ringstream.watch.WatchChangeBarrier;
 import io.ringstream.watch.WatchEnvironment;
-import io.ringstream.watch.WatchEvaluator;
 import io.ringstream.watch.WatchLists;
 import io.ringstream.watch.WatchLog;
 import io.ringstream.watch.WatchLogRecord;
@@ -74,7 +75,7 @@ final class WatchCoordinator implements WatchLog {
   private final WatchUploadPlanner planner;
   private final EventLoop loop;
   private final GroupLookup lookup;
-  private final WatchEvaluator evaluator;
+  private final WatchEvaluators evaluators;
   private final WebhookDispatcher dispatcher;
   private final WatchSwitchGuard switchGuard;
   private @Nullable WatchState dispatched;
@@ -87,7 +88,8 @@ final class WatchCoordinator implements WatchLog {
       ChangeFence fence,
       EventLoop loop,
       InstantSource calendar,
-      WatchEnvironment world) {
+      WatchEnvironment world,
+      WatchSwitchGuard.RingHealth rings) {
     this.rounds = rounds;
     this.longReads = new LongReadPacer(loop::nowMillis);
     this.quotas = new TokenBuckets(BURST_OF_CHANGES, CHANGE_EVERY_MILLIS, loop::nowMillis);
@@ -95,9 +97,19 @@ final class WatchCoordinator implements WatchLog {
     this.planner = new WatchUploadPlanner(calendar, world.random());
     this.loop = loop;
     this.lookup = world.lookup();
-    this.evaluator = new WatchEvaluator(this, world.lookup(), loop, calendar);
-    this.dispatcher = new WebhookDispatcher(this, world.sender(), loop, calendar);
-    this.switchGuard = new WatchSwitchGuard(rounds, evaluator, world.lookup(), loop);
+    this.evaluators = new WatchEvaluators(rounds, this, rings.isLost(), world, loop, calendar);
+    this.dispatcher =
+        new WebhookDispatcher(
+            this,
+            world.sender(),
+            alert ->
+                world
+                    .links()
+                    .show(evaluators.ringExtent(), List.of(alert))
+                    .thenApply(List::getFirst),
+            loop,
+            calendar);
+    this.switchGuard = new WatchSwitchGuard(rounds, evaluators, rings, world.lookup(), loop);
     loop.execute(this::committed);
   }
 
@@ -109,7 +121,7 @@ final class WatchCoordinator implements WatchLog {
     endpoint.serve(ListWatches.class, _ -> leader.get().list());
     endpoint.serve(GetWatch.class, get -> leader.get().definition(get));
     endpoint.serve(GetPrefixes.class, _ -> leader.get().read(all -> new Prefixes(all.prefixes())));
-    endpoint.serve(ReadAlerts.class, page -> leader.get().read(state -> alerts(state, page)));
+    endpoint.serve(ReadAlerts.class, page -> leader.get().alerts(page));
   }
 
   @Override
@@ -142,7 +154,7 @@ final class WatchCoordinator implements WatchLog {
   }
 
   void committed() {
-    evaluator.wake();
+    evaluators.wake();
     if (dispatched != rounds.state().watches() && !hasEnded()) {
       dispatched = rounds.state().watches();
       dispatcher.wake();
@@ -156,15 +168,26 @@ final class WatchCoordinator implements WatchLog {
   List<String> warnings() {
     WatchState state = rounds.state().watches();
     var warnings = new ArrayList<String>();
-    if (evaluator.stalledMillis() >= WARN_AFTER_MILLIS) {
+    if (evaluators.stalledMillis() >= WARN_AFTER_MILLIS) {
       warnings.add(
-          "Watches have not been checked for %d s, because the ring gives no fresh answers. Their alerts will come late."
-              .formatted(evaluator.stalledMillis() / 1_000));
+          "Watches have not been checked for %d s, because a ring or a shard gives no fresh answers. Their alerts will come late."
+              .formatted(evaluators.stalledMillis() / 1_000));
     }
-    if (!state.watches().isEmpty() && evaluator.isReadingHistory()) {
+    if (evaluators.links().hasUnreadNames() && evaluators.links().isReadingHistory()) {
       warnings.add(
-          "The muted links are being searched for watched names. Until that ends, alerts about muted links come late, and cuts and mutes wait.");
+          "The stored links are being searched for newly watched names. Until that ends, alerts about older links come late, and cuts wait.");
     }
+    for (String view : evaluators.suspendedViews()) {
+      warnings.add("The watches in the view %s are suspended until it is ready.".formatted(view));
+    }
+    state.watches().values().stream()
+        .filter(watch -> watch.alertsLeft() == 0)
+        .limit(MAX_WEBHOOK_WARNINGS)
+        .forEach(
+            watch ->
+                warnings.add(
+                    "The watch %s has reached its max_alerts, and raises no more. Raise that limit, or remove the watch."
+                        .formatted(watch.id())));
     if (holdsUpAJob()) {
       warnings.add(
           "A job waits until the watches can be checked. If the ring cannot be repaired, remove all watches with --abandon-alerts: the job then goes ahead, and their alerts that are due are never raised.");
@@ -190,7 +213,10 @@ final class WatchCoordinator implements WatchLog {
     return inTurn(
         request.lists().bytes(),
         () ->
-            read(state -> planner.changesFor(request, state))
+            read(state -> {
+                  requireView(rounds.state().metadata(), request);
+                  return planner.changesFor(request, state);
+                })
                 .thenCompose(changes -> commitInOrder(request, changes, barrier))
                 .thenApply(_ -> saved(request)));
   }
@@ -208,6 +234,7 @@ final class WatchCoordinator implements WatchLog {
     for (WatchLogRecord change : changes) {
       Consumer<NextControllerState> decision =
           pendingState -> {
+            requireView(pendingState.metadata(), request);
             requireOwnUpload(pendingState, changes.subList(0, changes.indexOf(change)));
             pendingState.change(change);
             if (change instanceof WatchLogRecord.Put) {
@@ -219,10 +246,18 @@ final class WatchCoordinator implements WatchLog {
           done.thenCompose(
               _ ->
                   change instanceof WatchLogRecord.Put
-                      ? decideWhenChecked(barrier, by(request.author(), decision))
+                      ? decideWhenChecked(
+                          barrier, request.lists().forest(), by(request.author(), decision))
                       : decide(preparing(request.author(), decision), _ -> true));
     }
     return done;
+  }
+
+  private static void requireView(ClusterMetadata metadata, PutWatch request) {
+    String view = request.lists().view();
+    if (view != null && !metadata.views().containsKey(view)) {
+      throw new Refusal(Code.NOT_FOUND, "There is no view " + view + ".");
+    }
   }
 
   /** Every change stays in the audit log for good. */
@@ -238,17 +273,21 @@ final class WatchCoordinator implements WatchLog {
   }
 
   private WatchChangeBarrier barrierFor(String id, @Nullable WatchLists next) {
-    return new WatchChangeBarrier(id, next, this, evaluator, lookup, loop);
+    WatchLog log =
+        next == null ? this : evaluators.logOf(next.forest(), () -> rounds.state().watches());
+    return new WatchChangeBarrier(id, next, log, evaluators, lookup, loop);
   }
 
   /** An alert or a job that is committed first can void the checks, which are then made again. */
   private CompletableFuture<Boolean> decideWhenChecked(
-      WatchChangeBarrier barrier, Consumer<NextControllerState> decision) {
+      WatchChangeBarrier barrier, String forest, Consumer<NextControllerState> decision) {
     var decided = new AtomicBoolean();
     Consumer<NextControllerState> ifPermitted =
         pendingState ->
             barrier
-                .permit(pendingState.watches(), pendingState.metadata().serving().id())
+                .permit(
+                    pendingState.watches(),
+                    WatchEvaluators.generationOf(pendingState.metadata(), forest))
                 .ifPresent(
                     endedMatches -> {
                       decision.accept(pendingState);
@@ -259,7 +298,8 @@ final class WatchCoordinator implements WatchLog {
         .check()
         .thenCompose(_ -> switchGuard.afterThaw())
         .thenCompose(_ -> decide(ifPermitted, _ -> decided.get()))
-        .thenCompose(done -> done ? completedFuture(true) : decideWhenChecked(barrier, decision));
+        .thenCompose(
+            done -> done ? completedFuture(true) : decideWhenChecked(barrier, forest, decision));
   }
 
   /**
@@ -293,7 +333,7 @@ final class WatchCoordinator implements WatchLog {
     Webhook webhook = watch.webhook();
     String secret =
         webhook != null && request.by().equals(webhook.secretOwner()) ? webhook.secret() : null;
-    return new Watch.Saved(watch.summary(dispatcher.error(request.id())), secret);
+    return new Watch.Saved(summary(watch), secret);
   }
 
   /**
@@ -301,7 +341,7 @@ final class WatchCoordinator implements WatchLog {
    * is worth the alerts that are due is for a user to decide, so an ordinary removal never does.
    */
   private boolean holdsUpAJob() {
-    return evaluator.stalledMillis() >= HELD_UP_MILLIS
+    return evaluators.stalledMillis() >= HELD_UP_MILLIS
         && rounds.state().metadata().currentJob().isPresent();
   }
 
@@ -328,7 +368,7 @@ final class WatchCoordinator implements WatchLog {
     return inTurn(
         0,
         () ->
-            decideWhenChecked(barrier, by(request.author(), deletion))
+            decideWhenChecked(barrier, Forest.MAIN_VIEW, by(request.author(), deletion))
                 .thenApply(_ -> summaries(view().state())));
   }
 
@@ -371,10 +411,7 @@ final class WatchCoordinator implements WatchLog {
   }
 
   private Watches summaries(WatchState state) {
-    return new Watches(
-        state.watches().values().stream()
-            .map(watch -> watch.summary(dispatcher.error(watch.id())))
-            .toList());
+    return new Watches(state.watches().values().stream().map(this::summary).toList());
   }
 
   private CompletableFuture<Definition> definition(GetWatch request) {
@@ -390,9 +427,21 @@ final class WatchCoordinator implements WatchLog {
         });
   }
 
-  private static Alert.Page alerts(WatchState state, ReadAlerts request) {
-    AlertLog log = state.alerts();
-    return new Alert.Page(log.after(request.after(), request.limit()), log.oldest(), log.newest());
+  private Watch summary(StoredWatch watch) {
+    return watch.summary(
+        dispatcher.error(watch.id()), evaluators.isSuspended(watch.lists().forest()));
+  }
+
+  private CompletableFuture<WatchMessages.StoredAlerts> alerts(ReadAlerts request) {
+    return read(
+        state -> {
+          AlertLog log = state.alerts();
+          return new WatchMessages.StoredAlerts(
+              log.after(request.after(), request.limit()),
+              log.oldest(),
+              log.newest(),
+              evaluators.ringExtent());
+        });
   }
 
   private static StoredWatch find(WatchState state, String id) {

@@ -1,45 +1,96 @@
 package io.ringstream.controller;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.ringstream.api.Job;
 import io.ringstream.api.Refusal;
+import io.ringstream.controller.state.AuditEntryBuilder;
 import io.ringstream.controller.state.ControllerState;
+import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.RingFreeze;
+import io.ringstream.controller.view.ViewSwitch;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.Forest;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.JobQueue;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.model.Label;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.watch.FreezeAttempts;
 import io.ringstream.watch.GenerationSwitchBarrier;
 import io.ringstream.watch.GroupLookup;
-import io.ringstream.watch.WatchEvaluator;
 import io.ringstream.watch.WatchLogRecord;
+import io.ringstream.watch.WatchState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a {@link GenerationSwitchBarrier} for the job that is ready, freezes the rings while that
- * barrier checks them, and adds what it has found to the round in which the job takes effect.
+ * Lets a job or a view's refresh take effect only once the watches have been checked on both sides
+ * of it. It freezes the rings for that check, and adds what it has found to the round that
+ * switches.
  */
 final class WatchSwitchGuard {
   private static final long THAW_POLL_MILLIS = 20;
   private static final long THAW_WAIT_MILLIS = 3_000;
 
+  /** A job waits no longer than this for the watches in views. */
+  private static final long VIEW_WAIT_MILLIS = 60_000;
+
+  private static final String UNCHECKED =
+      "The view gave no answers before it changed, so its last matches may have raised no alert.";
+
   private final CommitBatcher rounds;
-  private final WatchEvaluator evaluator;
+  private final WatchEvaluators evaluators;
+  private final RingHealth rings;
   private final GroupLookup lookup;
   private final EventLoop loop;
-  private @Nullable GenerationSwitchBarrier barrier;
+
+  /** By {@link RingFreeze#generation}. */
+  private final Map<Long, Switch> switches = new TreeMap<>();
+
+  /** What is known of the rings. */
+  record RingHealth(HeadReportTracker progress, Predicate<ForestGeneration> isLost) {
+    boolean isRunning(ForestGeneration ring) {
+      return !isLost.test(ring) && progress.progress(ring).isPresent();
+    }
+  }
+
+  /** One switch that waits for its checks. */
+  private final class Switch {
+    final FreezeAttempts attempts = new FreezeAttempts(loop);
+    final long readyMillis = loop.nowMillis();
+    final Map<String, GenerationSwitchBarrier> barriers = new TreeMap<>();
+
+    /** The generations that must reach the frozen watermark. */
+    final List<ForestGeneration> needed = new ArrayList<>();
+
+    GenerationSwitchBarrier barrier(String forest, @Nullable ForestGeneration next, Label key) {
+      long id = next == null ? GenerationSwitchBarrier.NO_GENERATION : next.id();
+      barriers.computeIfPresent(forest, (_, known) -> known.generation() == id ? known : null);
+      return barriers.computeIfAbsent(
+          forest, _ -> new GenerationSwitchBarrier(id, key, evaluators.of(forest), lookup, loop));
+    }
+  }
 
   WatchSwitchGuard(
-      CommitBatcher rounds, WatchEvaluator evaluator, GroupLookup lookup, EventLoop loop) {
+      CommitBatcher rounds,
+      WatchEvaluators evaluators,
+      RingHealth rings,
+      GroupLookup lookup,
+      EventLoop loop) {
     this.rounds = rounds;
-    this.evaluator = evaluator;
+    this.evaluators = evaluators;
+    this.rings = rings;
     this.lookup = lookup;
     this.loop = loop;
   }
@@ -58,48 +109,136 @@ final class WatchSwitchGuard {
    * Ends a freeze that can no longer lead to a switch: its job has ended, its time is up, it is an
    * earlier leader's, or a ring has stopped, or has started again and must get past it to answer.
    */
-  void reconcile(NextControllerState pendingState, Predicate<ForestGeneration> isRunning) {
+  void reconcile(NextControllerState pendingState) {
     ClusterMetadata metadata = pendingState.metadata();
-    ForestGeneration building = metadata.building();
-    if (barrier != null && (building == null || building.id() != barrier.generation())) {
-      barrier = null;
-    }
+    switches
+        .keySet()
+        .removeIf(
+            owner ->
+                owner < 0
+                    ? new JobQueue(metadata)
+                        .nextToCount()
+                        .filter(tagging -> RingFreeze.ownerOf(tagging) == owner)
+                        .isEmpty()
+                    : metadata.generation(owner).isEmpty());
     RingFreeze freeze = pendingState.freeze();
-    if (freeze != null
-        && (barrier == null
-            || barrier.generation() != freeze.generation()
-            || !barrier.isAttempting()
-            || !metadata.mainGenerations().stream()
-                .allMatch(ring -> isRunning.test(ring) && ring.floor() <= freeze.watermark()))) {
+    if (freeze == null) {
+      return;
+    }
+    Switch waiting = switches.get(freeze.generation());
+    if (waiting == null
+        || !waiting.attempts.isAttempting()
+        || waiting.needed.stream()
+            .anyMatch(
+                needed ->
+                    metadata
+                        .generation(needed.id())
+                        .filter(ring -> rings.isRunning(ring) && ring.floor() <= freeze.watermark())
+                        .isEmpty())) {
       pendingState.thawRings();
     }
   }
 
-  /**
-   * After {@code true} the caller must make the job take effect in this round.
-   *
-   * @param lagAtMost whether both rings run, and lag by no more than so many milliseconds
-   */
-  boolean prepareSwitch(NextControllerState pendingState, LongPredicate lagAtMost) {
+  /** After {@code true} the caller must make that generation's jobs take effect in this round. */
+  boolean prepareJobs(NextControllerState pendingState, ForestGeneration building) {
     ClusterMetadata metadata = pendingState.metadata();
-    ForestGeneration building = requireNonNull(metadata.building());
-    if (barrier == null || barrier.generation() != building.id()) {
-      barrier = new GenerationSwitchBarrier(building.id(), metadata.key(), evaluator, lookup, loop);
+    List<JobRecord> jobs = new JobQueue(metadata).waitingFor(building);
+    var changes = new TreeMap<>(ViewSwitch.changes(rings.progress(), pendingState, jobs));
+    changes.put(Forest.MAIN_VIEW, metadata.forest(Forest.MAIN_VIEW));
+    return prepare(pendingState, building.id(), jobs, changes);
+  }
+
+  /** The same for a tagging that changes only views. */
+  boolean prepareTagging(NextControllerState pendingState, JobRecord tagging) {
+    List<JobRecord> jobs = List.of(tagging);
+    return prepare(
+        pendingState,
+        RingFreeze.ownerOf(tagging),
+        jobs,
+        ViewSwitch.changes(rings.progress(), pendingState, jobs));
+  }
+
+  /** The same for a view's next generation that waits for no job. */
+  boolean prepareRefresh(NextControllerState pendingState, ForestGeneration building) {
+    String view = building.scope().id();
+    Forest forest = pendingState.metadata().forest(view);
+    return prepare(
+        pendingState,
+        building.id(),
+        List.of(),
+        forest.serving() == null ? Map.of() : Map.of(view, forest));
+  }
+
+  /** {@code changes} has the generation that each forest gives up, and the one that follows it. */
+  private boolean prepare(
+      NextControllerState pendingState,
+      long owner,
+      List<JobRecord> jobs,
+      Map<String, Forest> changes) {
+    RingFreeze freeze = pendingState.freeze();
+    if (freeze != null && freeze.generation() != owner) {
+      // Another switch may yet take effect below the next watermark.
+      return false;
     }
-    WatchLogRecord.EndedByJob ended =
-        barrier.permit(pendingState.watches(), pendingState.ringWatermark()).orElse(null);
-    if (ended != null) {
-      if (!ended.names().isEmpty()) {
-        pendingState.change(ended);
-      }
-      return true;
-    } else if (pendingState.freeze() != null) {
-      barrier.check(pendingState.watches(), pendingState.ringWatermark());
-    } else if (!barrier.readHistory(pendingState.watches(), pendingState.ringWatermark())
-        && barrier.beginAttempt(lagAtMost)) {
-      pendingState.freezeRings(building);
+    Switch waiting = switches.computeIfAbsent(owner, _ -> new Switch());
+    boolean viewsAreLate =
+        !jobs.isEmpty() && loop.nowMillis() >= waiting.readyMillis + VIEW_WAIT_MILLIS;
+    long watermark = pendingState.ringWatermark();
+    var ended = new ArrayList<WatchLogRecord>();
+    var unchecked = new ArrayList<String>();
+    var openChecks = new ArrayList<Runnable>();
+    waiting.needed.clear();
+    changes.forEach(
+        (forest, change) -> {
+          WatchState state = pendingState.watches().in(forest);
+          if (state.watches().isEmpty()) {
+            return;
+          }
+          GenerationSwitchBarrier barrier =
+              waiting.barrier(forest, change.building(), pendingState.metadata().key());
+          Optional<WatchLogRecord.EndedByJob> permit = barrier.permit(state, watermark);
+          permit.ifPresent(ended::add);
+          if (permit.isEmpty()
+              && !forest.equals(Forest.MAIN_VIEW)
+              && (viewsAreLate || evaluators.isSuspended(forest))) {
+            unchecked.add(forest);
+          } else if (permit.isEmpty()) {
+            waiting.needed.addAll(change.generations());
+            openChecks.add(() -> barrier.check(state, watermark));
+          }
+        });
+    boolean cuts = jobs.stream().anyMatch(job -> job.kind() == Job.Kind.CUT);
+    if (cuts) {
+      evaluators
+          .links()
+          .permitCut(
+              pendingState.watches(),
+              owner,
+              freeze == null ? pendingState.positions() : freeze.positions())
+          .ifPresentOrElse(
+              ended::addAll, () -> openChecks.add(() -> evaluators.links().expedite(watermark)));
     }
-    return false;
+    if (openChecks.isEmpty()) {
+      switches.remove(owner);
+      ended.forEach(pendingState::change);
+      unchecked.forEach(
+          view ->
+              pendingState
+                  .audit()
+                  .record(AuditEntryBuilder.CLUSTER, "watches.unchecked", view, UNCHECKED));
+    } else if (freeze != null) {
+      openChecks.forEach(Runnable::run);
+    } else if (!(cuts && evaluators.links().isReadingHistory())
+        && waiting.attempts.beginAttempt(
+            millis ->
+                waiting.needed.stream()
+                    .allMatch(
+                        ring ->
+                            rings.isRunning(ring)
+                                && rings.progress().lagsAtMost(ring, watermark, millis)))) {
+      pendingState.freezeRings(owner, Math.max(1, jobs.size()));
+    }
+    return openChecks.isEmpty();
   }
 
   private <R> CompletableFuture<R> readThawed(

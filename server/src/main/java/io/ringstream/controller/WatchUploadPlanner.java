@@ -15,15 +15,20 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a request to set a watch, and turns it into records for the log. */
 record WatchUploadPlanner(InstantSource calendar, RandomGenerator random) {
   private static final int MAX_WATCHES = 1_000;
-  private static final long MAX_NAME_BYTES = 16 << 20;
+  private static final int MAX_ALL_NAMES = 1_000_000;
+  private static final int MAX_PATTERNS = 50_000;
+  private static final int MAX_PAIRS = 1_000_000;
+  private static final long MAX_NAME_BYTES = 40 << 20;
   private static final int UPLOAD_PART_BYTES = 384 << 10;
   private static final int SECRET_BYTES = 32;
 
@@ -64,10 +69,15 @@ record WatchUploadPlanner(InstantSource calendar, RandomGenerator random) {
     } else if (old != null
         && old.url().equals(url)
         && (secret == null || secret.equals(old.secret()))) {
-      return new Webhook(url, request.authorization(), old.secret(), old.secretOwner());
+      return new Webhook(
+          url, request.authorization(), old.secret(), old.secretOwner(), request.format());
     }
     return new Webhook(
-        url, request.authorization(), secret == null ? newSecret() : secret, request.by());
+        url,
+        request.authorization(),
+        secret == null ? newSecret() : secret,
+        request.by(),
+        request.format());
   }
 
   private String newSecret() {
@@ -81,12 +91,36 @@ record WatchUploadPlanner(InstantSource calendar, RandomGenerator random) {
     state.watches().values().stream()
         .filter(watch -> !watch.id().equals(request.id()))
         .forEach(watch -> all.add(watch.lists()));
-    if (all.size() > MAX_WATCHES
-        || all.stream().mapToInt(WatchLists::names).sum() > Watch.MAX_NAMES
-        || all.stream().mapToLong(WatchLists::bytes).sum() > MAX_NAME_BYTES) {
+    requireRoom(all, _ -> 1, MAX_WATCHES, "watches");
+    requireRoom(all, WatchLists::names, MAX_ALL_NAMES, "names in all watches");
+    requireRoom(all, WatchLists::bytes, MAX_NAME_BYTES, "bytes of names in all watches");
+    requireRoom(
+        all,
+        lists -> lists.readsLinks() ? 0 : lists.names(),
+        Watch.MAX_NAMES,
+        "names in watches with targets");
+    requireRoom(
+        all,
+        lists -> lists.readsLinks() ? lists.a().likePatterns().count() : 0,
+        MAX_PATTERNS,
+        "networks and suffixes in all watches");
+    requireRoom(
+        all,
+        lists -> Objects.requireNonNullElse(lists.maxAlerts(), 0),
+        MAX_PAIRS,
+        "as the sum of all watches' max_alerts");
+  }
+
+  private static void requireRoom(
+      List<WatchLists> all, ToLongFunction<WatchLists> size, long most, String what) {
+    if (all.stream().mapToLong(size).sum() > most) {
       throw new Refusal(
           Code.CONFLICT,
-          "There is room for 1,000 watches with 250,000 names and 16 MiB in all. Remove or shorten some.");
+          String.format(
+              Locale.ROOT,
+              "There is room for %,d %s. Remove or shorten some watches.",
+              most,
+              what));
     }
   }
 }

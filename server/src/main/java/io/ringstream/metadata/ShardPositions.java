@@ -1,6 +1,7 @@
 package io.ringstream.metadata;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Reads vectors that have a position for each shard. Jobs, checkpoints and cursors outlast a
@@ -16,5 +17,9 @@ public final class ShardPositions {
   /** A copy with at least that many shards. */
   public static long[] widened(long[] positions, int shards) {
     return Arrays.copyOf(positions, Math.max(positions.length, shards));
+  }
+
+  public static boolean hasReached(long[] positions, long[] ends) {
+    return IntStream.range(0, ends.length).allMatch(shard -> of(positions, shard) >= ends[shard]);
   }
 }

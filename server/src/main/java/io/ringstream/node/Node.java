@@ -78,6 +78,7 @@ public final class Node implements ClusterApi {
   private final MetadataCache metadataCache;
   private final ClusterClock clock;
   private final ControllerClient controller;
+  private final WatchedLinkLookup watchedLinks;
   private final ControllerReplica replicaHandle;
   private final LocalShardReplicas shards;
   private final DirectoryServer directory;
@@ -114,6 +115,7 @@ public final class Node implements ClusterApi {
     world.peers().identify(metadataCache::clusterId, this::refuseFolder);
     metadataCache.watch(loops.main(), it -> world.peers().requireFeatureLevel(it.featureLevel()));
     var migration = new ClusterMigration(main, metadataCache, clock, config.replaceAfter());
+    this.watchedLinks = new WatchedLinkLookup(main, metadataCache);
     this.replicaHandle =
         new ControllerReplica(
             config,
@@ -126,7 +128,7 @@ public final class Node implements ClusterApi {
             clock,
             () -> new Label(random.nextLong(), random.nextLong()),
             new WatchEnvironment(
-                new WatchedNameLookup(main, metadataCache), world.webhooks(), random),
+                new WatchedNameLookup(main, metadataCache), watchedLinks, world.webhooks(), random),
             migration::reconcile);
     this.shards =
         new LocalShardReplicas(
@@ -290,7 +292,7 @@ public final class Node implements ClusterApi {
 
   @Override
   public Watches watches() {
-    return asMember(new WatchService(controller, world.loops().feed()));
+    return asMember(new WatchService(controller, watchedLinks, world.loops().feed()));
   }
 
   @Override

@@ -15,7 +15,6 @@ import io.ringstream.ring.protocol.RingMessages.LookUpInGeneration;
 import io.ringstream.ring.protocol.RingMessages.LookupRequest;
 import io.ringstream.ring.protocol.RingMessages.LookupResponse;
 import io.ringstream.watch.GroupLookup;
-import io.ringstream.watch.IdentifiedNames;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -48,21 +47,6 @@ record WatchedNameLookup(LoopRpc endpoint, MetadataCache metadataCache) implemen
     return askHead(generation, List.of()).thenCompose(fresh -> searchStages(fresh, names, earlier));
   }
 
-  @Override
-  public boolean hasMutes(long generation) {
-    return !metadataCache.metadata().mutes(jobsOf(generation)).isEmpty();
-  }
-
-  @Override
-  public CompletableFuture<LinkSightings> searchLinks(
-      long generation, IdentifiedNames list, BitSet wanted, long[] from) {
-    return askHead(generation, List.of())
-        .thenCompose(
-            fresh ->
-                new WatchedLinkLookup(endpoint, metadataCache, fresh.readView(), jobsOf(generation))
-                    .search(list, wanted, from));
-  }
-
   private CompletableFuture<Sightings> searchStages(
       LookupResponse fresh, List<Label> names, SearchedStages earlier) {
     RingEpochId ringEpoch = fresh.readView().ringEpoch();
@@ -92,14 +76,6 @@ record WatchedNameLookup(LoopRpc endpoint, MetadataCache metadataCache) implemen
             generation,
             new LookupRequest(entityLookups, false, Freshness.FRESH, HEAD_TIMEOUT_MILLIS));
     return endpoint.loop().submit(() -> endpoint.call(headOf(generation), ask, TIMEOUT_MILLIS));
-  }
-
-  private int jobsOf(long generation) {
-    return metadataCache
-        .metadata()
-        .generation(generation)
-        .orElseThrow(() -> RpcException.declined("that generation is unknown"))
-        .jobsThrough();
   }
 
   private int headOf(long generation) {

@@ -1,13 +1,13 @@
 package io.ringstream.watch;
 
 import com.github.luben.zstd.Zstd;
-import io.ringstream.api.Alert;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.codec.StoredFormat;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The newest alerts, in an immutable log. They live in memory and in the controller's snapshots, so
@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * @param oldest the number of the first alert that is kept
  * @param tail the alerts after the last block
  */
-public record AlertLog(long oldest, List<Block> blocks, List<Alert> tail) {
+public record AlertLog(long oldest, List<Block> blocks, List<StoredAlert> tail) {
   static final AlertLog EMPTY = new AlertLog(1, List.of(), List.of());
   static final int KEPT_ALERTS = 1_000_000;
 
@@ -24,25 +24,35 @@ public record AlertLog(long oldest, List<Block> blocks, List<Alert> tail) {
   static final long MAX_BYTES = 32 << 20;
 
   static final int BLOCK_ALERTS = 1_000;
+  private static final long NO_LINK = -1;
 
   /** {@link Columns}, compressed with zstd. */
   public record Block(int plainBytes, byte[] compressed) {}
 
-  /** Like values side by side compress best. No name is empty, so "" stands for no {@code b}. */
+  /**
+   * Like values side by side compress best. No name is empty, so "" stands for no {@code b}. Blocks
+   * of versions before 0.3 have no {@code links}.
+   */
   @StoredFormat
-  private record Columns(String[] watch, String[] a, String[] b, long[] watermark, long[] millis) {}
+  private record Columns(
+      String[] watch,
+      String[] a,
+      String[] b,
+      long[] watermark,
+      long[] millis,
+      long @Nullable [] links) {}
 
   public long newest() {
     return oldest - 1 + (long) blocks.size() * BLOCK_ALERTS + tail.size();
   }
 
   /** The first alerts with a number above {@code after}. Fewer than the limit means no more. */
-  public List<Alert> after(long after, int limit) {
-    var found = new ArrayList<Alert>();
+  public List<StoredAlert> after(long after, int limit) {
+    var found = new ArrayList<StoredAlert>();
     long next = Math.max(after + 1, oldest);
     while (next <= newest() && found.size() < limit) {
       int block = (int) ((next - oldest) / BLOCK_ALERTS);
-      List<Alert> all = block < blocks.size() ? unpack(block) : tail;
+      List<StoredAlert> all = block < blocks.size() ? unpack(block) : tail;
       int from = (int) ((next - oldest) % BLOCK_ALERTS);
       int to = Math.min(all.size(), from + limit - found.size());
       found.addAll(all.subList(from, to));
@@ -57,7 +67,7 @@ public record AlertLog(long oldest, List<Block> blocks, List<Alert> tail) {
   }
 
   /** {@code more} must be numbered on from {@link #newest}. */
-  AlertLog plus(List<Alert> more) {
+  AlertLog plus(List<StoredAlert> more) {
     var rest = new ArrayList<>(tail);
     rest.addAll(more);
     var packed = new ArrayList<>(blocks);
@@ -76,36 +86,41 @@ public record AlertLog(long oldest, List<Block> blocks, List<Alert> tail) {
         List.copyOf(rest.subList(from, rest.size())));
   }
 
-  private static Block pack(List<Alert> alerts) {
+  private static Block pack(List<StoredAlert> alerts) {
     byte[] plain =
         CborCodec.encode(
             new Columns(
-                alerts.stream().map(Alert::watch).toArray(String[]::new),
-                alerts.stream().map(Alert::a).toArray(String[]::new),
+                alerts.stream().map(StoredAlert::watch).toArray(String[]::new),
+                alerts.stream().map(StoredAlert::a).toArray(String[]::new),
                 alerts.stream()
                     .map(alert -> alert.b() == null ? "" : alert.b())
                     .toArray(String[]::new),
-                alerts.stream().mapToLong(Alert::watermark).toArray(),
-                alerts.stream().mapToLong(alert -> alert.at().toEpochMilli()).toArray()));
+                alerts.stream().mapToLong(StoredAlert::watermark).toArray(),
+                alerts.stream().mapToLong(alert -> alert.at().toEpochMilli()).toArray(),
+                alerts.stream()
+                    .mapToLong(alert -> alert.link() == null ? NO_LINK : alert.link())
+                    .toArray()));
     return new Block(plain.length, Zstd.compress(plain));
   }
 
-  private List<Alert> unpack(int index) {
+  private List<StoredAlert> unpack(int index) {
     Block block = blocks.get(index);
     Columns all =
         CborCodec.decodeStored(
             Zstd.decompress(block.compressed(), block.plainBytes()), Columns.class);
+    long[] links = all.links();
     long first = oldest + (long) index * BLOCK_ALERTS;
     return IntStream.range(0, BLOCK_ALERTS)
         .mapToObj(
             i ->
-                new Alert(
+                new StoredAlert(
                     first + i,
                     all.watch()[i],
                     all.a()[i],
                     all.b()[i].isEmpty() ? null : all.b()[i],
                     all.watermark()[i],
-                    Instant.ofEpochMilli(all.millis()[i])))
+                    Instant.ofEpochMilli(all.millis()[i]),
+                    links == null || links[i] == NO_LINK ? null : links[i]))
         .toList();
   }
 }

@@ -2,7 +2,6 @@ package io.ringstream.watch;
 
 import static io.ringstream.watch.AlertLog.BLOCK_ALERTS;
 
-import io.ringstream.api.Alert;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -17,7 +16,7 @@ final class AlertScanner {
   private final NavigableMap<Long, int[]> watchesByBlock = new TreeMap<>();
 
   /** The watch's alerts up to the number {@code through}, perhaps none. */
-  record Found(List<Alert> alerts, long through) {}
+  record Found(List<StoredAlert> alerts, long through) {}
 
   /** Reads on after that number, and unpacks one block at most. */
   Found next(AlertLog log, String watch, long after) {
@@ -26,7 +25,7 @@ final class AlertScanner {
     while (lacks(first, watch)) {
       first += BLOCK_ALERTS;
     }
-    List<Alert> block = log.after(first - 1, BLOCK_ALERTS);
+    List<StoredAlert> block = log.after(first - 1, BLOCK_ALERTS);
     if (block.size() == BLOCK_ALERTS) {
       watchesByBlock.put(
           first,

@@ -43,23 +43,4 @@ public interface GroupLookup {
    * of the names may be in the stages of {@code earlier}.
    */
   CompletableFuture<Sightings> search(long generation, List<Label> names, SearchedStages earlier);
-
-  /**
-   * Which of some names the stored links have, muted ones included.
-   *
-   * @param found a bit for each name that a link has at the watermark
-   * @param reached for each shard, a position before which no link has any of the other names
-   * @param isComplete those positions cover the watermark
-   */
-  record LinkSightings(long watermark, BitSet found, long[] reached, boolean isComplete) {}
-
-  /** Whether that generation leaves out muted links. */
-  boolean hasMutes(long generation);
-
-  /**
-   * Reads the links that the generation's cuts keep, from those positions towards a fresh
-   * watermark, for a short time. A shard without a position is read from its start.
-   */
-  CompletableFuture<LinkSightings> searchLinks(
-      long generation, IdentifiedNames list, BitSet wanted, long[] from);
 }

@@ -1,24 +1,26 @@
 package io.ringstream.watch;
 
 import com.github.luben.zstd.Zstd;
-import com.google.common.hash.Hashing;
 import io.ringstream.platform.codec.CborCodec;
-import java.util.List;
 
 /**
- * A list of names as it is sent to the shards. The longest would not fit one message uncompressed.
+ * A watch's names as they are sent to the shards.
  *
- * @param id a hash, by which a node that has been sent the list can find it again
+ * @param id by this, a node that has been sent the list can find it again
  */
-public record IdentifiedNames(String id, byte[] compressed) {
-  static IdentifiedNames of(PackedNameList names) {
-    byte[] compressed = Zstd.compress(CborCodec.encode(names), 1);
-    return new IdentifiedNames(Hashing.sha256().hashBytes(compressed).toString(), compressed);
+public record IdentifiedNames(long id, byte[] compressed) {
+  /** A controller that is started from an older disk may use a revision twice. */
+  static long idOf(StoredWatch watch) {
+    return watch.revision() << Integer.SIZE | Integer.toUnsignedLong(watch.lists().a().hashCode());
   }
 
-  public List<String> names() {
+  public static IdentifiedNames of(long id, PackedNameList names) {
+    return new IdentifiedNames(id, Zstd.compress(CborCodec.encode(names), 1));
+  }
+
+  public PackedNameList names() {
     byte[] bytes =
         Zstd.decompress(compressed, Math.toIntExact(Zstd.getFrameContentSize(compressed)));
-    return CborCodec.decode(bytes, PackedNameList.class).toList();
+    return CborCodec.decode(bytes, PackedNameList.class);
   }
 }

@@ -16,7 +16,6 @@ final class NextGenerationCheck {
   private final long generation;
   private final Label key;
   private final GroupLookup lookup;
-  private final MutedLinkSearch mutedLinks;
   private final EventLoop loop;
   private Map<String, WatchMatcher> matchers = Map.of();
 
@@ -29,7 +28,6 @@ final class NextGenerationCheck {
     this.generation = generation;
     this.key = key;
     this.lookup = lookup;
-    this.mutedLinks = new MutedLinkSearch(lookup);
     this.loop = loop;
   }
 
@@ -56,11 +54,6 @@ final class NextGenerationCheck {
       }
     }
     return new WatchLogRecord.EndedByJob(ended);
-  }
-
-  /** Whether some names wait for the muted links to be read. */
-  boolean isReadingHistory() {
-    return mutedLinks.isBehind();
   }
 
   /** Gives up a running pass that cannot be exact at that watermark. */
@@ -90,8 +83,7 @@ final class NextGenerationCheck {
     running = pass;
     pass.hurry();
     loop.when(
-        pass.run(lookup, GroupLookup.SearchedStages.NONE)
-            .thenCompose(_ -> mutedLinks.complete(pass, state, next.values())),
+        pass.run(lookup, GroupLookup.SearchedStages.NONE),
         _ -> lookedUp(pass, true),
         _ -> lookedUp(pass, false));
   }

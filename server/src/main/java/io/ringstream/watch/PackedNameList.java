@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.ByteArrayOutputStream;
 import java.util.AbstractList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Distinct names in sorted order, packed into two arrays so that a long list is cheap to keep.
@@ -40,13 +42,41 @@ public record PackedNameList(byte[] utf8, int[] ends) {
     };
   }
 
-  int size() {
+  public int size() {
     return ends.length;
   }
 
-  String get(int index) {
-    int start = index == 0 ? 0 : ends[index - 1];
-    return new String(utf8, start, ends[index] - start, UTF_8);
+  public int start(int index) {
+    return index == 0 ? 0 : ends[index - 1];
+  }
+
+  public String get(int index) {
+    return new String(utf8, start(index), ends[index] - start(index), UTF_8);
+  }
+
+  /** The indexes of the names that are written like a domain's suffix or a network. */
+  public IntStream likePatterns() {
+    return IntStream.range(0, size()).filter(i -> isLikePattern(start(i), ends[i]));
+  }
+
+  private boolean isLikePattern(int from, int to) {
+    for (int at = Math.max(from, to - "/128".length()); at < to - 1; at++) {
+      if (utf8[at] == '/' && Character.isDigit(utf8[to - 1])) {
+        return true;
+      }
+    }
+    int afterKind = from + "domain:".length();
+    return utf8[from] == '*' || (afterKind < to && utf8[afterKind] == '*');
+  }
+
+  /** Those of this list's names, as indexes into the other list, as far as it has them. */
+  BitSet move(BitSet names, PackedNameList other) {
+    var moved = new BitSet();
+    if (!names.isEmpty()) {
+      int[] indexes = indexesIn(other);
+      names.stream().map(name -> indexes[name]).filter(name -> name >= 0).forEach(moved::set);
+    }
+    return moved;
   }
 
   /** The index of that name, or -1 if the list lacks it. */
@@ -66,6 +96,9 @@ public record PackedNameList(byte[] utf8, int[] ends) {
 
   /** For each name, its index in the other list, or -1 if that lacks it. */
   int[] indexesIn(PackedNameList other) {
+    if (equals(other)) {
+      return IntStream.range(0, size()).toArray();
+    }
     int[] indexes = new int[size()];
     int at = 0;
     for (int i = 0; i < indexes.length; i++) {

@@ -1,8 +1,14 @@
 package io.ringstream.watch;
 
+import static java.util.Objects.requireNonNull;
+
 import io.ringstream.api.Watch;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,19 +30,91 @@ public record StoredWatch(
     long setAtMillis,
     long[] alerted,
     long lastAlert,
-    long delivered) {
+    long delivered,
+    LinkProgress links) {
 
-  public Watch summary(@Nullable String webhookError) {
+  /** A change of the watch may be committed this long after its time was taken. */
+  private static final long COMMIT_MILLIS = 60_000;
+
+  /** Versions before 0.3 stored no {@code links}. */
+  public StoredWatch {
+    links = Objects.requireNonNullElseGet(links, () -> LinkProgress.from(0));
+  }
+
+  public Watch summary(@Nullable String webhookError, boolean isSuspended) {
+    BitSet alerting = alertedNames();
+    Arrays.stream(links.pairNames()).forEach(alerting::set);
     PackedNameList b = lists.b();
     return new Watch(
         id,
         lists.a().size(),
         b == null ? null : b.size(),
-        alertedNames().cardinality(),
+        alerting.cardinality(),
         lastAlert,
         webhook == null ? null : new Watch.Delivery(webhook.origin(), owesAlerts(), webhookError),
         setBy,
-        Instant.ofEpochMilli(setAtMillis));
+        Instant.ofEpochMilli(setAtMillis),
+        lists.view(),
+        isSuspended,
+        lists.eachNeighbor(),
+        lists.maxAlerts(),
+        alertsLeft() == 0);
+  }
+
+  public int alertsLeft() {
+    Integer most = lists.maxAlerts();
+    return most == null ? Integer.MAX_VALUE : Math.max(0, most - links.raised());
+  }
+
+  /** The names for which a link would be news at that time. */
+  BitSet soughtNames(long nowMillis) {
+    var sought = new BitSet();
+    sought.set(0, alertsLeft() == 0 ? 0 : lists.a().size());
+    sought.andNot(alertedNames());
+    for (int name = 0; lists.expiresMillis() != null && name < lists.a().size(); name++) {
+      if (lists.expiry(name) <= nowMillis) {
+        sought.clear(name);
+      }
+    }
+    return sought;
+  }
+
+  /** The names that have yet to be sought in the older links. */
+  BitSet unreadNames() {
+    BitSet names = links.readNames();
+    names.flip(0, lists.a().size());
+    return names;
+  }
+
+  /** Those of the sightings that would raise an alert. */
+  List<Sighting> news(List<Sighting> sightings) {
+    if (lists.eachNeighbor()) {
+      return links.unknown(sightings).stream().limit(alertsLeft()).toList();
+    }
+    BitSet known = alertedNames();
+    var byName = new TreeMap<Integer, Sighting>();
+    sightings.stream()
+        .filter(it -> !known.get(it.name()))
+        .forEach(it -> byName.putIfAbsent(it.name(), it));
+    return List.copyOf(byName.values());
+  }
+
+  /**
+   * Links that were passed over, for the limit or for an expiry, are read again if they now count.
+   */
+  LinkProgress linksFor(WatchLists next, long nextRevision, long nowMillis) {
+    if (!next.readsLinks() || !next.isLike(lists)) {
+      return LinkProgress.from(nextRevision);
+    }
+    LinkProgress kept = links.moved(lists.a().indexesIn(next.a()));
+    return alertsLeft() == 0 || lists.isOutlastedBy(next, nowMillis + COMMIT_MILLIS)
+        ? kept.unreadFrom(nextRevision)
+        : kept;
+  }
+
+  StoredWatch with(LinkProgress progress) {
+    return new StoredWatch(
+        id, revision, lists, webhook, setBy, setAtMillis, alerted, lastAlert, delivered, progress);
   }
 
   boolean owesAlerts() {
@@ -47,31 +125,19 @@ public record StoredWatch(
     return BitSet.valueOf(alerted);
   }
 
-  /** Which names of {@code next} have alerted under this watch. Both lists are sorted. */
+  /** Which names of {@code next} have alerted under this watch. */
   BitSet alertedAmong(PackedNameList next) {
-    var kept = new BitSet();
-    int at = 0;
-    for (int index : alertedNames().stream().toArray()) {
-      String name = lists.a().get(index);
-      while (at < next.size() && next.get(at).compareTo(name) < 0) {
-        at++;
-      }
-      kept.set(at, at < next.size() && next.get(at).equals(name));
-    }
-    return kept;
+    return lists.a().move(alertedNames(), next);
   }
 
   /** Those findings about an earlier revision, as far as their names are still in the lists. */
   WatchLogRecord.Matched adopt(WatchLogRecord.Matched found, WatchLists earlier) {
     IntStream.Builder names = IntStream.builder();
     IntStream.Builder targets = IntStream.builder();
-    for (int i = 0; i < found.a().length; i++) {
+    for (int i = 0; lists.isLike(earlier) && i < found.a().length; i++) {
       int name = lists.a().indexOf(earlier.a().get(found.a()[i]));
-      int target =
-          lists.b() == null || earlier.b() == null
-              ? -1
-              : lists.b().indexOf(earlier.b().get(found.b()[i]));
-      if (name >= 0 && (target >= 0 || lists.b() == null)) {
+      int target = requireNonNull(lists.b()).indexOf(requireNonNull(earlier.b()).get(found.b()[i]));
+      if (name >= 0 && target >= 0) {
         names.add(name);
         targets.add(target);
       }
@@ -94,6 +160,6 @@ public record StoredWatch(
 
   StoredWatch withProgress(long[] names, long last, long deliveredThrough) {
     return new StoredWatch(
-        id, revision, lists, webhook, setBy, setAtMillis, names, last, deliveredThrough);
+        id, revision, lists, webhook, setBy, setAtMillis, names, last, deliveredThrough, links);
   }
 }

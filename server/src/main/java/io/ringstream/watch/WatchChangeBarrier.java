@@ -30,7 +30,7 @@ public final class WatchChangeBarrier {
   private final String id;
   private final @Nullable WatchLists next;
   private final WatchLog log;
-  private final WatchEvaluator evaluator;
+  private final WatchProgress evaluator;
   private final GroupLookup lookup;
   private final EventLoop loop;
   private final long watermark;
@@ -51,7 +51,7 @@ public final class WatchChangeBarrier {
       String id,
       @Nullable WatchLists next,
       WatchLog log,
-      WatchEvaluator evaluator,
+      WatchProgress evaluator,
       GroupLookup lookup,
       EventLoop loop) {
     this.id = id;
@@ -67,7 +67,7 @@ public final class WatchChangeBarrier {
   /**
    * If the change may be made to that state, the records that must follow it in the same entry.
    *
-   * @param generation the one that serves
+   * @param generation the one that serves the forest of the new lists
    */
   public Optional<List<WatchLogRecord>> permit(WatchState state, long generation) {
     StoredWatch watch = state.watches().get(id);
@@ -169,7 +169,7 @@ public final class WatchChangeBarrier {
           new Comparison(
               watch.revision(),
               generation,
-              next == null || !keepsTargets || !next.a().containsAll(watch.lists().a()),
+              next == null || !next.covers(watch.lists()),
               next == null || keepsTargets
                   ? null
                   : new WatchMatcher(next, watch.revision(), log.view().key(), generation));

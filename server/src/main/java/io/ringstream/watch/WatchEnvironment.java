@@ -7,4 +7,5 @@ import java.util.random.RandomGenerator;
  *
  * @param random for the main loop alone; it must be fit to make secrets
  */
-public record WatchEnvironment(GroupLookup lookup, WebhookSender sender, RandomGenerator random) {}
+public record WatchEnvironment(
+    GroupLookup lookup, LinkLookup links, WebhookSender sender, RandomGenerator random) {}

@@ -16,10 +16,10 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks all watches against the forest, one pass at a time, and commits what it finds. It runs a
- * pass whenever the graph or the watches have changed, and is idle otherwise.
+ * Checks the watches with targets against one forest, one pass at a time, and commits what it
+ * finds. It runs a pass whenever the graph or the watches have changed, and is idle otherwise.
  */
-public final class WatchEvaluator {
+public final class WatchEvaluator implements WatchProgress {
   private static final long MIN_INTERVAL_MILLIS = 100;
 
   /** Bounds what watches cost the ring: 100,000 groups are looked up every 800 ms at most. */
@@ -38,7 +38,6 @@ public final class WatchEvaluator {
 
   private final WatchLog log;
   private final GroupLookup lookup;
-  private final MutedLinkSearch mutedLinks;
   private final EventLoop loop;
   private final InstantSource calendar;
   private Map<String, WatchMatcher> matchers = Map.of();
@@ -77,7 +76,6 @@ public final class WatchEvaluator {
   public WatchEvaluator(WatchLog log, GroupLookup lookup, EventLoop loop, InstantSource calendar) {
     this.log = log;
     this.lookup = lookup;
-    this.mutedLinks = new MutedLinkSearch(lookup);
     this.loop = loop;
     this.calendar = calendar;
     this.currentAtMillis = loop.nowMillis();
@@ -91,8 +89,8 @@ public final class WatchEvaluator {
             && checked.watermark() >= watermark);
   }
 
-  /** Whether every name of that watch that matched at that watermark has a committed alert. */
-  boolean hasChecked(StoredWatch watch, long watermark) {
+  @Override
+  public boolean hasChecked(StoredWatch watch, long watermark) {
     return checkedThrough.getOrDefault(watch.revision(), -1L) >= watermark;
   }
 
@@ -100,7 +98,8 @@ public final class WatchEvaluator {
    * Starts the next pass without a pause. It gives up an older pass only if one has ended since it
    * last did, so that frequent callers cannot keep every pass from ending.
    */
-  void expedite(long watermark) {
+  @Override
+  public void expedite(long watermark) {
     nextPassMillis = Long.MIN_VALUE;
     hurry(checked.watermark() >= hurryThrough ? watermark : hurryThrough);
   }
@@ -108,11 +107,6 @@ public final class WatchEvaluator {
   /** How long there has been something to check without any pass being completed. */
   public long stalledMillis() {
     return idle || isCurrent(log.view()) ? 0 : loop.nowMillis() - currentAtMillis;
-  }
-
-  /** Whether some names wait for the muted links to be read. */
-  public boolean isReadingHistory() {
-    return mutedLinks.isBehind();
   }
 
   /** Runs passes without a pause until one has all its answers at that watermark or beyond. */
@@ -185,8 +179,7 @@ public final class WatchEvaluator {
     lookingUp = new Started(view, pass);
     startedMillis = loop.nowMillis();
     loop.when(
-        pass.run(lookup, searched)
-            .thenCompose(_ -> mutedLinks.complete(pass, view.state(), next.values())),
+        pass.run(lookup, searched),
         _ -> lookedUp(view, pass, true),
         _ -> lookedUp(view, pass, false));
   }

@@ -1,21 +1,102 @@
 package io.ringstream.watch;
 
+import io.ringstream.metadata.Forest;
 import io.ringstream.platform.codec.StoredFormat;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The two lists of a watch. Without {@code b}, a name in {@code a} matches if it is an entity. */
+/**
+ * What a watch looks for. Without {@code b}, a name in {@code a} matches if a stored link has it.
+ *
+ * @param maxAlerts null unless a name alerts for each of its neighbours
+ * @param expiresMillis for each name in {@code a}, unless none expires
+ */
 @StoredFormat
-public record WatchLists(PackedNameList a, @Nullable PackedNameList b) {
+public record WatchLists(
+    PackedNameList a,
+    @Nullable PackedNameList b,
+    @Nullable String view,
+    @Nullable Integer maxAlerts,
+    long @Nullable [] expiresMillis) {
+  public static final long NEVER = Long.MAX_VALUE;
+
+  public WatchLists(PackedNameList a, @Nullable PackedNameList b) {
+    this(a, b, null, null, null);
+  }
+
+  public boolean readsLinks() {
+    return b == null;
+  }
+
+  public boolean eachNeighbor() {
+    return maxAlerts != null;
+  }
+
+  /** The forest whose groups it is about, if it has targets. */
+  public String forest() {
+    return view == null ? Forest.MAIN_VIEW : view;
+  }
+
+  public long expiry(int name) {
+    return expiresMillis == null ? NEVER : expiresMillis[name];
+  }
+
+  /** Whether a match means the same for both. */
+  boolean isLike(WatchLists other) {
+    return readsLinks() == other.readsLinks()
+        && eachNeighbor() == other.eachNeighbor()
+        && Objects.equals(view, other.view);
+  }
+
+  /** Whether a name that expires here by that time expires later in the other lists. */
+  boolean isOutlastedBy(WatchLists other, long byMillis) {
+    if (expiresMillis == null) {
+      return false;
+    }
+    int[] there = a.indexesIn(other.a);
+    return IntStream.range(0, there.length)
+        .anyMatch(
+            i -> there[i] >= 0 && expiry(i) <= byMillis && expiry(i) < other.expiry(there[i]));
+  }
+
+  /** Whether every alert that is due under {@code old} is also due under these lists. */
+  boolean covers(WatchLists old) {
+    return isLike(old)
+        && keepsTargetsOf(old)
+        && a.containsAll(old.a)
+        && !isOutlastedBy(old, NEVER)
+        && Objects.requireNonNullElse(maxAlerts, 0) >= Objects.requireNonNullElse(old.maxAlerts, 0);
+  }
+
   public int names() {
     return a.size() + (b == null ? 0 : b.size());
   }
 
   /** Whether a name that matches the targets of {@code old} is sure to match these too. */
   boolean keepsTargetsOf(WatchLists old) {
-    return b == null || (old.b != null && b.containsAll(old.b));
+    return b == null || (old.b != null && isLike(old) && b.containsAll(old.b));
   }
 
   public long bytes() {
-    return a.utf8().length + (b == null ? 0L : b.utf8().length);
+    return a.utf8().length
+        + (b == null ? 0L : b.utf8().length)
+        + (expiresMillis == null ? 0L : (long) Long.BYTES * expiresMillis.length);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof WatchLists lists
+        && a.equals(lists.a)
+        && Objects.equals(b, lists.b)
+        && Objects.equals(view, lists.view)
+        && Objects.equals(maxAlerts, lists.maxAlerts)
+        && Arrays.equals(expiresMillis, lists.expiresMillis);
+  }
+
+  @Override
+  public int hashCode() {
+    return a.hashCode();
   }
 }

@@ -30,6 +30,20 @@ public sealed interface WatchLogRecord {
   record Matched(String id, long revision, int[] a, int[] b, long watermark, long atMillis)
       implements WatchLogRecord {}
 
+  /** Like {@link Matched}, for a watch without targets. */
+  record Sighted(String id, long revision, List<Sighting> sightings, long watermark, long atMillis)
+      implements WatchLogRecord {}
+
+  /**
+   * All alerts for the links before those positions have been raised.
+   *
+   * @param names for each watch, a bit for each name of which that has now become true
+   */
+  record LinksRead(long[] through, Map<String, long[]> names) implements WatchLogRecord {}
+
+  /** Like {@link EndedByJob}, with a bit for each of a watch's {@link LinkProgress#pairs}. */
+  record PairsEnded(Map<String, long[]> pairs) implements WatchLogRecord {}
+
   /** Names that have alerted and no longer match, so that they may alert again. */
   record Unmatched(String id, long revision, int[] a) implements WatchLogRecord {}
 

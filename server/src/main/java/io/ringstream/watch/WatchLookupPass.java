@@ -33,7 +33,6 @@ final class WatchLookupPass {
   private final List<Label> labels = new ArrayList<>();
   private final Map<Label, Integer> slotsOfGroups = new HashMap<>();
   private final BitSet known = new BitSet();
-  private final BitSet inDoubt = new BitSet();
 
   /** The slots that have yet to be sent round the ring. */
   private final BitSet forRing = new BitSet();
@@ -116,24 +115,6 @@ final class WatchLookupPass {
     return known.get(slot) ? labels.get(slot) : null;
   }
 
-  long generation() {
-    return generation;
-  }
-
-  /** A muted link has that slot's name, which then counts as a group of its own. */
-  void noteInLinks(int slot) {
-    known.set(slot);
-  }
-
-  /** The forest lacks that slot's name, but not all muted links have been read yet. */
-  void noteInDoubt(int slot) {
-    inDoubt.set(slot);
-  }
-
-  boolean isInDoubt(int slot) {
-    return inDoubt.get(slot);
-  }
-
   long lowestWatermark() {
     return lowest;
   }
@@ -142,9 +123,9 @@ final class WatchLookupPass {
     return highest;
   }
 
-  /** Whether every name has an answer, and all describe the same graph. */
+  /** Whether all answers describe the same graph. */
   boolean isAtOneWatermark() {
-    return lowest == highest && inDoubt.isEmpty();
+    return lowest == highest;
   }
 
   /** Whether all labels are of the same graph, so that unequal ones mean different groups. */

@@ -1,5 +1,7 @@
 package io.ringstream.watch;
 
+import static java.util.Objects.requireNonNull;
+
 import io.ringstream.model.Label;
 import io.ringstream.model.NameHasher;
 import java.util.Arrays;
@@ -26,12 +28,11 @@ import org.jspecify.annotations.Nullable;
  * the same in the passes before and after one in which it did not match.
  */
 final class WatchMatcher {
-  private static final int NO_TARGET = -1;
 
   private final long revision;
   private final long generation;
   private final Tracked names;
-  private final @Nullable Tracked targets;
+  private final Tracked targets;
   private final BitSet unmatched = new BitSet();
   private BitSet asked = new BitSet();
   private final BitSet keptLabelLastPass = new BitSet();
@@ -49,11 +50,6 @@ final class WatchMatcher {
    * @param ended names that have alerted and are known not to match
    */
   record Findings(int[] matched, int[] targets, int[] ended) {}
-
-  /** Takes a name's index, and the slot of its answer. */
-  interface SlotVisitor {
-    void visit(int name, int slot);
-  }
 
   /** For each name of a list, its fingerprint, or its group's label once it is an entity. */
   private static final class Tracked {
@@ -90,11 +86,10 @@ final class WatchMatcher {
 
   WatchMatcher(WatchLists lists, long revision, Label key, long generation) {
     var fingerprints = new NameHasher(key);
-    PackedNameList b = lists.b();
     this.revision = revision;
     this.generation = generation;
     this.names = new Tracked(lists.a(), fingerprints);
-    this.targets = b == null ? null : new Tracked(b, fingerprints);
+    this.targets = new Tracked(requireNonNull(lists.b()), fingerprints);
     unmatched.set(0, names.labels.length);
     unmatchedAt = new long[names.labels.length];
     Arrays.fill(unmatchedAt, -1);
@@ -102,17 +97,6 @@ final class WatchMatcher {
 
   long revision() {
     return revision;
-  }
-
-  boolean hasTargets() {
-    return targets != null;
-  }
-
-  /** Visits the names of that pass that it has not found. */
-  void forEachUnknown(WatchLookupPass pass, SlotVisitor visitor) {
-    asked.stream()
-        .filter(name -> pass.group(names.slots[name]) == null)
-        .forEach(name -> visitor.visit(name, names.slots[name]));
   }
 
   boolean isFor(StoredWatch watch, long wantedGeneration) {
@@ -150,7 +134,7 @@ final class WatchMatcher {
   void askAmong(BitSet wanted, WatchLookupPass pass) {
     asked = (BitSet) wanted.clone();
     asked.and(unmatched);
-    if (targets != null && !asked.isEmpty()) {
+    if (!asked.isEmpty()) {
       for (int i = 0; i < targets.labels.length; i++) {
         targets.ask(i, pass);
       }
@@ -168,13 +152,12 @@ final class WatchMatcher {
       Label before = names.known.get(i) ? names.labels[i] : null;
       Label group = names.learn(i, pass);
       boolean keptLabel = group != null && group.equals(before);
-      boolean isExact =
-          group == null ? !pass.isInDoubt(names.slots[i]) : pass.hasComparableLabels();
-      if (group != null && (targets == null || targetsByGroup.containsKey(group))) {
+      boolean isExact = group == null || pass.hasComparableLabels();
+      if (group != null && targetsByGroup.containsKey(group)) {
         unmatched.clear(i);
         if (!alerted.get(i)) {
           matched.add(i);
-          connectedTo.add(targetsByGroup.getOrDefault(group, NO_TARGET));
+          connectedTo.add(targetsByGroup.get(group));
         }
       } else if (isExact || (keptLabel && keptLabelLastPass.get(i))) {
         unmatchedAt[i] = isExact ? pass.lowestWatermark() : lastPassWatermark;
@@ -191,7 +174,7 @@ final class WatchMatcher {
 
   private Map<Label, Integer> readTargets(WatchLookupPass pass) {
     var byGroup = new HashMap<Label, Integer>();
-    if (targets != null && !asked.isEmpty()) {
+    if (!asked.isEmpty()) {
       for (int i = 0; i < targets.labels.length; i++) {
         Label group = targets.learn(i, pass);
         if (group != null) {

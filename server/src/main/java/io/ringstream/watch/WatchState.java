@@ -1,6 +1,5 @@
 package io.ringstream.watch;
 
-import io.ringstream.api.Alert;
 import io.ringstream.platform.codec.CborCodec;
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
@@ -9,7 +8,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 
 /**
  * All that the controller replicates about watches. It is immutable, and changes only by {@link
@@ -18,15 +19,31 @@ import java.util.TreeMap;
  * @param revision how many times a watch has been set or deleted
  * @param prefixes a webhook's URL must begin with one of these
  * @param upload the parts so far of the lists that are being set
+ * @param readThrough the shards' positions from which a new leader reads on for watches without
+ *     targets
  */
 public record WatchState(
     long revision,
     Map<String, StoredWatch> watches,
     List<String> prefixes,
     AlertLog alerts,
-    List<byte[]> upload) {
+    List<byte[]> upload,
+    long[] readThrough) {
   public static final WatchState EMPTY =
-      new WatchState(0, Map.of(), List.of(), AlertLog.EMPTY, List.of());
+      new WatchState(0, Map.of(), List.of(), AlertLog.EMPTY, List.of(), new long[0]);
+
+  /** Versions before 0.3 stored no {@code readThrough}. */
+  public WatchState {
+    readThrough = Objects.requireNonNullElse(readThrough, new long[0]);
+  }
+
+  /** This state with only the watches that are about that forest's groups. */
+  public WatchState in(String forest) {
+    var some = new TreeMap<>(watches);
+    some.values()
+        .removeIf(watch -> watch.lists().readsLinks() || !watch.lists().forest().equals(forest));
+    return new WatchState(revision, some, prefixes, alerts, upload, readThrough);
+  }
 
   public WatchState apply(WatchLogRecord change) {
     return switch (change) {
@@ -34,10 +51,22 @@ public record WatchState(
       case WatchLogRecord.Put put -> put(put);
       case WatchLogRecord.Delete delete -> delete(delete.id());
       case WatchLogRecord.SetPrefixes set ->
-          new WatchState(revision, watches, set.prefixes(), alerts, upload);
+          new WatchState(revision, watches, set.prefixes(), alerts, upload, readThrough);
       case WatchLogRecord.Matched matched -> raise(matched);
       case WatchLogRecord.Unmatched unmatched -> clear(unmatched);
-      case WatchLogRecord.EndedByJob ended -> clear(ended.names());
+      case WatchLogRecord.EndedByJob ended ->
+          change(ended.names(), StoredWatch::rearmed, readThrough);
+      case WatchLogRecord.Sighted sighted -> raise(sighted);
+      case WatchLogRecord.PairsEnded ended ->
+          change(
+              ended.pairs(),
+              (watch, pairs) -> watch.with(watch.links().without(pairs)),
+              readThrough);
+      case WatchLogRecord.LinksRead read ->
+          change(
+              read.names(),
+              (watch, names) -> watch.with(watch.links().withRead(names)),
+              read.through());
       case WatchLogRecord.Delivered delivered -> deliver(delivered.through());
     };
   }
@@ -45,7 +74,7 @@ public record WatchState(
   private WatchState upload(WatchLogRecord.Upload part) {
     var parts = new ArrayList<>(upload.subList(0, part.part()));
     parts.add(part.bytes());
-    return new WatchState(revision, watches, prefixes, alerts, parts);
+    return new WatchState(revision, watches, prefixes, alerts, parts, readThrough);
   }
 
   /** A name that stays in the list keeps its bit, so a daily feed alerts only about what is new. */
@@ -64,16 +93,21 @@ public record WatchState(
             put.webhook(),
             put.by(),
             put.atMillis(),
-            old == null ? new long[0] : old.alertedAmong(lists.a()).toLongArray(),
+            old == null || lists.eachNeighbor()
+                ? new long[0]
+                : old.alertedAmong(lists.a()).toLongArray(),
             old == null ? 0 : old.lastAlert(),
-            old != null && old.owesAlerts() ? old.delivered() : alerts.newest()));
-    return new WatchState(revision + 1, all, prefixes, alerts, List.of());
+            old != null && old.owesAlerts() ? old.delivered() : alerts.newest(),
+            old == null
+                ? LinkProgress.from(revision + 1)
+                : old.linksFor(lists, revision + 1, put.atMillis())));
+    return new WatchState(revision + 1, all, prefixes, alerts, List.of(), readThrough);
   }
 
   private WatchState delete(String id) {
     var all = new TreeMap<>(watches);
     all.remove(id);
-    return new WatchState(revision + 1, all, prefixes, alerts, upload);
+    return new WatchState(revision + 1, all, prefixes, alerts, upload, readThrough);
   }
 
   private WatchState raise(WatchLogRecord.Matched matched) {
@@ -83,20 +117,52 @@ public record WatchState(
     }
     BitSet alerted = watch.alertedNames();
     PackedNameList targets = watch.lists().b();
-    var raised = new ArrayList<Alert>();
+    var raised = new ArrayList<StoredAlert>();
     for (int i = 0; i < matched.a().length; i++) {
-      if (!alerted.get(matched.a()[i])) {
+      if (!alerted.get(matched.a()[i])
+          && matched.atMillis() < watch.lists().expiry(matched.a()[i])) {
         alerted.set(matched.a()[i]);
         raised.add(
-            new Alert(
+            new StoredAlert(
                 alerts.newest() + raised.size() + 1,
                 watch.id(),
                 watch.lists().a().get(matched.a()[i]),
                 targets == null ? null : targets.get(matched.b()[i]),
                 matched.watermark(),
-                Instant.ofEpochMilli(matched.atMillis())));
+                Instant.ofEpochMilli(matched.atMillis()),
+                null));
       }
     }
+    return raise(watch, alerted, raised);
+  }
+
+  private WatchState raise(WatchLogRecord.Sighted sighted) {
+    StoredWatch watch = watches.get(sighted.id());
+    if (watch == null || watch.revision() != sighted.revision()) {
+      return this;
+    }
+    List<Sighting> news = watch.news(sighted.sightings());
+    var raised = new ArrayList<StoredAlert>();
+    for (Sighting sighting : news) {
+      raised.add(
+          new StoredAlert(
+              alerts.newest() + raised.size() + 1,
+              watch.id(),
+              watch.lists().a().get(sighting.name()),
+              sighting.neighbor(),
+              sighted.watermark(),
+              Instant.ofEpochMilli(sighted.atMillis()),
+              sighting.link()));
+    }
+    BitSet alerted = watch.alertedNames();
+    if (watch.lists().eachNeighbor()) {
+      return raise(watch.with(watch.links().plus(news)), alerted, raised);
+    }
+    news.forEach(sighting -> alerted.set(sighting.name()));
+    return raise(watch, alerted, raised);
+  }
+
+  private WatchState raise(StoredWatch watch, BitSet alerted, List<StoredAlert> raised) {
     if (raised.isEmpty()) {
       return this;
     }
@@ -116,12 +182,15 @@ public record WatchState(
     return with(watch.rearmed(names), alerts);
   }
 
-  private WatchState clear(Map<String, long[]> ended) {
+  private WatchState change(
+      Map<String, long[]> bitsByWatch,
+      BiFunction<StoredWatch, BitSet, StoredWatch> change,
+      long[] through) {
     var all = new TreeMap<>(watches);
-    ended.forEach(
-        (id, names) ->
-            all.computeIfPresent(id, (_, watch) -> watch.rearmed(BitSet.valueOf(names))));
-    return new WatchState(revision, all, prefixes, alerts, upload);
+    bitsByWatch.forEach(
+        (id, bits) ->
+            all.computeIfPresent(id, (_, watch) -> change.apply(watch, BitSet.valueOf(bits))));
+    return new WatchState(revision, all, prefixes, alerts, upload, through);
   }
 
   private WatchState deliver(Map<String, Long> through) {
@@ -133,12 +202,12 @@ public record WatchState(
                 (_, watch) ->
                     watch.withProgress(
                         watch.alerted(), watch.lastAlert(), Math.max(watch.delivered(), number))));
-    return new WatchState(revision, all, prefixes, alerts, upload);
+    return new WatchState(revision, all, prefixes, alerts, upload, readThrough);
   }
 
   private WatchState with(StoredWatch watch, AlertLog log) {
     var all = new TreeMap<>(watches);
     all.put(watch.id(), watch);
-    return new WatchState(revision, all, prefixes, log, upload);
+    return new WatchState(revision, all, prefixes, log, upload, readThrough);
   }
 }

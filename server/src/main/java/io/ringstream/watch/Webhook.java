@@ -2,6 +2,7 @@ package io.ringstream.watch;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
+import io.ringstream.api.Watch;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -14,7 +15,11 @@ import org.jspecify.annotations.Nullable;
  * @param secretOwner the name of the token that chose the secret, or for which it was made
  */
 public record Webhook(
-    String url, @Nullable String authorization, String secret, @Nullable String secretOwner) {
+    String url,
+    @Nullable String authorization,
+    String secret,
+    @Nullable String secretOwner,
+    Watch.@Nullable Format format) {
   public static final String SECRET_PREFIX = "whsec_";
 
   private static final int MAX_URL_CHARS = 2048;

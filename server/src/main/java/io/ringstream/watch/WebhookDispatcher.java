@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,7 @@ public final class WebhookDispatcher {
 
   private final WatchLog log;
   private final WebhookSender sender;
+  private final Function<StoredAlert, CompletableFuture<Alert>> withLink;
   private final EventLoop loop;
   private final InstantSource calendar;
   private final Map<String, Consumer> consumers = new TreeMap<>();
@@ -36,9 +39,14 @@ public final class WebhookDispatcher {
   private long leaseEndMillis = Long.MIN_VALUE;
 
   public WebhookDispatcher(
-      WatchLog log, WebhookSender sender, EventLoop loop, InstantSource calendar) {
+      WatchLog log,
+      WebhookSender sender,
+      Function<StoredAlert, CompletableFuture<Alert>> withLink,
+      EventLoop loop,
+      InstantSource calendar) {
     this.log = log;
     this.sender = sender;
+    this.withLink = withLink;
     this.loop = loop;
     this.calendar = calendar;
   }
@@ -95,7 +103,11 @@ public final class WebhookDispatcher {
   private final class Consumer {
     private final String id;
     private final Webhook webhook;
-    private final Queue<Alert> buffer = new ArrayDeque<>();
+    private final Queue<StoredAlert> buffer = new ArrayDeque<>();
+
+    /** The first of the buffer. Its link is read anew for each attempt, since a cut may drop it. */
+    private @Nullable Alert shown;
+
     private long offset;
     private boolean busy;
     private long backoffMillis = FIRST_BACKOFF_MILLIS;
@@ -129,15 +141,23 @@ public final class WebhookDispatcher {
         return;
       }
       busy = true;
-      Alert next = buffer.peek();
+      StoredAlert next = buffer.peek();
       if (!webhook.isAllowedBy(state.prefixes())) {
         failed("its URL no longer begins with an allowed prefix");
       } else if (next == null) {
         scanInTurn(this);
+      } else if (shown == null) {
+        loop.when(
+            withLink.apply(next),
+            alert -> {
+              shown = alert;
+              step();
+            },
+            _ -> failed("the link of its next alert cannot be read"));
       } else if (loop.nowMillis() >= leaseEndMillis) {
         renewLease();
       } else {
-        post(next);
+        post(shown);
       }
     }
 
@@ -162,6 +182,7 @@ public final class WebhookDispatcher {
     }
 
     private void post(Alert alert) {
+      shown = null;
       var request = WebhookRequest.of(webhook, alert, calendar.instant());
       loop.when(
           sender.post(webhook.url(), request.headers(), request.body()),
@@ -185,6 +206,7 @@ public final class WebhookDispatcher {
     }
 
     private void failed(String why) {
+      shown = null;
       error = why;
       loop.after(backoffMillis, this::step);
       backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import io.ringstream.api.Alert;
-import io.ringstream.api.Json;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Map;
@@ -16,7 +15,7 @@ record WebhookRequest(Map<String, String> headers, byte[] body) {
     // A restored cluster numbers from 1 again, and a receiver must not drop those as repeats.
     String id = "alert_" + alert.number() + "_" + alert.at().toEpochMilli();
     String timestamp = Long.toString(now.getEpochSecond());
-    String json = Json.MAPPER.valueToTree(alert).toString();
+    String json = WebhookBodies.of(alert, webhook.format()).toString();
     var headers = new TreeMap<String, String>();
     headers.put("Content-Type", "application/json");
     headers.put("webhook-id", id);

@@ -70,7 +70,7 @@ class ActiveControllerTest {
             0,
             new ClusterClock(InstantSource.fixed(Instant.EPOCH), loop::nowMillis),
             (_, _) -> {},
-            new WatchEnvironment(null, null, new Random(1)));
+            new WatchEnvironment(null, null, null, new Random(1)));
     for (int shard = 0; shard < SHARDS; shard++) {
       var first = report(shard, new LogEntryId(1, 0), 0, null);
       commitFor(100);
@@ -141,7 +141,7 @@ class ActiveControllerTest {
     commitFor(100);
     // The freeze is made after this round's reconciliation, and the next comes 80 ms later.
     controller.holds(
-        Author.cluster("test"), state -> state.freezeRings(state.metadata().serving()));
+        Author.cluster("test"), state -> state.freezeRings(state.metadata().serving().id(), 1));
     runRound();
     log.commit();
     var during = report(0, 9);

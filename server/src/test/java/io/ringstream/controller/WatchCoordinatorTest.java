@@ -9,6 +9,7 @@ import io.ringstream.controller.protocol.WatchMessages.DeleteWatch;
 import io.ringstream.controller.protocol.WatchMessages.PutWatch;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.ControllerStateMachine;
+import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.TestMetadata;
@@ -18,13 +19,11 @@ import io.ringstream.platform.raft.ManualLog;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.Author;
 import io.ringstream.watch.GroupLookup;
-import io.ringstream.watch.IdentifiedNames;
 import io.ringstream.watch.PackedNameList;
 import io.ringstream.watch.WatchEnvironment;
 import io.ringstream.watch.WatchLists;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +47,8 @@ class WatchCoordinatorTest implements CommitBatcher.Listener, GroupLookup {
           new ChangeFence(log, loop.nowMillis()),
           loop,
           InstantSource.fixed(Instant.EPOCH),
-          new WatchEnvironment(this, null, new Random(1)));
+          new WatchEnvironment(this, null, null, new Random(1)),
+          new WatchSwitchGuard.RingHealth(new HeadReportTracker(loop::nowMillis), _ -> false));
 
   @BeforeEach
   void createTokens() {
@@ -92,7 +92,15 @@ class WatchCoordinatorTest implements CommitBatcher.Listener, GroupLookup {
 
   private CompletableFuture<?> put(int names, Author author) {
     var a = PackedNameList.of(IntStream.range(0, names).mapToObj("%04d"::formatted).toList());
-    return watches.put(new PutWatch("feed", new WatchLists(a, null), null, null, null, author));
+    return watches.put(
+        new PutWatch(
+            "feed",
+            new WatchLists(a, PackedNameList.of(List.of("vault"))),
+            null,
+            null,
+            null,
+            null,
+            author));
   }
 
   private void decide(Consumer<NextControllerState> decision) {
@@ -125,17 +133,6 @@ class WatchCoordinatorTest implements CommitBatcher.Listener, GroupLookup {
   public CompletableFuture<Sightings> search(
       long generation, List<Label> names, SearchedStages earlier) {
     return failedFuture(RpcException.declined("the ring is full"));
-  }
-
-  @Override
-  public boolean hasMutes(long generation) {
-    return false;
-  }
-
-  @Override
-  public CompletableFuture<LinkSightings> searchLinks(
-      long generation, IdentifiedNames list, BitSet wanted, long[] from) {
-    throw new AssertionError("there is no mute");
   }
 
   @Override

@@ -22,7 +22,12 @@ record FakeWatches(FakeCluster cluster) implements ClusterApi.Watches {
         7,
         new Watch.Delivery("https://h", true, null),
         "ann",
-        Instant.EPOCH);
+        Instant.EPOCH,
+        null,
+        false,
+        false,
+        null,
+        false);
   }
 
   @Override

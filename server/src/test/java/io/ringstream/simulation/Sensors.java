@@ -73,6 +73,19 @@ final class Sensors {
     return "host:" + number;
   }
 
+  /** Two in three entities are then in a network or under a domain. */
+  static String indicator(int number) {
+    return switch (number % 3) {
+      case 0 -> "host:10.%d.%d.%d".formatted(number % 4, number / 256, number % 256);
+      case 1 -> "domain:n%d.zone%d.example".formatted(number, number % 4);
+      default -> entity(number);
+    };
+  }
+
+  private String name(int number) {
+    return world.hasIndicators() ? indicator(number) : entity(number);
+  }
+
   void start() {
     world.repeat(
         world.oneOf(List.of(60, 200, 200, 1_000)) * MILLI, fleet::isStormy, this::sendNext);
@@ -237,8 +250,8 @@ final class Sensors {
     time = (src + dst) % LATE_ONE_IN == 0 ? time.minus(Duration.ofDays(1 + src % 3)) : time;
     Instant received = EPOCH.plusSeconds(world.nowMicros() / MILLI / 1_000);
     return new Link(
-        entity(src),
-        entity(dst),
+        name(src),
+        name(dst),
         time,
         world.oneOf(NAMES),
         tags,

@@ -98,7 +98,14 @@ final class SimulatedView implements Subject {
 
   @Override
   public Graph at(long watermark) {
-    Instant now = nowByWatermark.get(watermark);
+    return at(watermark, nowByWatermark.get(watermark));
+  }
+
+  View.Definition definition() {
+    return definition;
+  }
+
+  Graph at(long watermark, Instant now) {
     List<Link> links =
         oracle.at(watermark).links().stream().filter(link -> selects.test(link, now)).toList();
     return new Graph(links, links, List.of());

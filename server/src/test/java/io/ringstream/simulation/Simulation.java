@@ -141,6 +141,10 @@ final class Simulation {
       demand("every view is deleted", views::deleteAll);
     }
 
+    if (world.hasIndicators()) {
+      demand("the watched view is deleted after its watch", watchers::leaveTheView);
+    }
+
     demand("no disk has files of a former generation", this::reviewGenerations);
     demand("an alert for every name that matches, posted to its webhook", watchers::review);
     oracle.judge();

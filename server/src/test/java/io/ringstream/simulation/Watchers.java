@@ -4,15 +4,20 @@ import static io.ringstream.simulation.World.MILLI;
 import static io.ringstream.simulation.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import io.ringstream.api.Alert;
 import io.ringstream.api.AuditEntry;
+import io.ringstream.api.Code;
 import io.ringstream.api.Freshness;
+import io.ringstream.api.Link;
 import io.ringstream.api.Watch;
 import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.simulation.EventCounts.Event;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +26,8 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The clients that set watches and read alerts. */
@@ -31,7 +38,18 @@ final class Watchers {
   private final Map<String, Watch.Definition> watches = new TreeMap<>();
   private final TreeMap<Long, Alert> alerts = new TreeMap<>();
   private final Map<String, Watch.Definition> shortLived = new TreeMap<>();
+  private final Set<List<Object>> judged = new HashSet<>();
   private int unconfirmed;
+
+  private WatchedView view;
+
+  /** The watch in the view was in force between these watermarks. */
+  private long viewWatchedFrom;
+
+  private long viewWatchedUntil;
+
+  /** What alerts once: a name, and a neighbour if the watch alerts for each. */
+  private record Match(String name, String neighbor) {}
 
   Watchers(World world, Fleet fleet, Oracle oracle) {
     this.world = world;
@@ -41,7 +59,13 @@ final class Watchers {
 
   /** Half of all runs have no watches, and so show cuts that wait for none. */
   void start() {
-    if (world.chance(0.5)) {
+    if (world.hasIndicators()) {
+      view = new WatchedView(world, fleet, oracle, "watched");
+      persist(
+          node -> node.views().create(view.id(), view.definition(), Author.cluster("analyst")),
+          () -> set("in-view", Watch.Definition.of(names(40), names(8)).inView(view.id())));
+    }
+    if (world.hasIndicators() || world.chance(0.5)) {
       persist(
           node -> node.watches().setPrefixes(List.of(WebhookReceiver.URL), Author.cluster("admin")),
           () -> world.repeat(3 * SECOND, fleet::isStormy, this::setOne));
@@ -62,42 +86,107 @@ final class Watchers {
             verdict.accept(
                 complete
                     && allConfirmed
-                    && watches.keySet().stream().allMatch(this::hasAllAlerts)
+                    && watches.keySet().stream()
+                        .filter(id -> watches.get(id).view() == null)
+                        .allMatch(id -> hasAllAlerts(id, oracle.highestSeen()))
                     && alerts.values().stream().allMatch(this::wasPostedIfWanted)));
+  }
+
+  /** Removes the watch in the view, which cannot be deleted before that. */
+  void leaveTheView(Consumer<Boolean> met) {
+    if (unconfirmed > 0) {
+      met.accept(false);
+      return;
+    }
+    fleet.ask(
+        node -> node.views().delete(view.id(), Author.cluster("analyst")),
+        left -> {
+          throw new AssertionError("A watched view was deleted: " + left);
+        },
+        refusal -> {
+          if (refusal.code() != Code.CONFLICT) {
+            met.accept(false);
+            return;
+          }
+          viewWatchedUntil = oracle.highestSeen();
+          persist(
+              node -> node.watches().delete("in-view", false, Author.cluster("analyst")),
+              () ->
+                  persist(
+                      node -> node.views().delete(view.id(), Author.cluster("analyst")),
+                      () -> met.accept(true)));
+        });
   }
 
   void judge(List<AuditEntry> auditLog) {
     judgeSwitches(auditLog);
-    var previous = new HashMap<List<String>, Alert>();
+    if (view != null
+        && !view.wasSuspended()
+        && auditLog.stream().noneMatch(entry -> entry.action().equals("watches.unchecked"))) {
+
+      view.switches().stream()
+          .filter(at -> at > viewWatchedFrom && at <= viewWatchedUntil)
+          .forEach(at -> requireAlertsBefore("in-view", at));
+      assertThat(hasAllAlerts("in-view", viewWatchedUntil)).as("all alerts in the view").isTrue();
+    }
+    var previous = new HashMap<List<Object>, Alert>();
     for (Alert alert : alerts.values()) {
-      Watch.Definition watch = watches.getOrDefault(alert.watch(), shortLived.get(alert.watch()));
-      Set<String> group = oracle.at(alert.watermark()).groupOf(alert.a());
-      assertThat(watch.a()).contains(alert.a());
+      Watch.Definition watch = definitionOf(alert);
+      Match match = matchOf(alert);
       if (watch.b() == null) {
-        assertThat(alert.b()).isNull();
-        assertThat(matches(watch, alert.a(), alert.watermark()))
-            .as("a link for %s", alert)
-            .isTrue();
+        assertThat(alert.b() != null).isEqualTo(watch.eachNeighbor());
       } else {
         assertThat(watch.b()).contains(alert.b());
-        assertThat(group).as("the group of %s", alert).contains(alert.b());
+        assertThat(graphOf(watch, alert.watermark()).groupOf(alert.a()))
+            .as("the group of %s", alert)
+            .contains(alert.b());
       }
-      Alert earlier = previous.put(List.of(alert.watch(), alert.a()), alert);
+      assertThat(matches(watch, alert.watermark())).as("the matches at %s", alert).contains(match);
+      Alert earlier = previous.put(List.of(alert.watch(), match), alert);
       if (earlier != null && watches.containsKey(alert.watch())) {
         world.happened(Event.ALERT_RAISED_AGAIN, alert);
-        assertThat(oracle.jobWatermarks())
+        assertThat(switchesOf(watch))
             .as("an order that ended %s before %s", earlier, alert)
             .anyMatch(
                 at ->
                     at > earlier.watermark()
                         && at <= alert.watermark()
-                        && !matches(watch, alert.a(), at));
+                        && !matches(watch, at).contains(match));
       }
     }
-    fleet
-        .webhooks()
-        .received()
-        .forEach(alert -> assertThat(alerts.get(alert.number())).isEqualTo(alert));
+    watches
+        .keySet()
+        .forEach(id -> assertThat(alertsLeft(id)).as("alerts left for %s", id).isNotNegative());
+    for (Alert posted : fleet.webhooks().received()) {
+      assertThat(alerts.get(posted.number())).isEqualTo(posted.withoutLink());
+      judgeLink(posted, posted.watermark());
+    }
+  }
+
+  /** A link must show the match, and outlast the cuts up to that watermark. None needs a cut. */
+  private void judgeLink(Alert alert, long readAfter) {
+    Watch.Definition watch = definitionOf(alert);
+    if (watch.b() != null) {
+      assertThat(alert.link()).isNull();
+      return;
+    }
+    LongFunction<List<Link>> showing =
+        at ->
+            oracle.at(at).links().stream()
+                .filter(link -> matchesOf(watch, link).anyMatch(matchOf(alert)::equals))
+                .map(link -> link.withTags(List.of()))
+                .toList();
+    if (alert.link() == null) {
+      assertThat(showing.apply(Long.MAX_VALUE).containsAll(showing.apply(alert.watermark())))
+          .as("%s has no link, though no cut dropped one", alert)
+          .isFalse();
+    } else {
+      Link link = alert.link().withTags(List.of());
+      assertThat(showing.apply(alert.watermark())).as("the links for %s", alert).contains(link);
+      assertThat(showing.apply(Math.max(readAfter, alert.watermark())))
+          .as("the links left for %s", alert)
+          .contains(link);
+    }
   }
 
   /**
@@ -108,8 +197,12 @@ final class Watchers {
     var inForce = new TreeSet<String>();
     Iterator<Long> switches = oracle.jobWatermarks().iterator();
     for (AuditEntry entry : auditLog) {
-      assertThat(entry.action()).as("%s", entry).isNotEqualTo("watches.unchecked");
-      if (entry.action().equals("watch.set") && watches.containsKey(entry.subject())) {
+      if (view == null || !entry.subject().equals(view.id())) {
+        assertThat(entry.action()).as("%s", entry).isNotEqualTo("watches.unchecked");
+      }
+      if (entry.action().equals("watch.set")
+          && watches.containsKey(entry.subject())
+          && watches.get(entry.subject()).view() == null) {
         inForce.add(entry.subject());
       } else if (entry.action().endsWith(".done")) {
         long watermark = switches.next();
@@ -121,41 +214,72 @@ final class Watchers {
 
   private void requireAlertsBefore(String id, long switchWatermark) {
     Watch.Definition watch = watches.get(id);
-    for (String name : watch.a()) {
-      if (matches(watch, name, switchWatermark - 1) && !matches(watch, name, switchWatermark)) {
-        world.happened(Event.MATCH_ENDED_BY_JOB, name);
-        assertThat(hasAlertForItsMatch(id, name, switchWatermark - 1))
-            .as("%s has alerted in %s before a job ends its match at %d", name, id, switchWatermark)
-            .isTrue();
-      }
+    for (Match match :
+        Sets.difference(matches(watch, switchWatermark - 1), matches(watch, switchWatermark))) {
+      world.happened(Event.MATCH_ENDED_BY_JOB, match.name());
+      assertThat(hasAlertForItsMatch(id, match, switchWatermark - 1))
+          .as("%s has alerted in %s before its match ends at %d", match, id, switchWatermark)
+          .isTrue();
     }
   }
 
-  /** Whether the name has alerted since it last began to match, as seen from that watermark. */
-  private boolean hasAlertForItsMatch(String id, String name, long watermark) {
+  /** Whether it has alerted since it last began to match, as seen from that watermark. */
+  private boolean hasAlertForItsMatch(String id, Match match, long watermark) {
+    Watch.Definition watch = watches.get(id);
     long since =
-        oracle.jobWatermarks().stream()
-            .filter(at -> at <= watermark && !matches(watches.get(id), name, at))
+        switchesOf(watch).stream()
+            .filter(at -> at <= watermark && !matches(watch, at).contains(match))
             .reduce(0L, Math::max);
-    return alerts.values().stream()
-        .filter(alert -> alert.watch().equals(id) && alert.a().equals(name))
-        .anyMatch(alert -> alert.watermark() >= since && alert.watermark() <= watermark);
+    List<Alert> raised =
+        alerts.values().stream()
+            .filter(alert -> alert.watch().equals(id) && alert.watermark() <= watermark)
+            .toList();
+    return (watch.eachNeighbor() && raised.size() == watch.maxAlerts())
+        || raised.stream()
+            .anyMatch(alert -> matchOf(alert).equals(match) && alert.watermark() >= since);
+  }
+
+  private long alertsLeft(String id) {
+    Integer most = watches.get(id).maxAlerts();
+    return most == null
+        ? Long.MAX_VALUE
+        : most - alerts.values().stream().filter(alert -> alert.watch().equals(id)).count();
   }
 
   /** A new watch, or one of the earlier ones again, which must change nothing. */
   private void setOne() {
     String id = "watch-" + world.between(0, 3);
-    Watch.Definition watch =
-        watches.computeIfAbsent(
-            id,
-            _ ->
-                new Watch.Definition(
-                    names(12),
-                    world.chance(0.7) ? names(3) : null,
-                    world.chance(0.5) ? WebhookReceiver.URL : null,
-                    null,
-                    null));
-    persist(node -> node.watches().put(id, watch, Author.cluster("analyst")), () -> {});
+    Watch.Definition watch = watches.computeIfAbsent(id, _ -> anyWatch());
+    set(id, watch);
+  }
+
+  private Watch.Definition anyWatch() {
+    var watch =
+        new Watch.Definition(
+            names(12),
+            world.chance(world.hasIndicators() ? 0.2 : 0.7) ? names(3) : null,
+            world.chance(0.5) ? WebhookReceiver.URL : null,
+            null,
+            null);
+    return world.hasIndicators() && watch.b() == null && world.chance(0.7)
+        ? watch.forEachNeighbor(world.oneOf(List.of(5, 150, 150)))
+        : watch;
+  }
+
+  private void set(String id, Watch.Definition watch) {
+    watches.put(id, watch);
+    persist(
+        node -> node.watches().put(id, watch, Author.cluster("analyst")),
+        () -> {
+          if (watch.view() != null) {
+            persist(
+                node -> node.questions().summary(Freshness.FRESH),
+                summary -> {
+                  oracle.answered(summary.watermark());
+                  viewWatchedFrom = summary.watermark();
+                });
+          }
+        });
   }
 
   /**
@@ -192,7 +316,7 @@ final class Watchers {
   private void requireAlertsOfShortLived(String id, long watermark) {
     Watch.Definition watch = shortLived.get(id);
     for (String name : watch.a()) {
-      if (matches(watch, name, watermark)) {
+      if (matches(watch, watermark).contains(new Match(name, null))) {
         world.happened(Event.MATCH_BEFORE_REMOVAL, name);
         assertThat(alerts.values())
             .as("an alert of %s, which matched in %s at %d", name, id, watermark)
@@ -202,18 +326,31 @@ final class Watchers {
   }
 
   private List<String> names(int most) {
-    return Stream.generate(() -> Sensors.entity(world.between(0, fleet.shape().entities())))
-        .limit(world.between(1, most))
-        .toList();
+    return Stream.generate(this::anyName).limit(world.between(1, most)).toList();
+  }
+
+  private String anyName() {
+    int number = world.between(0, fleet.shape().entities());
+    if (!world.hasIndicators()) {
+      return Sensors.entity(number);
+    }
+    return world.chance(0.85)
+        ? Sensors.indicator(number)
+        : world.oneOf(List.of("10.%d.0.0/16", "*.zone%d.example")).replace("%d", "" + number % 4);
   }
 
   private <T> void persist(Function<ClusterApi, CompletableFuture<T>> request, Runnable confirmed) {
+    persist(request, _ -> confirmed.run());
+  }
+
+  private <T> void persist(
+      Function<ClusterApi, CompletableFuture<T>> request, Consumer<T> confirmed) {
     unconfirmed++;
     fleet.ask(
         request,
-        _ -> {
+        reply -> {
           unconfirmed--;
-          confirmed.run();
+          confirmed.accept(reply);
         },
         refusal -> {
           assertThat(refusal.code().isTemporary()).as("%s is temporary", refusal).isTrue();
@@ -228,6 +365,7 @@ final class Watchers {
 
   private void read(long after, Consumer<Boolean> complete) {
     int seenBefore = alerts.size();
+    long cutBefore = oracle.highestCutSeen();
     fleet.ask(
         node -> node.watches().alerts(after, 1_000),
         page -> {
@@ -235,7 +373,10 @@ final class Watchers {
           long expected = after;
           for (Alert alert : page.alerts()) {
             assertThat(alert.number()).isEqualTo(++expected);
-            hear(alert);
+            hear(alert.withoutLink());
+            if (judged.add(List.of(alert, cutBefore))) {
+              oracle.judgeLater(() -> judgeLink(alert, cutBefore));
+            }
           }
           complete.accept(expected == page.newest());
         },
@@ -252,11 +393,9 @@ final class Watchers {
     }
   }
 
-  private boolean hasAllAlerts(String id) {
-    Watch.Definition watch = watches.get(id);
-    return watch.a().stream()
-        .filter(name -> matches(watch, name, oracle.highestSeen()))
-        .allMatch(name -> hasAlertForItsMatch(id, name, oracle.highestSeen()));
+  private boolean hasAllAlerts(String id, long watermark) {
+    return matches(watches.get(id), watermark).stream()
+        .allMatch(match -> hasAlertForItsMatch(id, match, watermark));
   }
 
   private boolean wasPostedIfWanted(Alert alert) {
@@ -265,10 +404,51 @@ final class Watchers {
         || fleet.webhooks().accepted().contains(alert);
   }
 
-  private boolean matches(Watch.Definition watch, String name, long watermark) {
-    Set<String> group = oracle.at(watermark).groupOf(name);
-    return watch.b() == null
-        ? oracle.at(watermark).names(name)
-        : watch.b().stream().anyMatch(group::contains);
+  private Watch.Definition definitionOf(Alert alert) {
+    return watches.getOrDefault(alert.watch(), shortLived.get(alert.watch()));
+  }
+
+  private Match matchOf(Alert alert) {
+    return new Match(alert.a(), definitionOf(alert).eachNeighbor() ? alert.b() : null);
+  }
+
+  private List<Long> switchesOf(Watch.Definition watch) {
+    return watch.view() == null ? oracle.jobWatermarks() : view.switches();
+  }
+
+  private Graph graphOf(Watch.Definition watch, long watermark) {
+    return watch.view() == null ? oracle.at(watermark) : view.at(watermark);
+  }
+
+  private Set<Match> matches(Watch.Definition watch, long watermark) {
+    Graph graph = graphOf(watch, watermark);
+    return (watch.b() == null
+            ? graph.links().stream().flatMap(link -> matchesOf(watch, link))
+            : watch.a().stream()
+                .filter(name -> watch.b().stream().anyMatch(graph.groupOf(name)::contains))
+                .map(name -> new Match(name, null)))
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  private static Stream<Match> matchesOf(Watch.Definition watch, Link link) {
+    return watch.a().stream()
+        .mapMulti(
+            (name, matches) -> {
+              if (covers(name, link.src())) {
+                matches.accept(new Match(name, watch.eachNeighbor() ? link.dst() : null));
+              }
+              if (covers(name, link.dst())) {
+                matches.accept(new Match(name, watch.eachNeighbor() ? link.src() : null));
+              }
+            });
+  }
+
+  private static boolean covers(String name, String entity) {
+    if (name.startsWith("*")) {
+      return entity.endsWith(name.substring(1));
+    }
+    return name.endsWith("/16")
+        ? entity.startsWith("host:" + name.replace(".0.0/16", "."))
+        : entity.equals(name);
   }
 }

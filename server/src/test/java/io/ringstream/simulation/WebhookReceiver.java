@@ -41,7 +41,7 @@ final class WebhookReceiver implements WebhookSender {
     boolean refuses = stormy.getAsBoolean() && world.chance(0.3);
     received.add(alert);
     if (!refuses) {
-      accepted.add(alert);
+      accepted.add(alert.withoutLink());
     }
     var status = new CompletableFuture<Integer>();
     world.after(world.around(20 * MILLI), () -> status.complete(refuses ? 503 : 204));

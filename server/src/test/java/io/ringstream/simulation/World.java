@@ -26,6 +26,9 @@ final class World {
   /** In a million seeds from this one, clients use views. */
   private static final long FIRST_SEED_WITH_VIEWS = 4_000_001;
 
+  /** In a million seeds from this one, watches use views, patterns and neighbours. */
+  private static final long FIRST_SEED_WITH_INDICATORS = 9_000_001;
+
   /** In a million seeds from this one, nodes have zones. */
   private static final long FIRST_SEED_WITH_ZONES = 7_000_001;
 
@@ -74,6 +77,14 @@ final class World {
 
   boolean hasViews() {
     return hasViews(seed);
+  }
+
+  static boolean hasIndicators(long seed) {
+    return seed >= FIRST_SEED_WITH_INDICATORS && seed < FIRST_SEED_WITH_INDICATORS + 1_000_000;
+  }
+
+  boolean hasIndicators() {
+    return hasIndicators(seed);
   }
 
   boolean hasZones() {

@@ -2,7 +2,6 @@ package io.ringstream.watch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.api.Alert;
 import io.ringstream.platform.codec.CborCodec;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -48,7 +47,7 @@ class AlertLogTest {
         .isEqualTo(range(longer.oldest(), 143_000, AlertLogTest::huge));
   }
 
-  private static AlertLog logOf(long count, LongFunction<Alert> alert) {
+  private static AlertLog logOf(long count, LongFunction<StoredAlert> alert) {
     AlertLog log = AlertLog.EMPTY;
     while (log.newest() < count) {
       log = log.plus(range(log.newest() + 1, Math.min(count, log.newest() + 3_700), alert));
@@ -56,18 +55,24 @@ class AlertLogTest {
     return log;
   }
 
-  private static List<Alert> range(long first, long last, LongFunction<Alert> alert) {
+  private static List<StoredAlert> range(long first, long last, LongFunction<StoredAlert> alert) {
     return LongStream.rangeClosed(first, last).mapToObj(alert).toList();
   }
 
-  private static Alert usual(long number) {
+  private static StoredAlert usual(long number) {
     String b = number % 3 == 0 ? null : "host:10.0.0." + number % 7;
-    return new Alert(
-        number, "feed", "domain:" + random(number, 8) + ".example", b, number / 9, Instant.EPOCH);
+    return new StoredAlert(
+        number,
+        "feed",
+        "domain:" + random(number, 8) + ".example",
+        b,
+        number / 9,
+        Instant.EPOCH,
+        b == null ? 977 * number : null);
   }
 
-  private static Alert huge(long number) {
-    return new Alert(number, "feed", random(number, 256), null, 1, Instant.EPOCH);
+  private static StoredAlert huge(long number) {
+    return new StoredAlert(number, "feed", random(number, 256), null, 1, Instant.EPOCH, null);
   }
 
   private static String random(long seed, int length) {

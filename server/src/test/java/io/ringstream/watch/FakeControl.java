@@ -9,7 +9,6 @@ import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.RpcException;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +19,6 @@ import java.util.function.Function;
 /** A log that commits at once, and a forest whose groups a test sets by hand. */
 final class FakeControl implements WatchLog, GroupLookup {
 
-  static final int MUTED_LINKS_PER_CALL = 10;
   static final Label KEY = new Label(1, 2);
 
   final ManualEventLoop loop = new ManualEventLoop();
@@ -28,7 +26,7 @@ final class FakeControl implements WatchLog, GroupLookup {
   WatchState state = WatchState.EMPTY;
   long watermark;
   long labelsAsked;
-  long mutedLinksRead;
+
   long namesSearchedFor;
   int searchesFromTheStart;
   long lookupMillis = 10;
@@ -43,15 +41,6 @@ final class FakeControl implements WatchLog, GroupLookup {
 
   /** The groups of the generation that a job builds. */
   private Map<Label, Label> nextGroups = new HashMap<>();
-
-  /** One name of each muted link of the only shard. */
-  private final List<String> muted = new ArrayList<>();
-
-  void addMuted(List<String> names) {
-    muted.addAll(names);
-    watermark++;
-    loop.execute(evaluator::wake);
-  }
 
   void put(String id, List<String> a, List<String> b) {
     var lists = new WatchLists(PackedNameList.of(a), b == null ? null : PackedNameList.of(b));
@@ -154,29 +143,6 @@ final class FakeControl implements WatchLog, GroupLookup {
                 found.set(i, forest.containsKey(names.get(i)));
               }
               return new Sightings(fresh.watermark(), found, new SearchedStages(1, 1));
-            });
-  }
-
-  @Override
-  public boolean hasMutes(long asked) {
-    return !muted.isEmpty();
-  }
-
-  @Override
-  public CompletableFuture<LinkSightings> searchLinks(
-      long asked, IdentifiedNames list, BitSet wanted, long[] from) {
-    return find(asked, List.of())
-        .thenApply(
-            fresh -> {
-              int start = from.length == 0 ? 0 : (int) from[0];
-              int end = Math.min(muted.size(), start + MUTED_LINKS_PER_CALL);
-              mutedLinksRead += end - start;
-              var found = new BitSet();
-              wanted.stream()
-                  .filter(name -> muted.subList(start, end).contains(list.names().get(name)))
-                  .forEach(found::set);
-              return new LinkSightings(
-                  fresh.watermark(), found, new long[] {end}, end == muted.size());
             });
   }
 

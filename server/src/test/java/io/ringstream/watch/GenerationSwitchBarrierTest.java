@@ -1,7 +1,7 @@
 package io.ringstream.watch;
 
-import static io.ringstream.watch.GenerationSwitchBarrier.FIRST_ATTEMPT_MILLIS;
-import static io.ringstream.watch.GenerationSwitchBarrier.REST_MILLIS;
+import static io.ringstream.watch.FreezeAttempts.FIRST_ATTEMPT_MILLIS;
+import static io.ringstream.watch.FreezeAttempts.REST_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.watch.WatchLogRecord.EndedByJob;
@@ -17,6 +17,7 @@ class GenerationSwitchBarrierTest {
   private static final long ROUND_MILLIS = 100;
 
   private final FakeControl control = new FakeControl();
+  private final FreezeAttempts freezes = new FreezeAttempts(control.loop);
   private final GenerationSwitchBarrier barrier =
       new GenerationSwitchBarrier(
           control.generation + 1, FakeControl.KEY, control.evaluator, control, control.loop);
@@ -121,7 +122,7 @@ class GenerationSwitchBarrierTest {
 
   @Test
   void aJobWaitsForAsLongAsAForestGivesNoAnswers() {
-    control.put("w", List.of("a"), null);
+    control.put("w", List.of("a"), List.of("a"));
     control.loop.runFor(1_000);
     control.failing = true;
     lagMillis = Long.MAX_VALUE;
@@ -138,12 +139,12 @@ class GenerationSwitchBarrierTest {
 
   /** One round, as the controller runs it. */
   private Optional<EndedByJob> trySwitch() {
-    frozen &= barrier.isAttempting();
+    frozen &= freezes.isAttempting();
     Optional<EndedByJob> permit = barrier.permit(control.state, control.watermark);
     if (permit.isEmpty() && frozen) {
       barrier.check(control.state, control.watermark);
     } else if (permit.isEmpty()) {
-      frozen = barrier.beginAttempt(millis -> lagMillis <= millis);
+      frozen = freezes.beginAttempt(millis -> lagMillis <= millis);
     }
     return permit;
   }

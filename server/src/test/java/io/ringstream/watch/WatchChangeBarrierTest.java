@@ -42,7 +42,7 @@ class WatchChangeBarrierTest {
   @Test
   void aNameThatWasSeenAlertsAgainWhenItReachesTheFirstTarget() {
     control.join("name");
-    set(List.of("name"), null);
+    set(List.of("name"), List.of("name"));
 
     set(List.of("name"), List.of("vault"));
     control.join("name", "vault");
@@ -71,12 +71,12 @@ class WatchChangeBarrierTest {
 
   @Test
   void withoutAnswersAWatchCanGrowButNotShrink() {
-    set(List.of("a", "b"), null);
+    set(List.of("a", "b"), List.of("a"));
     control.silent = true;
     control.join("a");
 
-    set(List.of("a", "b", "c"), null);
-    CompletableFuture<?> shrinking = barrier(List.of("b"), null).check();
+    set(List.of("a", "b", "c"), List.of("a"));
+    CompletableFuture<?> shrinking = barrier(List.of("b"), List.of("a")).check();
     control.loop.runFor(WatchChangeBarrier.TIMEOUT_MILLIS + 100);
 
     assertThat(shrinking.exceptionNow()).isInstanceOf(Refusal.class);

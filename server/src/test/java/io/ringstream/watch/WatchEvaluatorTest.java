@@ -3,7 +3,6 @@ package io.ringstream.watch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.ringstream.api.Alert;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -69,14 +68,14 @@ class WatchEvaluatorTest {
 
   @Test
   void unseenNamesStayOutOfTheRingAndOnlyANewListIsSearchedForInOldStages() {
-    control.put("w", names(100), null);
+    control.put("w", names(100), List.of("name-7"));
     control.loop.runFor(1_000);
     control.join("name-7");
     control.loop.runFor(1_000);
-    assertThat(control.labelsAsked).isEqualTo(1);
+    assertThat(control.labelsAsked).as("the name and the target").isEqualTo(2);
     assertThat(control.searchesFromTheStart).isEqualTo(1);
 
-    control.put("other", List.of("older"), null);
+    control.put("other", List.of("older"), List.of("older"));
     control.loop.runFor(1_000);
 
     assertThat(control.searchesFromTheStart).isEqualTo(2);
@@ -94,7 +93,7 @@ class WatchEvaluatorTest {
   @Test
   void aPassThatWaitsForASilentHeadEndsWithItsRingEpoch() {
     control.silent = true;
-    control.put("w", List.of("a"), null);
+    control.put("w", List.of("a"), List.of("a"));
     control.loop.runFor(1_000);
 
     control.silent = false;
@@ -108,10 +107,10 @@ class WatchEvaluatorTest {
   @Test
   void aReplacedListAlertsOnlyAboutItsNewNames() {
     control.join("a", "b", "c", "d");
-    control.put("w", List.of("b", "d"), null);
+    control.put("w", List.of("b", "d"), List.of("a"));
     control.loop.runFor(1_000);
 
-    control.put("w", List.of("a", "b", "c"), null);
+    control.put("w", List.of("a", "b", "c"), List.of("a"));
     control.loop.runFor(1_000);
 
     assertThat(control.alertedNames()).containsExactly("b", "d", "a", "c");
@@ -123,15 +122,15 @@ class WatchEvaluatorTest {
     control.join("bad", "vault");
     for (int length = 1; length <= 20; length++) {
       List<String> feed = Stream.concat(Stream.of("bad"), names(length).stream()).toList();
-      control.put("seen", feed, null);
+      control.put("seen", feed, List.of("bad"));
       control.put(
           "reached", feed, Stream.concat(Stream.of("vault"), names(length).stream()).toList());
       control.loop.runFor(300);
     }
 
     assertThat(control.state.alerts().after(0, 10))
-        .extracting(Alert::watch, Alert::a, Alert::b)
-        .containsExactlyInAnyOrder(tuple("seen", "bad", null), tuple("reached", "bad", "vault"));
+        .extracting(StoredAlert::watch, StoredAlert::a, StoredAlert::b)
+        .containsExactlyInAnyOrder(tuple("seen", "bad", "bad"), tuple("reached", "bad", "vault"));
   }
 
   private static List<String> names(int count) {

@@ -7,6 +7,7 @@ import io.ringstream.platform.loop.EventLoop;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,7 +25,7 @@ class WebhookBacklogTest {
   @Test
   void watchesThatAreFarBehindTakeTurnsAndDoNotEachReadTheWholeLog() {
     control.commit(List.of(new WatchLogRecord.SetPrefixes(List.of(URL))));
-    var webhook = new Webhook(URL, null, Webhook.SECRET_PREFIX + "AAAA", null);
+    var webhook = new Webhook(URL, null, Webhook.SECRET_PREFIX + "AAAA", null, null);
     IntStream.range(0, WATCHES).forEach(watch -> alertAll("w" + watch, List.of("a"), webhook));
     alertAll("noisy", IntStream.range(0, BLOCKS * 1_000).mapToObj(i -> "n" + i).toList(), null);
     IntStream.range(0, WATCHES).forEach(watch -> alertAll("w" + watch, List.of("b"), webhook));
@@ -35,7 +36,13 @@ class WebhookBacklogTest {
           return CompletableFuture.completedFuture(200);
         };
 
-    new WebhookDispatcher(control, receiver, new QueueLoop(), () -> Instant.EPOCH).wake();
+    new WebhookDispatcher(
+            control,
+            receiver,
+            alert -> CompletableFuture.completedFuture(alert.shown(Map.of())),
+            new QueueLoop(),
+            () -> Instant.EPOCH)
+        .wake();
     assertThat(tasks).hasSize(1);
     int turns = 0;
     for (; !tasks.isEmpty(); turns++) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.platform.codec.CborCodec;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -23,14 +24,18 @@ class WebhookLeaseTest {
               posts.incrementAndGet();
               return CompletableFuture.completedFuture(503);
             },
+            alert -> CompletableFuture.completedFuture(alert.shown(Map.of())),
             control.loop,
             () -> Instant.EPOCH);
-    var webhook = new Webhook(URL, null, Webhook.SECRET_PREFIX + "AAAA", null);
+    var webhook = new Webhook(URL, null, Webhook.SECRET_PREFIX + "AAAA", null, null);
     control.commit(
         List.of(
             new WatchLogRecord.SetPrefixes(List.of(URL)),
             new WatchLogRecord.Upload(
-                0, CborCodec.encode(new WatchLists(PackedNameList.of(List.of("a")), null))),
+                0,
+                CborCodec.encode(
+                    new WatchLists(
+                        PackedNameList.of(List.of("a")), PackedNameList.of(List.of("a"))))),
             new WatchLogRecord.Put("feed", webhook, "ann", 0)));
     control.join("a");
     control.loop.runFor(5_000);

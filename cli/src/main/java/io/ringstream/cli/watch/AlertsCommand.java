@@ -1,6 +1,7 @@
 package io.ringstream.cli.watch;
 
 import io.ringstream.api.Alert;
+import io.ringstream.api.Link;
 import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Formatting;
@@ -64,12 +65,25 @@ public final class AlertsCommand implements Callable<Integer> {
   }
 
   private static String line(Alert alert) {
-    return "%d  %s  %s: %s %s"
+    return "%d  %s  %s: %s %s%s"
         .formatted(
             alert.number(),
             Formatting.time(alert.at()),
             alert.watch(),
             alert.a(),
-            alert.b() == null ? "was seen" : "is connected to " + alert.b());
+            alert.b() == null ? "was seen" : "is connected to " + alert.b(),
+            evidence(alert.link()));
+  }
+
+  private static String evidence(@Nullable Link link) {
+    return link == null
+        ? ""
+        : " (%s -> %s at %s%s%s)"
+            .formatted(
+                link.src(),
+                link.dst(),
+                Formatting.time(link.time()),
+                link.kind().isEmpty() ? "" : ", " + link.kind(),
+                link.sensor().isEmpty() ? "" : ", sensor " + link.sensor());
   }
 }

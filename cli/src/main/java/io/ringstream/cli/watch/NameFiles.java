@@ -29,7 +29,7 @@ final class NameFiles {
    * @param verbatim whether the user has said that each line is a name, whatever it looks like
    */
   static List<String> read(Path file, boolean verbatim) throws IOException {
-    List<String> lines = linesOf(file);
+    List<String> lines = parse(textOf(file));
     if (!verbatim) {
       requirePlainList(file, lines);
     }
@@ -42,9 +42,8 @@ final class NameFiles {
       Optional<String> format = otherFormat(line, allHaveCells);
       if (format.isPresent()) {
         throw new Failure(
-            ("%s looks like %s, which a watch cannot read: it has the line \"%s\". Extract the"
-                    + " indicators into a file with one name a line, such as domain:bad.example;"
-                    + " docs/watches.md shows how. If each line really is a name, add --verbatim.")
+            ("%s looks like %s, and not like a list of names: it has the line \"%s\". For a feed, add --format stix, misp or plain."
+                    + " Otherwise make a file with one name a line, such as domain:bad.example. If each line really is a name, add --verbatim.")
                 .formatted(
                     file.equals(STANDARD_INPUT) ? "Standard input" : file,
                     format.get(),
@@ -70,14 +69,14 @@ final class NameFiles {
     return Optional.empty();
   }
 
-  private static List<String> linesOf(Path file) throws IOException {
+  static String textOf(Path file) throws IOException {
     if (!file.equals(STANDARD_INPUT) && !Files.isReadable(file)) {
       throw new Failure("Cannot read " + file + ": name a readable file.");
     }
     byte[] bytes =
         file.equals(STANDARD_INPUT) ? System.in.readAllBytes() : Files.readAllBytes(file);
     try {
-      return parse(UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString());
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
     } catch (CharacterCodingException notUtf8) {
       throw new Failure(file + " is not in UTF-8: convert it first.");
     }

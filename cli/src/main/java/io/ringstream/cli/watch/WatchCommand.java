@@ -51,7 +51,16 @@ public final class WatchCommand implements Callable<Integer> {
     try (Ringstream cluster = remote.connect()) {
       Watch.Saved saved = cluster.watches().set(id, watch);
       remote.show(saved, terminal -> describe(saved, terminal));
-      noteBare(watch.a(), "name");
+      if (!options.skipped().isEmpty()) {
+        remote
+            .terminal()
+            .note("These indicators are not watched: " + WatchOptions.describe(options.skipped()));
+      }
+      noteBare(
+          watch.a().stream()
+              .filter(name -> watch.b() != null || !WatchOptions.isPattern(name))
+              .toList(),
+          "name");
       noteBare(Objects.requireNonNullElse(watch.b(), List.of()), "target");
     }
   }
@@ -63,7 +72,16 @@ public final class WatchCommand implements Callable<Integer> {
       remote.show(
           watch,
           terminal -> {
-            watch.a().forEach(name -> terminal.print("a  " + name));
+            watch
+                .a()
+                .forEach(
+                    name ->
+                        terminal.print(
+                            "a  "
+                                + name
+                                + (watch.expires().containsKey(name)
+                                    ? "  until " + watch.expires().get(name)
+                                    : "")));
             if (watch.b() != null) {
               watch.b().forEach(name -> terminal.print("b  " + name));
             }
@@ -159,7 +177,8 @@ public final class WatchCommand implements Callable<Integer> {
 
   private static List<List<String>> rows(List<Watch> watches) {
     return Stream.concat(
-            Stream.of(List.of("ID", "NAMES", "TARGETS", "ALERTING", "SET", "BY", "WEBHOOK")),
+            Stream.of(
+                List.of("ID", "NAMES", "TARGETS", "ALERTING", "SET", "BY", "WEBHOOK", "NOTES")),
             watches.stream()
                 .map(
                     watch ->
@@ -170,8 +189,18 @@ public final class WatchCommand implements Callable<Integer> {
                             Formatting.number(watch.alerting()),
                             Formatting.time(watch.setAt()),
                             watch.setBy(),
-                            delivery(watch.webhook()))))
+                            delivery(watch.webhook()),
+                            notes(watch))))
         .toList();
+  }
+
+  private static String notes(Watch watch) {
+    if (watch.view() != null) {
+      return (watch.suspended() ? "suspended in the view " : "in the view ") + watch.view();
+    } else if (watch.limited()) {
+      return "limited: raise --max-alerts";
+    }
+    return watch.eachNeighbor() ? "each neighbour" : "-";
   }
 
   private static String delivery(Watch.@Nullable Delivery webhook) {

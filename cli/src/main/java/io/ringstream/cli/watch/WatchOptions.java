@@ -8,10 +8,16 @@ import io.ringstream.cli.terminal.Formatting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -29,6 +35,10 @@ final class WatchOptions {
   private static final Pattern NOT_AS_LOGGED =
       Pattern.compile(
           "^(?:host|domain):.*(?:[A-Z\\s*\\[]|\\.$|/\\d+$)|^host:(?=.*:)(?:.*:)?0[0-9a-f]");
+
+  private static final Pattern PATTERN =
+      Pattern.compile(
+          "(domain:)?\\*\\.[^A-Z]+|(host:)?([^/:]+/)?(\\d+(\\.\\d+){3}|\\p{XDigit}*:[\\p{XDigit}:.]+)/\\d{1,3}");
 
   @Parameters(
       paramLabel = "ID",
@@ -71,6 +81,54 @@ final class WatchOptions {
           "Post each alert there. An Authorization header is taken from $RINGSTREAM_WEBHOOK_AUTHORIZATION.")
   private @Nullable String webhook;
 
+  @Option(
+      names = "--webhook-format",
+      paramLabel = "FORM",
+      description =
+          "Post for slack, or for splunk's HTTP Event Collector. Default: the alert as it is.")
+  private Watch.@Nullable Format webhookFormat;
+
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description =
+          "The --file is a feed: stix, misp, or a plain list of addresses, networks and domains.")
+  private Feed.@Nullable Format format;
+
+  @Option(
+      names = "--expire-days",
+      paramLabel = "DAYS",
+      description = "Names raise no alerts after this long, unless the feed gives their expiry.")
+  private @Nullable Integer expireDays;
+
+  @Option(
+      names = "--view",
+      paramLabel = "ID",
+      description = "With --to: only connections in this view count.")
+  private @Nullable String view;
+
+  @Option(
+      names = "--each-neighbor",
+      description = "Without --to: alert once for each neighbour of each name.")
+  private boolean eachNeighbor;
+
+  @Option(
+      names = "--max-alerts",
+      paramLabel = "N",
+      description = "With --each-neighbor: stop after this many alerts. Default: 10000.")
+  private @Nullable Integer maxAlerts;
+
+  private final Feed feed = new Feed(Instant.now());
+
+  /** The indicators that {@link #definition} has left out. */
+  Map<String, Integer> skipped() {
+    return feed.skipped();
+  }
+
+  static boolean isPattern(String name) {
+    return PATTERN.matcher(name).matches();
+  }
+
   static boolean hasKind(String name) {
     return KIND.matcher(name).matches();
   }
@@ -100,9 +158,19 @@ final class WatchOptions {
   }
 
   Watch.Definition definition() throws IOException {
-    List<String> a = joined(names, file);
+    if (format != null && file == null) {
+      throw new Failure("--format describes a --file: name one.");
+    } else if (expireDays != null && expireDays < 1) {
+      throw new Failure("--expire-days must be at least 1.");
+    } else if (format != null && file != null) {
+      feed.read(NameFiles.textOf(file), format);
+    }
+    var a = new ArrayList<>(joined(names, format == null ? file : null));
+    a.addAll(feed.expiries().keySet());
     List<String> b = joined(targets, targetFile);
-    if (a.isEmpty()) {
+    if (a.isEmpty() && !skipped().isEmpty()) {
+      throw new Failure("None of the feed's indicators can be watched: " + describe(skipped()));
+    } else if (a.isEmpty()) {
       throw new Failure("There is nothing to watch: give --name, or a --file with names in it.");
     } else if (targetFile != null && b.isEmpty()) {
       throw new Failure(targetFile + " has no names: add some, or leave --to-file out.");
@@ -112,7 +180,29 @@ final class WatchOptions {
         b.isEmpty() ? null : b,
         webhook,
         webhook == null ? null : System.getenv("RINGSTREAM_WEBHOOK_AUTHORIZATION"),
-        null);
+        null,
+        view,
+        eachNeighbor,
+        maxAlerts,
+        expiriesOf(a),
+        webhookFormat);
+  }
+
+  static String describe(Map<String, Integer> skipped) {
+    return skipped.entrySet().stream()
+        .map(kind -> kind.getKey() + " (" + Formatting.number(kind.getValue()) + ")")
+        .collect(Collectors.joining("; ", "", "."));
+  }
+
+  private Map<String, Instant> expiriesOf(List<String> all) {
+    var expiries = new HashMap<>(feed.expiries());
+    expiries.values().removeIf(Instant.MAX::equals);
+    if (expireDays != null) {
+      Instant usual =
+          Instant.now().truncatedTo(ChronoUnit.SECONDS).plus(Duration.ofDays(expireDays));
+      all.forEach(name -> expiries.putIfAbsent(name, usual));
+    }
+    return expiries;
   }
 
   private List<String> joined(List<String> given, @Nullable Path more) throws IOException {

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Lists;
 import io.ringstream.api.Answer;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Status;
 import io.ringstream.api.View;
+import io.ringstream.api.Watch;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.history.History;
 import io.ringstream.harness.history.Question;
@@ -92,7 +94,12 @@ final class Trial {
       loadHistory(recorder);
       ViewRule.twentieths(load.views).forEach(view -> client.send(view.creation()).as(View.class));
       if (load.watchedNames > 0) {
-        recorder.watch("feed", AlertDelays.watch(offer.workload(), (int) load.watchedNames));
+        var lists =
+            Lists.partition(
+                AlertDelays.watch(offer.workload(), (int) load.watchedNames).a(), Watch.MAX_NAMES);
+        for (int i = 0; i < lists.size(); i++) {
+          recorder.watch("feed-" + i, Watch.Definition.of(lists.get(i), null));
+        }
       }
       recorder.hireAnalysts(load.analysts);
       long startNanos = offerTheRest(recorder);

@@ -148,7 +148,12 @@ final class Alerts {
       Alert first = byNumber.computeIfAbsent(alert.number(), _ -> alert);
       verdict.require(
           alert.number() == ++expected, ALERTS_KEEP_THEIR_NUMBERS, "a gap before", alert);
-      verdict.require(alert.equals(first), ALERTS_KEEP_THEIR_NUMBERS, alert, "was", first);
+      verdict.require(
+          alert.withoutLink().equals(first.withoutLink()),
+          ALERTS_KEEP_THEIR_NUMBERS,
+          alert,
+          "was",
+          first);
       seen.add(exchange, alert.watermark());
     }
   }

@@ -19,10 +19,14 @@ import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ReplyMemory;
+import io.ringstream.watch.LinkLookup;
 import io.ringstream.watch.PackedNameList;
 import io.ringstream.watch.WatchLists;
 import io.ringstream.watch.Webhook;
+import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -31,23 +35,43 @@ import org.jspecify.annotations.Nullable;
  *
  * @param background sorts long lists of names
  */
-public record WatchService(ControllerClient controller, EventLoop background)
+public record WatchService(ControllerClient controller, LinkLookup links, EventLoop background)
     implements ClusterApi.Watches {
   private static final long TIMEOUT_MILLIS = 3_500;
+  private static final long BYTES_PER_EXPIRY = 112;
 
   @Override
   public CompletableFuture<Watch.Saved> put(String id, Watch.Definition watch, Author author) {
     return background.submit(
         () -> {
           List<String> b = watch.b();
+          PackedNameList a = PackedNameList.of(watch.a());
           var lists =
-              new WatchLists(PackedNameList.of(watch.a()), b == null ? null : PackedNameList.of(b));
+              new WatchLists(
+                  a,
+                  b == null ? null : PackedNameList.of(b),
+                  watch.view(),
+                  watch.eachNeighbor()
+                      ? Objects.requireNonNullElse(watch.maxAlerts(), Watch.DEFAULT_MAX_ALERTS)
+                      : null,
+                  watch.expires().isEmpty()
+                      ? null
+                      : a.toList().stream()
+                          .map(watch.expires()::get)
+                          .mapToLong(time -> time == null ? WatchLists.NEVER : time.toEpochMilli())
+                          .toArray());
           if (lists.bytes() > Watch.MAX_BYTES) {
             throw new Refusal(Code.TOO_LARGE, "The names of one watch may have 12 MiB in all.");
           }
           return controller.call(
               new PutWatch(
-                  id, lists, watch.webhook(), watch.authorization(), watch.secret(), author),
+                  id,
+                  lists,
+                  watch.webhook(),
+                  watch.authorization(),
+                  watch.secret(),
+                  watch.format(),
+                  author),
               TIMEOUT_MILLIS);
         });
   }
@@ -65,6 +89,9 @@ public record WatchService(ControllerClient controller, EventLoop background)
         .thenCompose(
             stored -> {
               if (stored.lists() != null) {
+                if (stored.lists().expiresMillis() != null) {
+                  memory.add(stored.bytes() + BYTES_PER_EXPIRY * stored.lists().names());
+                }
                 return completedFuture(unpack(stored.lists(), stored.webhook()));
               }
               memory.add(stored.bytes() - reservedBytes);
@@ -86,7 +113,13 @@ public record WatchService(ControllerClient controller, EventLoop background)
 
   @Override
   public CompletableFuture<Alert.Page> alerts(long after, int limit) {
-    return controller.call(new ReadAlerts(after, limit), TIMEOUT_MILLIS);
+    return controller
+        .call(new ReadAlerts(after, limit), TIMEOUT_MILLIS)
+        .thenCompose(
+            page ->
+                links
+                    .show(page.extent(), page.alerts())
+                    .thenApply(alerts -> new Alert.Page(alerts, page.oldest(), page.newest())));
   }
 
   @Override
@@ -103,11 +136,22 @@ public record WatchService(ControllerClient controller, EventLoop background)
 
   private static Watch.Definition unpack(WatchLists lists, @Nullable Webhook hook) {
     PackedNameList b = lists.b();
-    var plain = Watch.Definition.of(lists.a().toList(), b == null ? null : b.toList());
-
-    return hook == null
-        ? plain
-        : new Watch.Definition(
-            plain.a(), plain.b(), hook.url(), hook.authorization(), hook.secret());
+    var expires = new LinkedHashMap<String, Instant>();
+    for (int name = 0; name < lists.a().size(); name++) {
+      if (lists.expiry(name) != WatchLists.NEVER) {
+        expires.put(lists.a().get(name), Instant.ofEpochMilli(lists.expiry(name)));
+      }
+    }
+    return new Watch.Definition(
+        lists.a().toList(),
+        b == null ? null : b.toList(),
+        hook == null ? null : hook.url(),
+        hook == null ? null : hook.authorization(),
+        hook == null ? null : hook.secret(),
+        lists.view(),
+        lists.eachNeighbor(),
+        lists.maxAlerts(),
+        expires,
+        hook == null ? null : hook.format());
   }
 }

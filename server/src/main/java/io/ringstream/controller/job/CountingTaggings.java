@@ -2,6 +2,7 @@ package io.ringstream.controller.job;
 
 import io.ringstream.controller.protocol.ControllerMessages.ReportTaggingCount;
 import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.controller.state.RingFreeze;
 import io.ringstream.controller.view.ViewSwitch;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobProgress;
@@ -10,6 +11,7 @@ import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobStep;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +39,10 @@ final class CountingTaggings {
   }
 
   /** A complete count is reported again and again, until its tagging has ended. */
-  void counted(NextControllerState pendingState, ReportTaggingCount report) {
+  void counted(
+      NextControllerState pendingState,
+      ReportTaggingCount report,
+      Predicate<JobRecord> prepareSwitch) {
     ClusterMetadata metadata = pendingState.metadata();
     JobRecord tagging = new JobQueue(metadata).nextToCount().orElse(null);
     if (tagging == null
@@ -51,13 +56,16 @@ final class CountingTaggings {
     reportedTagging = tagging.number();
     views.noteRunning(List.of(tagging));
     JobRecord.Failed failure = CountLimits.failure(tagging, report.counts()).orElse(null);
+    // During another job's freeze, a cut may yet take effect below this watermark, and so change
+    // the count.
+    RingFreeze freeze = pendingState.freeze();
     if (failure != null) {
       JobScheduler.end(pendingState, tagging, failure);
     } else if (report.positionsLeft() == 0
-        && pendingState.freeze() == null
-        && !views.holdsBack(pendingState, List.of(tagging))) {
-      // During a freeze, a cut may yet take effect below this watermark, and so change the count.
-      var done = new JobRecord.Done(pendingState.nextWatermark(), 0, 0, false, report.counts());
+        && (freeze == null || freeze.generation() == RingFreeze.ownerOf(tagging))
+        && !views.holdsBack(pendingState, List.of(tagging))
+        && prepareSwitch.test(tagging)) {
+      var done = new JobRecord.Done(pendingState.switchWatermark(), 0, 0, false, report.counts());
       JobScheduler.end(pendingState, tagging, done);
       views.takeEffect(pendingState, List.of(tagging), done.watermark());
     }

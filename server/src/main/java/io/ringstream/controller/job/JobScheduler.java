@@ -196,8 +196,10 @@ public final class JobScheduler {
   }
 
   public void counted(
-      NextControllerState pendingState, ControllerMessages.ReportTaggingCount report) {
-    taggings.counted(pendingState, report);
+      NextControllerState pendingState,
+      ControllerMessages.ReportTaggingCount report,
+      Predicate<JobRecord> prepareSwitch) {
+    taggings.counted(pendingState, report, prepareSwitch);
   }
 
   /** Adds what users are told of the unfinished jobs. */

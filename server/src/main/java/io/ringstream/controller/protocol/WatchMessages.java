@@ -1,10 +1,11 @@
 package io.ringstream.controller.protocol;
 
-import io.ringstream.api.Alert;
 import io.ringstream.api.Watch;
 import io.ringstream.controller.protocol.ControllerMessages.Change;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.service.Author;
+import io.ringstream.watch.LinkLookup;
+import io.ringstream.watch.StoredAlert;
 import io.ringstream.watch.WatchLists;
 import io.ringstream.watch.Webhook;
 import java.util.List;
@@ -21,6 +22,7 @@ public final class WatchMessages {
       @Nullable String url,
       @Nullable String authorization,
       @Nullable String secret,
+      Watch.@Nullable Format format,
       Author author)
       implements Change<Watch.Saved> {
     @Override
@@ -53,7 +55,11 @@ public final class WatchMessages {
 
   public record Prefixes(List<String> prefixes) {}
 
-  public record ReadAlerts(long after, int limit) implements RpcRequest<Alert.Page> {
+  /** A page of alerts, whose links are to be read at that extent. */
+  public record StoredAlerts(
+      List<StoredAlert> alerts, long oldest, long newest, LinkLookup.Extent extent) {}
+
+  public record ReadAlerts(long after, int limit) implements RpcRequest<StoredAlerts> {
     @Override
     public boolean bulk() {
       return true;

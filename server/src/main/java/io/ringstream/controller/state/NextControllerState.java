@@ -193,10 +193,10 @@ public final class NextControllerState {
     return freeze == null ? watermark : freeze.watermark();
   }
 
-  /** Stops the rings at the newest watermark, and reserves the next for that generation's jobs. */
-  public void freezeRings(ForestGeneration building) {
-    freeze = new RingFreeze(building.id(), watermark, positions());
-    watermark += watermarksOf(building);
+  /** Stops the rings at the newest watermark, and reserves the next few for a switch. */
+  public void freezeRings(long generation, int reserved) {
+    freeze = new RingFreeze(generation, watermark, positions());
+    watermark += reserved;
     changed = true;
   }
 
@@ -218,6 +218,13 @@ public final class NextControllerState {
     }
     watermark += watermarksOf(building);
     return watermark;
+  }
+
+  /** The same for a switch that needs one watermark. A freeze must be that switch's own. */
+  public long switchWatermark() {
+    RingFreeze reserved = freeze;
+    thawRings();
+    return reserved == null ? nextWatermark() : reserved.watermark() + 1;
   }
 
   /** Each job that shares a generation takes effect at a watermark of its own. */

@@ -49,8 +49,13 @@ public final class ViewReconciler {
     this.room = new ViewRoom(liveness, builds, clock, filterCacheBytes);
   }
 
-  /** It must come after whatever starts jobs, and before {@link BuildReconciler#reconcile}. */
-  public void reconcile(NextControllerState pendingState) {
+  /**
+   * It must come after whatever starts jobs, and before {@link BuildReconciler#reconcile}. {@code
+   * prepareSwitch} is given a generation that is ready, and says whether it serves from this round
+   * on.
+   */
+  public void reconcile(
+      NextControllerState pendingState, Predicate<ForestGeneration> prepareSwitch) {
     ClusterMetadata before = pendingState.metadata();
     if (before.views().isEmpty() || !before.migration().areLinksFinal()) {
       return;
@@ -60,7 +65,7 @@ public final class ViewReconciler {
     for (String id : before.views().keySet()) {
       ForestGeneration building = pendingState.metadata().forest(id).building();
       if (building != null) {
-        advance(pendingState, building, running);
+        advance(pendingState, building, running, prepareSwitch);
       }
       ClusterMetadata metadata = pendingState.metadata();
       StoredView view = metadata.view(id);
@@ -96,7 +101,10 @@ public final class ViewReconciler {
   }
 
   private void advance(
-      NextControllerState pendingState, ForestGeneration building, List<JobRecord> running) {
+      NextControllerState pendingState,
+      ForestGeneration building,
+      List<JobRecord> running,
+      Predicate<ForestGeneration> prepareSwitch) {
     ClusterMetadata metadata = pendingState.metadata();
     ViewScope scope = building.scope();
     ForestGeneration serving = answering(metadata, scope.id());
@@ -108,10 +116,9 @@ public final class ViewReconciler {
       pendingState.revise(
           metadata.withForest(scope.id(), metadata.forest(scope.id()).withBuilding(null)));
     } else if (due.isEmpty()) {
-      // During a freeze, a job may yet take effect below the next watermark.
-      if (pendingState.freeze() == null
-          && ViewSwitch.hasCaughtUp(ringProgress, pendingState, building)) {
-        ViewSwitch.serve(pendingState, building, pendingState.nextWatermark());
+      if (ViewSwitch.hasCaughtUp(ringProgress, pendingState, building)
+          && prepareSwitch.test(building)) {
+        ViewSwitch.serve(pendingState, building, pendingState.switchWatermark());
       }
     } else if (serving != null
         && nowOf(serving) == nowOf(building)

@@ -10,6 +10,8 @@ import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.StoredView;
 import io.ringstream.metadata.ViewScope;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -74,14 +76,40 @@ public final class ViewSwitch {
       if (old != null
           && serving == null
           && building != null
-          && building.scope().awaitedJobs().isEmpty()
-          && (ringProgress.hasNearlyCaughtUp(building)
-              || hasCaughtUp(ringProgress, pendingState, building))) {
+          && mayFollow(ringProgress, pendingState, building)) {
         boolean refreshes =
             old.scope().selection().nowMillis() != building.scope().selection().nowMillis();
         serve(pendingState, building, refreshes ? pendingState.nextWatermark() : watermark);
       }
     }
+  }
+
+  /**
+   * The views that those jobs would change now: each one's serving generation, and the next if that
+   * is ready.
+   */
+  public static Map<String, Forest> changes(
+      HeadReportTracker ringProgress, NextControllerState pendingState, List<JobRecord> jobs) {
+    var changes = new TreeMap<String, Forest>();
+    for (String id : pendingState.metadata().views().keySet()) {
+      Forest forest = pendingState.metadata().forest(id);
+      if (forest.serving() != null && after(forest.serving(), jobs, 0) == null) {
+        ForestGeneration next = after(forest.building(), jobs, 0);
+        changes.put(
+            id,
+            next != null && mayFollow(ringProgress, pendingState, next)
+                ? forest
+                : forest.withBuilding(null));
+      }
+    }
+    return changes;
+  }
+
+  private static boolean mayFollow(
+      HeadReportTracker ringProgress, NextControllerState pendingState, ForestGeneration building) {
+    return building.scope().awaitedJobs().isEmpty()
+        && (ringProgress.hasNearlyCaughtUp(building)
+            || hasCaughtUp(ringProgress, pendingState, building));
   }
 
   static void serve(NextControllerState pendingState, ForestGeneration generation, long watermark) {

@@ -11,6 +11,7 @@ import io.ringstream.metadata.Forest;
 import io.ringstream.metadata.StoredView;
 import io.ringstream.metadata.ViewMemory;
 import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.watch.StoredWatch;
 
 /** Creates, refreshes and deletes the definitions of views. */
 public final class ViewUpdater {
@@ -72,6 +73,13 @@ public final class ViewUpdater {
   }
 
   public static void delete(NextControllerState pendingState, String id) {
+    for (StoredWatch watch : pendingState.watches().watches().values()) {
+      if (id.equals(watch.lists().view())) {
+        throw new Refusal(
+            Code.CONFLICT,
+            "The watch %s uses the view %s: remove that watch first.".formatted(watch.id(), id));
+      }
+    }
     if (pendingState.metadata().views().containsKey(id)) {
       pendingState.revise(pendingState.metadata().withoutView(id));
     }

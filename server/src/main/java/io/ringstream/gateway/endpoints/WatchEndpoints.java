@@ -1,5 +1,6 @@
 package io.ringstream.gateway.endpoints;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.ringstream.api.Alert;
 import io.ringstream.api.Link;
 import io.ringstream.api.Watch;
@@ -8,7 +9,11 @@ import io.ringstream.gateway.request.JsonBody;
 import io.ringstream.gateway.request.StrictDecoding;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.watch.Webhook;
+import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +26,7 @@ public record WatchEndpoints(ClusterApi cluster) {
   /** What a name takes as a string and a node of the parsed body, beyond its bytes. */
   private static final int BYTES_PER_NAME = 64;
 
+  private static final Pattern FORMAT = Pattern.compile("slack|splunk");
   private static final Pattern HEADER_VALUE = Pattern.compile("[!-~]([ -~]{0,2046}[!-~])?");
   private static final Pattern SECRET =
       Pattern.compile(
@@ -29,15 +35,41 @@ public record WatchEndpoints(ClusterApi cluster) {
 
   public record Watches(List<Watch> watches) {}
 
-  record Lists(List<String> a, @Nullable List<String> b) {}
+  record Lists(
+      List<String> a,
+      @Nullable List<String> b,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String view,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean eachNeighbor,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer maxAlerts,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Instant> expires) {}
 
   public record Prefixes(List<String> prefixes) {}
 
   public CompletableFuture<Watch.Saved> put(AdmittedRequest call) {
     long bytes = call.body().heldBytes();
-    call.claim().growTo(2 * bytes + Math.min(bytes / 4, Watch.MAX_NAMES) * BYTES_PER_NAME);
+    call.claim().growTo(2 * bytes + Math.min(bytes / 4, 3 * Watch.MAX_NAMES) * BYTES_PER_NAME);
     JsonBody body =
-        JsonBody.readLong(call.body()).only("a", "b", "webhook", "authorization", "secret");
+        JsonBody.readLong(call.body())
+            .only(
+                "a",
+                "b",
+                "webhook",
+                "authorization",
+                "secret",
+                "format",
+                "view",
+                "each_neighbor",
+                "max_alerts",
+                "expires");
+    boolean eachNeighbor = body.isOn("each_neighbor");
+    if (body.has("view") && !body.has("b")) {
+      throw StrictDecoding.invalid("view", "needs targets in 'b'");
+    } else if (eachNeighbor && body.has("b")) {
+      throw StrictDecoding.invalid("each_neighbor", "is only for a watch without targets");
+    } else if (body.has("max_alerts") && !eachNeighbor) {
+      throw StrictDecoding.invalid("max_alerts", "needs 'each_neighbor'");
+    }
+    String format = ofWebhook(body, "format", FORMAT, "must be slack or splunk");
     var watch =
         new Watch.Definition(
             names(body, "a"),
@@ -45,7 +77,20 @@ public record WatchEndpoints(ClusterApi cluster) {
             body.has("webhook") ? Webhook.requireUrl("webhook", body.text("webhook")) : null,
             ofWebhook(
                 body, "authorization", HEADER_VALUE, "must be up to 2,048 characters of ASCII"),
-            ofWebhook(body, "secret", SECRET, "must be whsec_ and then 24 to 64 bytes in base 64"));
+            ofWebhook(body, "secret", SECRET, "must be whsec_ and then 24 to 64 bytes in base 64"),
+            body.has("view")
+                ? StrictDecoding.label("view", body.text("view"), 1, Link.MAX_NAME_BYTES)
+                : null,
+            eachNeighbor,
+            body.has("max_alerts")
+                ? (int) body.whole("max_alerts", 1, Watch.HIGHEST_MAX_ALERTS)
+                : null,
+            body.has("expires") ? body.times("expires") : Map.of(),
+            format == null ? null : Watch.Format.valueOf(format.toUpperCase(Locale.ROOT)));
+    if (!watch.expires().isEmpty()
+        && !new HashSet<>(watch.a()).containsAll(watch.expires().keySet())) {
+      throw StrictDecoding.invalid("expires", "has a name that is not in 'a'");
+    }
     return cluster.watches().put(call.id(), watch, call.author());
   }
 
@@ -54,7 +99,16 @@ public record WatchEndpoints(ClusterApi cluster) {
   }
 
   public CompletableFuture<Lists> lists(AdmittedRequest call) {
-    return definition(call).thenApply(watch -> new Lists(watch.a(), watch.b()));
+    return definition(call)
+        .thenApply(
+            watch ->
+                new Lists(
+                    watch.a(),
+                    watch.b(),
+                    watch.view(),
+                    watch.eachNeighbor(),
+                    watch.maxAlerts(),
+                    watch.expires()));
   }
 
   public CompletableFuture<Watch.Definition> definition(AdmittedRequest call) {

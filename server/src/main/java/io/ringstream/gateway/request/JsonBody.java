@@ -15,6 +15,9 @@ import io.ringstream.api.Watch;
 import io.ringstream.service.ClusterApi;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -23,7 +26,7 @@ public final class JsonBody {
   private static final int MAX_STRING_CHARS = 64 << 10;
 
   private static final JsonFactory PARSERS = parsers(ClusterApi.Questions.MAX_LOOKUP);
-  private static final JsonFactory LONG_PARSERS = parsers(Watch.MAX_NAMES);
+  private static final JsonFactory LONG_PARSERS = parsers(3 * Watch.MAX_NAMES);
 
   private final JsonNode object;
 
@@ -106,6 +109,34 @@ public final class JsonBody {
       throw StrictDecoding.invalid(field, "must be a list of at most " + maxCount + " strings");
     }
     return list.valueStream().map(JsonNode::textValue).toList();
+  }
+
+  public boolean isOn(String field) {
+    if (has(field) && !object.path(field).isBoolean()) {
+      throw StrictDecoding.invalid(field, "must be true or false");
+    }
+    return object.path(field).booleanValue();
+  }
+
+  /** An object whose values are times. */
+  public Map<String, Instant> times(String field) {
+    Refusal invalid =
+        StrictDecoding.invalid(field, "must map names to times such as 2027-01-31T00:00:00Z");
+    if (!object.path(field).isObject()) {
+      throw invalid;
+    }
+    var times = new HashMap<String, Instant>();
+    try {
+      object
+          .path(field)
+          .forEachEntry(
+              (name, time) ->
+                  times.put(
+                      name, Instant.ofEpochMilli(Instant.parse(time.asText()).toEpochMilli())));
+    } catch (DateTimeException | ArithmeticException _) {
+      throw invalid;
+    }
+    return times;
   }
 
   public long whole(String field, long min, long max) {

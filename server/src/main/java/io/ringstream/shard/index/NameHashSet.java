@@ -45,7 +45,7 @@ public final class NameHashSet {
   }
 
   /** Only for finding a slot: it is too weak to stand for the name. */
-  private static long hash(long seed, byte[] name, int from, int to) {
+  public static long hash(long seed, byte[] name, int from, int to) {
     // Unless it is mixed first, a change of the length can cancel a change of the first byte.
     long hash = mix(seed + to - from, seed);
     int at = from;

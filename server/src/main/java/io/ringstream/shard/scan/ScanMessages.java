@@ -7,6 +7,8 @@ import io.ringstream.model.HeapSize;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.predicate.Formula;
 import io.ringstream.watch.IdentifiedNames;
+import io.ringstream.watch.PairMask;
+import io.ringstream.watch.Sighting;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -208,24 +210,38 @@ public final class ScanMessages {
       List<String> names, List<String> unverified, boolean finished, byte @Nullable [] endKey) {}
 
   /**
-   * Asks which of some names the links from a position on have. The list may be left out for a node
-   * that was last sent the same one.
+   * Asks for the links from a position on that have watched names.
    *
    * @param jobsThrough the links are read as after these jobs, of which the last may still run
-   * @param wanted a bit for each name of the list that is asked about
+   * @param listIds the lists whose names are numbered through
+   * @param sent some of the lists, if the node has asked for them
+   * @param wanted a bit for each name that is sought, compressed with zstd
+   * @param eachNeighbor a bit for each list whose names are reported with each neighbour
    */
   public record FindWatchedNames(
       Scope scope,
       Budget budget,
       int jobsThrough,
       long from,
-      String listId,
-      @Nullable IdentifiedNames list,
-      long[] wanted)
+      long[] listIds,
+      List<IdentifiedNames> sent,
+      byte[] wanted,
+      long[] eachNeighbor,
+      PairMask pairs)
       implements Scan<FoundWatchedNames> {}
 
-  /** No link before the position {@code reached} has any other of the wanted names. */
-  public record FoundWatchedNames(long[] found, long reached, boolean needsList) {}
+  /**
+   * One sighting for each wanted name or pair before the position {@code reached}. Nothing is read
+   * while lists are missing, which are given by their indexes.
+   */
+  public record FoundWatchedNames(List<Sighting> sightings, long reached, int[] missingLists) {}
+
+  /** Asks for the links at some ascending positions. */
+  public record FindLinksAt(Scope scope, Budget budget, long[] positions)
+      implements Scan<FoundLinksAt> {}
+
+  /** By their addresses, the links that are left at the first {@code read} of those positions. */
+  public record FoundLinksAt(Map<Long, Link> links, int read) {}
 
   /** Asks for the names with the most distinct neighbours in a sample of the links. */
   public record FindHubs(Scope scope, Budget budget, int limit) implements Scan<FoundHubs> {}

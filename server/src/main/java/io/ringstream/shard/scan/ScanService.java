@@ -54,6 +54,7 @@ public final class ScanService {
     this.loop = endpoint.loop();
     this.readers = readers;
     serve(FindLinks.class, FindLinksTask::new);
+    serve(ScanMessages.FindLinksAt.class, FindLinksAtTask::new);
     serve(Expand.class, ExpandFrontierTask::new);
     var neighbors = new SortedScanCache<Answer.Neighbor>(loop, bytes / 4);
     serve(

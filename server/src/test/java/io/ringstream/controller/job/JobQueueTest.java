@@ -65,7 +65,10 @@ class JobQueueTest extends JobQueueFixture {
     reconcile();
     long before = state().ledger().watermark();
 
-    commit(next -> next.freezeRings(building()));
+    commit(
+        next ->
+            next.freezeRings(
+                building().id(), new JobQueue(next.metadata()).waitingFor(building()).size()));
     count("case", before, 10, 0);
     commit(NextControllerState::thawRings);
     finish("first");
@@ -107,7 +110,7 @@ class JobQueueTest extends JobQueueFixture {
     var report =
         new ReportTaggingCount(
             job(id).number(), watermark, new JobMatchCounts(5, 0, 0), read, left);
-    commit(next -> scheduler.counted(next, report));
+    commit(next -> scheduler.counted(next, report, _ -> true));
   }
 
   private void finish(String id) {

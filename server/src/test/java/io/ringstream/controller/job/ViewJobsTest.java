@@ -230,12 +230,12 @@ class ViewJobsTest extends JobQueueFixture {
     var report =
         new ReportTaggingCount(
             job(tagging).number(), state().ledger().watermark(), new JobMatchCounts(1, 0, 0), 1, 0);
-    commit(next -> scheduler.counted(next, report));
+    commit(next -> scheduler.counted(next, report, _ -> true));
   }
 
   private void step() {
     reconcile();
-    commit(views::reconcile);
+    commit(next -> views.reconcile(next, _ -> true));
     ring.committed(state());
   }
 

@@ -11,6 +11,7 @@ const PREFIX = /^(?![a-f]{1,4}:[\da-f]{0,4}:)[a-z]+:(?!\/\/)/;
 
 /** Logs give hosts and domains in lower case, without wildcards, brackets, masks or a final dot. */
 const NOT_AS_LOGGED = /^(?:host|domain):.*(?:[A-Z\s*[]|\.$|\/\d+$)|^host:(?=.*:)(?:.*:)?0[\da-f]/;
+const PATTERN = /^(?:domain:)?\*\.[^A-Z]+$|^(?:host:)?(?:[^/:]+\/)?[\da-f.:]+\/\d{1,3}$/;
 const PLAIN = { spellcheck: "false", autocomplete: "off" };
 
 export function watchForm(terms) {
@@ -27,7 +28,7 @@ export function watchForm(terms) {
     el(
       "p.meaning",
       {},
-      "A watch alerts once for each name that is, or comes to be, in one group with a target. Without targets, it alerts when a name is first seen.",
+      "A watch alerts once for each name that is, or comes to be, in one group with a target. Without targets, it alerts when a name is first seen, and a name may be a network or a suffix such as *.bad.example.",
     ),
     el(
       "label",
@@ -36,6 +37,13 @@ export function watchForm(terms) {
       list("a", { rows: 7, required: true, placeholder: "domain:bad.example\nhost:203.0.113.9" }),
     ),
     el("label", {}, "Targets (optional)", list("b", { rows: 3, placeholder: "host:10.0.0.7" })),
+    el("label", {}, "View, with targets (optional)", el("input", { name: "view", ...PLAIN })),
+    el(
+      "label",
+      {},
+      "Without targets: alert for each neighbour, up to this many times (optional)",
+      el("input", { name: "max_alerts", type: "number", min: 1, max: 100000 }),
+    ),
     el(
       "label",
       {},
@@ -46,6 +54,18 @@ export function watchForm(terms) {
         placeholder: "https://hooks.example/…",
         ...PLAIN,
       }),
+    ),
+    el(
+      "label",
+      {},
+      "The webhook's receiver",
+      el(
+        "select",
+        { name: "format" },
+        el("option", { value: "" }, "Any"),
+        el("option", { value: "slack" }, "Slack"),
+        el("option", { value: "splunk" }, "Splunk's HTTP Event Collector"),
+      ),
     ),
     el("label", {}, "Id of the watch", idField(terms.id, { required: true })),
     el("div.actions", {}, el("button.primary", { id: "set-watch" }, "Set the watch")),
@@ -70,7 +90,16 @@ function names(text) {
 async function save(form) {
   const id = form.elements.id.value;
   const [a, b] = [names(form.elements.a.value), names(form.elements.b.value)];
-  const body = { a, b: b.length > 0 ? b : null, webhook: form.elements.webhook.value || null };
+  const { webhook, format, view, max_alerts: most } = form.elements;
+  const body = {
+    a,
+    b: b.length > 0 ? b : null,
+    webhook: webhook.value || null,
+    format: format.value || null,
+    view: view.value.trim() || null,
+    each_neighbor: most.value !== "",
+    max_alerts: most.value === "" ? null : Number(most.value),
+  };
   const old = (await call("GET", "watches")).watches.find((watch) => watch.id === id);
   const agreed =
     !old ||
@@ -81,8 +110,9 @@ async function save(form) {
     ));
   if (!agreed) return null;
   const { watch, secret } = await call("PUT", `watches/${id}`, body);
-  const bare = [...a, ...b].filter((name) => !PREFIX.test(name)).length;
-  const odd = [...a, ...b].filter((name) => NOT_AS_LOGGED.test(name));
+  const whole = b.length > 0 ? [...a, ...b] : a.filter((name) => !PATTERN.test(name));
+  const bare = whole.filter((name) => !PREFIX.test(name)).length;
+  const odd = whole.filter((name) => NOT_AS_LOGGED.test(name));
   const correction = ({ watches }) => {
     const now = watches.find((it) => it.id === id);
     return now?.set_at !== watch.set_at && `${id} has been ${now ? "replaced" : "removed"}.`;

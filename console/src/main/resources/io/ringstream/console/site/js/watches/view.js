@@ -58,7 +58,7 @@ function alertsPanel({ alerts, oldest, newest, after, last }) {
     ["#", (alert) => number(alert.number), "number"],
     ["Raised (UTC)", (alert) => time(alert.at), "tight"],
     ["Watch", (alert) => alert.watch, "tight"],
-    ["Name", (alert) => entity(alert.a)],
+    ["Name", (alert) => [entity(alert.a), alert.link && linkOf(alert.link)]],
     ["Connected to", (alert) => (alert.b === null ? el("span.hint", {}, "–") : entity(alert.b))],
     ["", evidence, "number"],
   ];
@@ -81,13 +81,19 @@ function alertsPanel({ alerts, oldest, newest, after, last }) {
   );
 }
 
+/** @param {{src: string, dst: string, time: string, kind: string, sensor: string}} link */
+function linkOf({ src, dst, time: at, kind, sensor }) {
+  const facts = [`${src} → ${dst}`, `${time(at)} UTC`, kind, sensor];
+  return el("div.hint", {}, facts.filter(Boolean).map(disarm).join(" · "));
+}
+
 function evidence(alert) {
   const isPair = alert.b !== null && alert.b !== alert.a;
   return el(
     "a.evidence",
     {
       href: lookAt(alert.a, isPair && alert.b),
-      title: `It was true at watermark ${number(alert.watermark)}. This shows the graph as it is now.`,
+      title: `It was true at watermark ${number(alert.watermark)}. This shows the whole graph as it is now.`,
     },
     isPair ? "Show the path" : "Show its group",
   );
@@ -116,6 +122,10 @@ function describe(watch) {
     watch.targets === null
       ? ` · ${names}, when seen`
       : ` · ${names}, when connected to ${count(watch.targets, "target")}`,
+    watch.view && ` in the view ${watch.view}`,
+    watch.each_neighbor && ", for each neighbour",
+    watch.suspended && el("div", {}, badge("warn", "suspended until its view is ready")),
+    watch.limited && el("div", {}, badge("bad", `stopped at ${count(watch.max_alerts, "alert")}`)),
     el("div.hint", {}, `${disarm(watch.set_by)} · ${time(watch.set_at)} UTC`),
   ];
 }

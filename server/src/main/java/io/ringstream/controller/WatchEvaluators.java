@@ -1,0 +1,190 @@
+package io.ringstream.controller;
+
+import io.ringstream.api.Job;
+import io.ringstream.controller.state.ControllerState;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.Forest;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.JobQueue;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.watch.GenerationSwitchBarrier;
+import io.ringstream.watch.LinkLookup;
+import io.ringstream.watch.LinkWatchEvaluator;
+import io.ringstream.watch.StoredWatch;
+import io.ringstream.watch.WatchEnvironment;
+import io.ringstream.watch.WatchEvaluator;
+import io.ringstream.watch.WatchLog;
+import io.ringstream.watch.WatchLogRecord;
+import io.ringstream.watch.WatchProgress;
+import io.ringstream.watch.WatchState;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps an evaluator for the stored links, and one for each forest that is watched. */
+final class WatchEvaluators implements WatchProgress {
+  private final CommitBatcher rounds;
+  private final WatchLog log;
+  private final Predicate<ForestGeneration> isLost;
+  private final Function<String, WatchEvaluator> newEvaluator;
+  private final LinkWatchEvaluator links;
+  private final Map<String, WatchEvaluator> byForest = new TreeMap<>();
+  private final Map<String, WatchState> statesByForest = new TreeMap<>();
+  private @Nullable WatchState divided;
+
+  WatchEvaluators(
+      CommitBatcher rounds,
+      WatchLog log,
+      Predicate<ForestGeneration> isLost,
+      WatchEnvironment world,
+      EventLoop loop,
+      InstantSource calendar) {
+    this.rounds = rounds;
+    this.log = log;
+    this.isLost = isLost;
+    this.newEvaluator =
+        forest ->
+            new WatchEvaluator(
+                logOf(forest, () -> activeIn(forest)), world.lookup(), loop, calendar);
+    this.links = new LinkWatchEvaluator(log, this::ringExtent, world.links(), loop, calendar);
+  }
+
+  static long generationOf(ClusterMetadata metadata, String forest) {
+    return serving(metadata, forest)
+        .map(ForestGeneration::id)
+        .orElse(GenerationSwitchBarrier.NO_GENERATION);
+  }
+
+  private static boolean isCutting(ClusterMetadata metadata, ForestGeneration building) {
+    return new JobQueue(metadata)
+        .waitingFor(building).stream().anyMatch(job -> job.kind() == Job.Kind.CUT);
+  }
+
+  LinkWatchEvaluator links() {
+    return links;
+  }
+
+  WatchEvaluator of(String forest) {
+    return byForest.computeIfAbsent(forest, newEvaluator);
+  }
+
+  /** Whether that forest is a view's, and gives no answers. */
+  boolean isSuspended(String forest) {
+    return !forest.equals(Forest.MAIN_VIEW)
+        && serving(rounds.state().metadata(), forest).filter(isLost.negate()).isEmpty();
+  }
+
+  List<String> suspendedViews() {
+    return states().keySet().stream().filter(this::isSuspended).toList();
+  }
+
+  @Override
+  public boolean hasChecked(StoredWatch watch, long watermark) {
+    String forest = watch.lists().forest();
+    return watch.lists().readsLinks()
+        ? links.hasChecked(watch, watermark)
+        : isSuspended(forest) || of(forest).hasChecked(watch, watermark);
+  }
+
+  @Override
+  public void expedite(long watermark) {
+    links.expedite(watermark);
+    byForest.values().forEach(evaluator -> evaluator.expedite(watermark));
+  }
+
+  long stalledMillis() {
+    return byForest.values().stream()
+        .mapToLong(WatchEvaluator::stalledMillis)
+        .reduce(links.stalledMillis(), Math::max);
+  }
+
+  /** Call it after every commit. */
+  void wake() {
+    ClusterMetadata metadata = rounds.state().metadata();
+    ForestGeneration building = metadata.building();
+    if (building == null
+        || rounds.state().watches().watches().isEmpty()
+        || !isCutting(metadata, building)) {
+      links.expectNoCut();
+    } else if (rounds.state().ledger().freeze() == null) {
+      // The scope of a cut that was ordered during a freeze lies beyond the rings' positions.
+      links.expectCut(building.id(), building.jobsThrough());
+    }
+    links.wake();
+    states().keySet().forEach(this::of);
+    List.copyOf(byForest.values()).forEach(WatchEvaluator::wake);
+    byForest.keySet().retainAll(metadata.forests().keySet());
+  }
+
+  /** The log, with that forest's generation in place of the main one's. */
+  WatchLog logOf(String forest, Supplier<WatchState> state) {
+    return new WatchLog() {
+      @Override
+      public WatchLog.View view() {
+        WatchLog.View main = log.view();
+        ClusterMetadata metadata = rounds.state().metadata();
+        long ringEpoch =
+            serving(metadata, forest).stream()
+                .mapToLong(ForestGeneration::ringEpoch)
+                .findAny()
+                .orElse(0);
+        return new WatchLog.View(
+            state.get(),
+            main.key(),
+            generationOf(metadata, forest),
+            ringEpoch,
+            main.watermark(),
+            main.newestWatermark());
+      }
+
+      @Override
+      public CompletableFuture<?> commit(Function<WatchState, List<WatchLogRecord>> changes) {
+        return log.commit(changes);
+      }
+
+      @Override
+      public CompletableFuture<?> confirmLeadership() {
+        return log.confirmLeadership();
+      }
+
+      @Override
+      public boolean hasEnded() {
+        return log.hasEnded();
+      }
+    };
+  }
+
+  private WatchState activeIn(String forest) {
+    return isSuspended(forest) ? WatchState.EMPTY : states().getOrDefault(forest, WatchState.EMPTY);
+  }
+
+  private Map<String, WatchState> states() {
+    WatchState state = rounds.state().watches();
+    if (state != divided) {
+      divided = state;
+      statesByForest.clear();
+      state.watches().values().stream()
+          .map(StoredWatch::lists)
+          .filter(lists -> !lists.readsLinks())
+          .forEach(lists -> statesByForest.computeIfAbsent(lists.forest(), state::in));
+    }
+    return statesByForest;
+  }
+
+  LinkLookup.Extent ringExtent() {
+    ControllerState state = rounds.state();
+    return new LinkLookup.Extent(
+        state.ledger().ringWatermark(), state.ledger().ringPositions(), state.metadata().version());
+  }
+
+  private static Optional<ForestGeneration> serving(ClusterMetadata metadata, String forest) {
+    return Optional.ofNullable(metadata.forests().getOrDefault(forest, Forest.NONE).serving());
+  }
+}

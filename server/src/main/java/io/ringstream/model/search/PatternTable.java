@@ -1,0 +1,76 @@
+package io.ringstream.model.search;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+
+/**
+ * Finds the suffixes and networks that a name is in, among many. Any two of their ranges of keys
+ * are disjoint or nested, so a binary search and a walk outwards find them all.
+ */
+public final class PatternTable {
+  private static final int NONE = -1;
+
+  private final List<Entry> entries = new ArrayList<>();
+
+  /** For each entry, the nearest one that contains it. */
+  private final int[] outer;
+
+  private record Entry(NamePattern.Range range, int number) {}
+
+  public PatternTable(Map<Integer, String> patternsByNumber) {
+    patternsByNumber.forEach(
+        (number, text) ->
+            new NamePattern(text)
+                .ranges().stream()
+                    .filter(range -> SearchKeys.isSecondKey(range.low()))
+                    .forEach(range -> entries.add(new Entry(range, number))));
+    Comparator<byte[]> unsigned = Arrays::compareUnsigned;
+    entries.sort(
+        Comparator.comparing(
+            Entry::range,
+            Comparator.comparing(NamePattern.Range::low, unsigned)
+                .thenComparing(NamePattern.Range::high, unsigned.reversed())));
+    outer = new int[entries.size()];
+    for (int i = 0; i < outer.length; i++) {
+      int around = i - 1;
+      while (around != NONE && !contains(around, entries.get(i).range().low())) {
+        around = outer[around];
+      }
+      outer[i] = around;
+    }
+  }
+
+  /** Visits the number of each pattern that the name matches, perhaps more than once. */
+  public void forEachMatch(byte[] name, int from, int to, IntConsumer visitor) {
+    for (byte[] key : SearchKeys.secondKeys(name, from, to)) {
+      for (int at = lastFrom(key); at != NONE; at = outer[at]) {
+        if (contains(at, key) && entries.get(at).range().accepts(name, from, to)) {
+          visitor.accept(entries.get(at).number());
+        }
+      }
+    }
+  }
+
+  private boolean contains(int entry, byte[] key) {
+    return entries.get(entry).range().contains(key, 0, key.length);
+  }
+
+  /** The last entry that begins at that key or before it. */
+  private int lastFrom(byte[] key) {
+    int low = 0;
+    int high = entries.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (Arrays.compareUnsigned(entries.get(middle).range().low(), key) <= 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low - 1;
+  }
+}

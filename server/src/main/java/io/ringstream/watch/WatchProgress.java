@@ -1,0 +1,10 @@
+package io.ringstream.watch;
+
+/** How far the watches have been checked. */
+public interface WatchProgress {
+  /** Whether everything that matched that watch at that watermark has a committed alert. */
+  boolean hasChecked(StoredWatch watch, long watermark);
+
+  /** Checks up to that watermark without the usual pause. */
+  void expedite(long watermark);
+}

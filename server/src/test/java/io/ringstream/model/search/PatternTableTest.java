@@ -1,0 +1,62 @@
+package io.ringstream.model.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PatternTableTest {
+  @Test
+  void itFindsWhatEachPatternWouldFindAlone() {
+    var random = new Random(1);
+    var patterns =
+        new ArrayList<>(
+            List.of(
+                "*.example",
+                "*.b.example",
+                "domain:*.a.b.example",
+                "*.b.example",
+                "2001:db8::/32",
+                "oslo/10.0.0.0/8"));
+    var names =
+        new ArrayList<>(
+            List.of(
+                "domain:b.example",
+                "domain:x.a.b.example",
+                "host:ab.example",
+                "account:k@a.example",
+                "host:2001:db8::1",
+                "host:oslo/10.0.0.1",
+                "host:rome/10.0.0.1"));
+    for (int i = 0; i < 200; i++) {
+      patterns.add(
+          "10.0.%d.%d/%d"
+              .formatted(random.nextInt(8), random.nextInt(256), random.nextInt(22, 34)));
+      names.add("host:10.0.%d.%d".formatted(random.nextInt(10), random.nextInt(256)));
+    }
+    var table =
+        new PatternTable(
+            IntStream.range(0, patterns.size())
+                .boxed()
+                .collect(Collectors.toMap(i -> i, patterns::get)));
+
+    for (String name : names) {
+      byte[] bytes = name.getBytes(UTF_8);
+      var found = new BitSet();
+      table.forEachMatch(bytes, 0, bytes.length, found::set);
+      assertThat(found.stream().toArray())
+          .as(name)
+          .isEqualTo(
+              IntStream.range(0, patterns.size())
+                  .filter(
+                      i -> new NamePattern(patterns.get(i)).match(bytes, 0, bytes.length) != null)
+                  .toArray());
+    }
+  }
+}

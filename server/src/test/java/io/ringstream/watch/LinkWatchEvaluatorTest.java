@@ -1,0 +1,150 @@
+package io.ringstream.watch;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Alert;
+import io.ringstream.metadata.ShardPositions;
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.loop.ManualEventLoop;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** One shard, of whose links only one end matters, and which reads ten of them for each request. */
+class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
+  private final ManualEventLoop loop = new ManualEventLoop();
+  private final List<String> links = new ArrayList<>();
+  private WatchState state = WatchState.EMPTY;
+  private LinkWatchEvaluator evaluator = newLeader();
+  private int linksRead;
+
+  @Test
+  void aLinkIsReadOnceForAllWatchesAndANewLeaderReadsOn() {
+    put("one", List.of("bad", "never"));
+    put("other", List.of("also-never", "bad"));
+    loop.runFor(10_000);
+    save(List.of("noise", "bad", "noise"));
+    loop.runFor(10_000);
+
+    evaluator = newLeader();
+    save(List.of("never"));
+    loop.runFor(1_000);
+
+    assertThat(alertedNames()).containsExactly("bad", "bad", "never");
+    assertThat(linksRead).isEqualTo(4);
+  }
+
+  @Test
+  void aNewNameReadsTheHistoryWithoutDelayingTheOthers() {
+    put("w", List.of("later"));
+    save(Collections.nCopies(500, "noise"));
+    save(List.of("added"));
+    loop.runFor(60_000);
+
+    put("w", List.of("added", "later"));
+    save(List.of("later"));
+    loop.runFor(1_000);
+
+    assertThat(alertedNames()).containsExactly("later");
+    assertThat(evaluator.isReadingHistory()).isTrue();
+    assertThat(evaluator.hasChecked(state.watches().get("w"), 0)).isFalse();
+    evaluator.expectCut(2, 1);
+    loop.runFor(1_000);
+    assertThat(evaluator.permitCut(state, 2, new long[] {links.size()})).isEmpty();
+
+    loop.runFor(60_000);
+
+    assertThat(alertedNames()).containsExactly("later", "added");
+    assertThat(evaluator.hasChecked(state.watches().get("w"), links.size())).isTrue();
+    assertThat(evaluator.permitCut(state, 2, new long[] {links.size()})).isPresent();
+  }
+
+  @Test
+  void aWatchThatIsLengthenedDuringEveryPassStillAlerts() {
+    save(Collections.nCopies(50, "noise"));
+    save(List.of("old"));
+    var names = new ArrayList<>(List.of("old"));
+    while (names.size() < 40) {
+      names.add("name-" + names.size());
+      put("w", names);
+      loop.runFor(30);
+    }
+
+    assertThat(alertedNames()).containsExactly("old");
+  }
+
+  private LinkWatchEvaluator newLeader() {
+    return new LinkWatchEvaluator(
+        this,
+        () -> new LinkLookup.Extent(links.size(), new long[] {links.size()}, 0),
+        this,
+        loop,
+        () -> Instant.EPOCH);
+  }
+
+  private void put(String id, List<String> names) {
+    commit(
+        List.of(
+            new WatchLogRecord.Upload(
+                0, CborCodec.encode(new WatchLists(PackedNameList.of(names), null))),
+            new WatchLogRecord.Put(id, null, "ann", 0)));
+  }
+
+  private void save(List<String> names) {
+    links.addAll(names);
+    loop.execute(evaluator::wake);
+  }
+
+  private List<String> alertedNames() {
+    return state.alerts().after(0, 100).stream().map(StoredAlert::a).toList();
+  }
+
+  @Override
+  public CompletableFuture<LinkLookup.Found> search(
+      LinkLookup.Extent at, LinkWatches watches, LinkLookup.Search search) {
+    List<String> names =
+        watches.all().stream().flatMap(watch -> watch.lists().a().toList().stream()).toList();
+    long from = ShardPositions.of(search.from(), 0);
+    long to = Math.min(search.to()[0], from + 10);
+    List<String> read = links.subList((int) from, (int) to);
+    linksRead += read.size();
+    List<Sighting> sightings =
+        search.names().stream()
+            .filter(name -> read.contains(names.get(name)))
+            .mapToObj(name -> new Sighting(name, null, 0, from))
+            .toList();
+    return loop.pause(100).thenApply(_ -> new LinkLookup.Found(sightings, new long[] {to}, false));
+  }
+
+  @Override
+  public CompletableFuture<List<Alert>> show(LinkLookup.Extent at, List<StoredAlert> alerts) {
+    throw new AssertionError("no alert is shown");
+  }
+
+  @Override
+  public WatchLog.View view() {
+    return new WatchLog.View(state, FakeControl.KEY, 1, 1, links.size(), links.size());
+  }
+
+  @Override
+  public CompletableFuture<?> commit(Function<WatchState, List<WatchLogRecord>> changes) {
+    changes.apply(state).forEach(change -> state = state.apply(change));
+    loop.execute(evaluator::wake);
+    return completedFuture(true);
+  }
+
+  @Override
+  public CompletableFuture<?> confirmLeadership() {
+    return completedFuture(true);
+  }
+
+  @Override
+  public boolean hasEnded() {
+    return false;
+  }
+}
