@@ -10,11 +10,11 @@ export function address(view, terms = {}) {
   return `#/${view}${query && "?"}${query.replaceAll("%3A", ":").replaceAll("%40", "@")}`;
 }
 
-/** A question that follows from the one on the screen, with its filter and its freshness. */
+/** A question that follows from the one on the screen, with its view, filter and freshness. */
 export function lookAt(a, b, more) {
-  const { view, terms } = here();
-  const { stale, from, to, kinds, not } = view === "look" ? terms : {};
-  return address("look", { a, b, stale, from, to, kinds, not, ...more });
+  const page = here();
+  const { view, stale, from, to, kinds, not } = page.view === "look" ? page.terms : {};
+  return address("look", { a, b, view, stale, from, to, kinds, not, ...more });
 }
 
 /** Brings the address up to date with a step of an investigation, without asking anything again. */

@@ -25,7 +25,7 @@ const SHORTCUTS = {
 export function onKey(event) {
   if (event.ctrlKey || event.metaKey || event.altKey || document.querySelector("dialog[open]"))
     return;
-  if (event.target.matches("textarea, input:not([type=checkbox], [type=radio])")) {
+  if (event.target.matches("textarea, select, input:not([type=checkbox], [type=radio])")) {
     if (event.key === "Escape") document.querySelector("main").focus({ preventScroll: true });
   } else if (event.key in SHORTCUTS) {
     event.preventDefault();

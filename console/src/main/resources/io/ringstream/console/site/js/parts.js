@@ -89,6 +89,7 @@ export function stamp(answer) {
   return el(
     "span.stamp",
     {},
+    answer.view && badge("plain", `view ${answer.view}`, `Its now is ${time(answer.view_now)} UTC`),
     mutes.length > 0 && el("span", { title: mutes.join(", ") }, `${count(mutes.length, "mute")} ·`),
     el(
       "span",
@@ -99,6 +100,14 @@ export function stamp(answer) {
     ),
     freshness(answer),
   );
+}
+
+/**
+ * @param {{view?: string}} answer
+ * @returns {string} what a sentence calls the links that it is about
+ */
+export function graphOf(answer) {
+  return answer.view ? `the view ${answer.view}` : "the graph";
 }
 
 export function panel(title, aside, ...body) {

@@ -26,6 +26,7 @@ export function readState(terms) {
       .map(([, x, y, name]) => [name, Number(x), Number(y)]),
     pick: terms.pick ?? terms.a,
     filter: readFilter(terms),
+    view: terms.view,
     stale: terms.stale,
   };
 }
@@ -34,6 +35,7 @@ export function stateAddress(state) {
   const isAsAtFirst = state.open.length === 1 && state.open[0] === state.subject;
   return address("look", {
     a: state.subject,
+    view: state.view,
     stale: state.stale,
     ...filterTerms(state.filter),
     open: !isAsAtFirst && JSON.stringify(state.open),

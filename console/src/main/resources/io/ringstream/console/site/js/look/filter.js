@@ -4,6 +4,7 @@ import { el, fill } from "../dom.js";
 import { button, name } from "../parts.js";
 import { quote, touching } from "../text.js";
 import { readRange } from "./time-range.js";
+import { makeViewButton } from "./views.js";
 
 export const NO_FILTER = { from: null, to: null, kinds: [], not: [] };
 
@@ -86,6 +87,7 @@ export function filterBar(filter, change) {
     where(filter).where
       ? button("Clear the filter", () => change(NO_FILTER), { class: "quiet", id: "clear-filter" })
       : el("span.hint", {}, "Times are in UTC. A filter changes only what you see."),
+    where(filter).where && makeViewButton(where(filter).where, filterTerms(NO_FILTER)),
     trouble,
   );
 }

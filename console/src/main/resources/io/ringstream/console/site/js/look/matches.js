@@ -1,5 +1,5 @@
 // Tables of entities and their groups: the results of a search, or a pasted list of indicators.
-import { address, lookAt } from "../address.js";
+import { address, here, lookAt } from "../address.js";
 import { ask, call, lookup } from "../api.js";
 import { el } from "../dom.js";
 import { csvButton } from "../exports.js";
@@ -177,7 +177,8 @@ function withKnownReadings(indicators, readings, known) {
 
 /** A lookup would call a network "not seen" whatever is in it, so each gets a link to its search. */
 function notChecked(patterns) {
-  const link = (q) => [" ", el("a", { href: address("look", { q: refang(q) }) }, name(q))];
+  const { view } = here().terms;
+  const link = (q) => [" ", el("a", { href: address("look", { q: refang(q), view }) }, name(q))];
   return (
     patterns.length > 0 &&
     el(

@@ -24,7 +24,8 @@ export function overview(freshness) {
   );
   const totals = answered("The graph", async () => {
     const answer = await ask("summary", freshness);
-    if (answer.links > 0 || answer.stale) return panel("The graph", stamp(answer), summary(answer));
+    if (answer.links > 0 || answer.stale || answer.view)
+      return panel("The graph", stamp(answer), summary(answer));
     details.remove();
     return welcome();
   });

@@ -3,7 +3,7 @@ import { lookAt } from "../address.js";
 import { ask } from "../api.js";
 import { el } from "../dom.js";
 import { exportButton } from "../exports.js";
-import { badge, entity, figure, name, note, panel, stamp } from "../parts.js";
+import { badge, entity, figure, graphOf, name, note, panel, stamp } from "../parts.js";
 import { count, quote } from "../text.js";
 import { answered } from "./answered.js";
 import { drawChain } from "./drawing.js";
@@ -99,7 +99,7 @@ function apart(a, b, chain, isFiltered, freshness) {
       const found = await ask("group", { entity: end, ...freshness });
       const body =
         found.group === null
-          ? note("No link in the graph names ", name(end), ".")
+          ? note(`No link in ${graphOf(found)} names `, name(end), ".")
           : el(
               "dl.figures",
               {},
@@ -120,6 +120,7 @@ function apart(a, b, chain, isFiltered, freshness) {
         name(a),
         " to ",
         name(b),
+        chain.view && ` in ${graphOf(chain)}`,
         unless,
         ".",
       ),

@@ -72,7 +72,7 @@ export function suggestions(input, freshness, chosen) {
 }
 
 function remarkOn({ entities, complete }, q, freshness) {
-  const href = address("look", { q, stale: freshness.allow_stale && "1" });
+  const href = address("look", { q, view: freshness.view, stale: freshness.allow_stale && "1" });
   if (!complete) return ["There may be more. ", el("a", { href }, "List them")];
   return entities.length === 0 && "No entity matches.";
 }

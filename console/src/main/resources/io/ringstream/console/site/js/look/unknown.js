@@ -1,7 +1,7 @@
 // A name that is no entity, and the entities that it may have meant.
 import { call } from "../api.js";
 import { el, fill } from "../dom.js";
-import { name, note, panel, stamp } from "../parts.js";
+import { graphOf, name, note, panel, stamp } from "../parts.js";
 import { atSites, mayHaveSite } from "./sites.js";
 
 const PREFIXES = ["", "host:", "domain:", "account:"];
@@ -16,7 +16,7 @@ export async function unknownPanel(subjects, answer, instead) {
       el("a.entity.suggestion", { href: instead(subject, meant) }, name(meant)),
       "?",
     ]);
-    return note("No link in the graph names ", name(subject), ".", muted, ...offers.flat());
+    return note(`No link in ${graphOf(answer)} names `, name(subject), ".", muted, ...offers.flat());
   };
   return panel(
     subjects.length > 1 ? "Unknown entities" : "Unknown entity",

@@ -11,13 +11,16 @@ import { indicatorsIn, isPattern, refang } from "./spellings.js";
 import { suggestions } from "./suggest.js";
 import { readRange } from "./time-range.js";
 import { twinsWarning } from "./unknown.js";
+import { onceReady, viewPicker } from "./views.js";
 
 export function lookView(terms, signal) {
-  const freshness = { allow_stale: Boolean(terms.stale) };
-  const { a, b } = terms;
+  const { a, b, view } = terms;
+  // Every question on the page gets these terms, so the view goes with them.
+  const freshness = { allow_stale: Boolean(terms.stale), ...(view && { view }) };
   const instead = (typed, meant) => lookAt(a === typed ? meant : a, b === typed ? meant : b);
   const twins = twinsWarning([a, b].filter(Boolean), instead);
-  return [question(terms, freshness), twins, answer(terms, freshness, signal)];
+  const answers = () => answer(terms, freshness, signal);
+  return [question(terms, freshness), twins, view ? onceReady(view, signal, answers) : answers()];
 }
 
 function answer(terms, freshness, signal) {
@@ -61,7 +64,7 @@ function question(terms, freshness) {
       typed.map((text) => (isPattern(text) ? text : entityMeant(text))),
     );
     if (!a.isConnected) return;
-    const more = { stale: stale.checked && "1" };
+    const more = { view: terms.view, stale: stale.checked && "1" };
     const isSearch = first && !second && isPattern(first);
     go(isSearch ? address("look", { q: refang(first), ...more }) : lookAt(first, second, more));
   };
@@ -73,7 +76,7 @@ function question(terms, freshness) {
     const list = event.clipboardData.getData("text").trim();
     if (/[\r\n]/.test(list) || indicatorsIn(list).length > 1) {
       event.preventDefault();
-      go(address("look", { list, stale: terms.stale }));
+      go(address("look", { list, view: terms.view, stale: terms.stale }));
     }
   });
   return el(
@@ -98,7 +101,8 @@ function question(terms, freshness) {
       stale,
       "Accept stale",
     ),
+    viewPicker(terms.view),
     (terms.a || terms.q || terms.list) &&
-      el("a", { href: address("look", { stale: terms.stale }) }, "Overview"),
+      el("a", { href: address("look", { view: terms.view, stale: terms.stale }) }, "Overview"),
   );
 }

@@ -1,0 +1,153 @@
+// The cluster's views: choosing the one that questions are about, and making one from a filter.
+import { address, go, here } from "../address.js";
+import { call, poll } from "../api.js";
+import { el, fill } from "../dom.js";
+import { button, idField, note, panel } from "../parts.js";
+import { explain } from "../refusal.js";
+import { disarm, legible, percent } from "../text.js";
+
+/**
+ * @typedef {object} View
+ * @property {string} id
+ * @property {"building" | "ready" | "failed"} state
+ * @property {string} where
+ * @property {number | null} refresh_seconds
+ * @property {number | null} progress
+ * @property {string | null} reason
+ */
+
+const POLL_MILLIS = 500;
+
+/**
+ * Choosing a view asks the present question again, about that view.
+ *
+ * @param {string | undefined} chosen
+ * @returns {Element}
+ */
+export function viewPicker(chosen) {
+  const onchange = () => go(address("look", { ...here().terms, view: select.value }));
+  const select = el("select", { name: "view", onchange });
+  /** @param {string[]} ids */
+  const offer = (ids) =>
+    fill(
+      select,
+      el("option", { value: "" }, "all links"),
+      [...new Set(chosen ? [...ids, chosen] : ids)].map((id) =>
+        el("option", { value: id, selected: id === chosen }, disarm(id)),
+      ),
+    );
+  offer([]);
+  // Without the list the picker still works, and the answers below report the trouble.
+  call("GET", "views", undefined).then(
+    (/** @type {{views: View[]}} */ { views }) => offer(views.map((view) => view.id)),
+    () => null,
+  );
+  return el("label.check.view-picker", {}, "View", select);
+}
+
+/**
+ * Shows a view's predicate, and then its progress, its failure, or the `answers` once it is ready.
+ *
+ * @param {string} id
+ * @param {AbortSignal} signal
+ * @param {() => unknown} answers
+ * @returns {Element}
+ */
+export function onceReady(id, signal, answers) {
+  const place = el("div.answered", {});
+  const waiting = new AbortController();
+  /** @param {View} view */
+  const describe = ({ state, progress, reason }) =>
+    state === "failed"
+      ? panel("This view has failed", null, note(disarm(reason ?? "")))
+      : panel("This view is being built", null, note(reason ?? `${percent(progress ?? 0)} done.`));
+  poll(POLL_MILLIS, AbortSignal.any([signal, waiting.signal]), async () => {
+    try {
+      const view = await find(id);
+      if (signal.aborted) return;
+      if (view.state !== "building") waiting.abort();
+      const predicate = el("code", {}, legible(view.where));
+      fill(
+        place,
+        el("p.hint", { id: "view-predicate" }, `The view ${id} has the links where `, predicate),
+        view.state === "ready" ? answers() : describe(view),
+      );
+    } catch (refusal) {
+      waiting.abort();
+      const retry = () => go(location.hash);
+      fill(place, panel("View", null, explain(refusal, retry)));
+    }
+  });
+  return place;
+}
+
+/**
+ * Makes a view of the links that the page shows, and goes on with the same question in that view.
+ *
+ * @param {string} where the filter's predicate
+ * @param {object} cleared the terms of an address that take the filter out
+ * @returns {Element}
+ */
+export function makeViewButton(where, cleared) {
+  const open = () => {
+    const id = idField("", { required: true });
+    const trouble = el("div", {});
+    /** @param {Event} event */
+    const onsubmit = (event) => {
+      event.preventDefault();
+      create(id.value, where).then(
+        (view) =>
+          dialog.isConnected && go(address("look", { ...here().terms, ...cleared, view: view.id })),
+        (refusal) => fill(trouble, explain(refusal, null)),
+      );
+    };
+    const dialog = el(
+      "dialog",
+      { onclose: () => dialog.remove(), "aria-label": "Make a view" },
+      el(
+        "form",
+        { onsubmit },
+        el("h2", {}, "Make this filter a view"),
+        el("pre", {}, legible(where)),
+        el(
+          "p",
+          {},
+          here().terms.view && "Links must also match the present view's predicate. ",
+          "The cluster keeps the groups of these links current. Colleagues can choose the view too, and no other answer changes.",
+        ),
+        el("label", {}, "Name", id),
+        trouble,
+        el(
+          "div.actions",
+          {},
+          button("Cancel", () => dialog.close(), {}),
+          el("button.primary", {}, "Make the view"),
+        ),
+      ),
+    );
+    document.querySelector("main")?.append(dialog);
+    dialog.showModal();
+  };
+  return button("Make it a view…", open, { class: "quiet", id: "make-view" });
+}
+
+/**
+ * @param {string} id
+ * @param {string} where
+ * @returns {Promise<View>}
+ */
+async function create(id, where) {
+  const outer = here().terms.view ? await find(here().terms.view) : null;
+  return call("PUT", `views/${id}`, {
+    where: outer ? `(${outer.where}) && ${where}` : where,
+    refresh_seconds: outer?.refresh_seconds ?? undefined,
+  });
+}
+
+/**
+ * @param {string} id
+ * @returns {Promise<View>}
+ */
+function find(id) {
+  return call("GET", `views/${encodeURIComponent(id)}`, undefined);
+}
