@@ -346,8 +346,14 @@ paths:
           in: query
           description: |
             An entity with more neighbours than this is listed, but the search does not go on from
-            it, unless it is the start.
+            it, unless it is the start. Neighbours count whatever the direction and time of their links.
           schema: {type: integer, minimum: 0}
+        - name: links
+          in: query
+          description: Also return the stored links among the entities that were found.
+          schema: {type: boolean, default: false}
+        - $ref: "#/components/parameters/Directed"
+        - $ref: "#/components/parameters/TimeOrdered"
         - name: limit
           in: query
           schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}
@@ -411,9 +417,12 @@ paths:
         A bounded search looks for a shortest chain. If it finds none, the answer is the forest's
         chain, with `shortest` false. With `where` or `muted` the forest cannot help: `connected` then
         speaks of the matching links alone, and is null if the search ran out of time or memory.
+        The same goes for `directed` and `time_ordered`, with which `connected` and `shortest` speak of such chains alone.
       parameters:
         - $ref: "#/components/parameters/A"
         - $ref: "#/components/parameters/B"
+        - $ref: "#/components/parameters/Directed"
+        - $ref: "#/components/parameters/TimeOrdered"
         - name: limit
           in: query
           schema: {type: integer, minimum: 1, maximum: 1000, default: 100}
@@ -2278,6 +2287,16 @@ components:
       in: query
       description: A predicate as for a cut. This question considers only the links that pass it.
       schema: {type: string}
+    Directed:
+      name: directed
+      in: query
+      description: Follow each link only from its `src` to its `dst`.
+      schema: {type: boolean, default: false}
+    TimeOrdered:
+      name: time_ordered
+      in: query
+      description: Follow no link that is earlier than the one before it. Equal times are in order.
+      schema: {type: boolean, default: false}
     Muted:
       name: muted
       in: query
@@ -2763,13 +2782,23 @@ components:
           type: boolean
           description: False if the limit or the time ran out. The rows are right all the same.
         unknown: {$ref: "#/components/schemas/Unknown"}
+        links:
+          type: array
+          maxItems: 10000
+          items: {$ref: "#/components/schemas/Link"}
+          description: |
+            Only with `links=true`: the links that pass `where` and have both ends in `entities`, oldest first.
+            `directed` and `time_ordered` choose the entities, and not these links.
+        links_complete:
+          type: boolean
+          description: Only with `links=true`. False if there may be more links, because the limit, the time or the memory ran out.
     Reached:
       type: object
       required: [entity, hops, via]
       properties:
         entity: {$ref: "#/components/schemas/Name"}
         hops: {type: integer, description: "The fewest."}
-        via: {type: [string, "null"], description: "A neighbour one hop nearer; null for the start."}
+        via: {type: [string, "null"], description: "The entity before this one on a chain of that many hops; null for the start. It is one hop nearer, or with `time_ordered` at least one."}
     Search:
       allOf: [{$ref: "#/components/schemas/Answer"}]
       required: [entities, complete]

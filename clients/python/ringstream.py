@@ -236,7 +236,10 @@ class Client:
         return self.ask("summary", **options)
 
     def path(self, a, b, **options):
-        """A chain of links. "shortest" says whether it is proven; `where` limits it to some links."""
+        """A chain of links. "shortest" says whether it is proven; `where` limits it to some links.
+
+        `directed=True` follows links only from src to dst, and `time_ordered=True` never back in time.
+        """
         return self.ask("path", a=a, b=b, **options)
 
     def lookup(self, entities, *, frame=False, **options):
@@ -276,7 +279,8 @@ class Client:
     def reach(self, entity, hops=2, *, frame=False, **options):
         """What lies within some hops, not going on from entities with over `max_degree` neighbours.
 
-        Look at "complete". `to_networkx` makes a graph of the answer.
+        Look at "complete". `to_networkx` makes a graph of the answer. It takes `directed` and
+        `time_ordered` as `path` does. `links=True` adds the "links" among what it found, and "links_complete".
         """
         answer = self.ask("reach", entity=entity, hops=hops, **options)
         return _rows(answer, "entities", frame, ("entity", "hops", "via"))
@@ -755,15 +759,21 @@ def _names(names):
 def to_networkx(reach):
     """The answer of `Client.reach` as a NetworkX graph. Needs networkx.
 
-    Each node has its `hops`, and an edge to the neighbour by which it was reached.
+    Each node has its `hops`, and an edge to the neighbour by which it was reached. With `links=True`
+    in the question, it is a MultiDiGraph instead, with one edge for each link and that link's fields.
     """
     import networkx
 
-    graph = networkx.Graph(watermark=reach["watermark"], complete=reach["complete"])
-    for row in reach["entities"]:
-        graph.add_node(row["entity"], hops=row["hops"])
-        if row["via"] is not None:
-            graph.add_edge(row["via"], row["entity"])
+    about = ("watermark", "complete", "links_complete", "view", "view_now")
+    kind = networkx.MultiDiGraph if "links" in reach else networkx.Graph
+    graph = kind(**{name: reach[name] for name in about if name in reach})
+    graph.add_nodes_from((row["entity"], {"hops": row["hops"]}) for row in reach["entities"])
+    if "links" in reach:
+        if not reach["links_complete"]:
+            warnings.warn("This graph may lack links: narrow the question with `where` or fewer hops.", stacklevel=2)
+        graph.add_edges_from((link["src"], link["dst"], link) for link in reach["links"])
+    else:
+        graph.add_edges_from((row["via"], row["entity"]) for row in reach["entities"] if row["via"] is not None)
     return graph
 
 

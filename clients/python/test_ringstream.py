@@ -85,6 +85,15 @@ class ClientTest(unittest.TestCase):
         self.client.drop_view(view)
         self.assertNotIn(view, [each["id"] for each in self.client.views()])
 
+    def test_a_reach_with_links_is_a_graph_and_follows_their_direction(self):
+        a, b, c = (self.hub + end for end in "abc")
+        self.client.send([(a, b), (a, b), (b, c), (c, a), (self.hub, a)])
+
+        graph = to_networkx(self.client.reach(a, directed=True, links=True))
+
+        self.assertEqual(dict(graph.nodes(data="hops")), {a: 0, b: 1, c: 2})
+        self.assertEqual(sorted(graph.edges()), [(a, b), (a, b), (b, c), (c, a)])
+
     def test_links_in_several_batches_are_all_members(self):
         names = [f"{self.hub}/{number:0200}" for number in range(6000)]
 

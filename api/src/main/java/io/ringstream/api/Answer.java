@@ -1,5 +1,6 @@
 package io.ringstream.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.time.Instant;
 import java.util.List;
@@ -218,6 +219,8 @@ public sealed interface Answer {
    * The entities within some hops of one, nearest first.
    *
    * @param complete false if the limit or the time ran out; the rows are right all the same
+   * @param links the stored links among these entities; null unless they were asked for
+   * @param linksComplete false if there may be more of those; null unless they were asked for
    */
   record Reach(
       long watermark,
@@ -225,10 +228,27 @@ public sealed interface Answer {
       List<String> mutes,
       List<Reached> entities,
       boolean complete,
-      List<String> unknown)
-      implements Answer {}
+      List<String> unknown,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Link> links,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean linksComplete)
+      implements Answer {
+    /** An answer without links. */
+    public Reach(
+        long watermark,
+        boolean stale,
+        List<String> mutes,
+        List<Reached> entities,
+        boolean complete,
+        List<String> unknown) {
+      this(watermark, stale, mutes, entities, complete, unknown, null, null);
+    }
 
-  /** An entity, its distance, and a neighbour that is one hop nearer; null for the start. */
+    public Reach withLinks(List<Link> among, boolean areAll) {
+      return new Reach(watermark, stale, mutes, entities, complete, unknown, among, areAll);
+    }
+  }
+
+  /** An entity, its distance, and the one before it on a chain that short; null for the start. */
   record Reached(String entity, int hops, @Nullable String via) {}
 
   /**

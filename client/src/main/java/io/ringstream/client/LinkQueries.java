@@ -1,6 +1,7 @@
 package io.ringstream.client;
 
 import io.ringstream.api.Answer;
+import io.ringstream.api.ChainRule;
 import io.ringstream.api.LinkFilter;
 import io.ringstream.api.LinkOrder;
 import java.util.Objects;
@@ -59,8 +60,24 @@ public final class LinkQueries {
 
   /** What lies within some hops, without going on from entities with more neighbours than that. */
   public Answer.Reach reach(String entity, int hops, @Nullable Integer maxDegree, int limit) {
-    Request request = request("reach", limit).query("entity", entity).query("hops", hops);
-    return cluster.ask(request.queryIfGiven("max_degree", maxDegree), Answer.Reach.class);
+    return reach(entity, hops, maxDegree, ChainRule.ANY, false, limit);
+  }
+
+  /** The same, by the chains that the rule allows. {@code withLinks} adds the links among them. */
+  public Answer.Reach reach(
+      String entity,
+      int hops,
+      @Nullable Integer maxDegree,
+      ChainRule rule,
+      boolean withLinks,
+      int limit) {
+    Request request =
+        request("reach", rule, limit)
+            .query("entity", entity)
+            .query("hops", hops)
+            .queryIfGiven("max_degree", maxDegree)
+            .queryIfGiven("links", withLinks ? "true" : null);
+    return cluster.ask(request, Answer.Reach.class);
   }
 
   /** Names by their beginning, by {@code *.example.com}, or by {@code 10.1.2.0/24}. */
@@ -70,7 +87,12 @@ public final class LinkQueries {
 
   /** A chain of links. The answer says whether it is proven to be a shortest one. */
   public Answer.Path path(String a, String b, int limit) {
-    return cluster.ask(request("path", limit).query("a", a).query("b", b), Answer.Path.class);
+    return path(a, b, ChainRule.ANY, limit);
+  }
+
+  /** The same, among the chains from {@code a} to {@code b} that the rule allows. */
+  public Answer.Path path(String a, String b, ChainRule rule, int limit) {
+    return cluster.ask(request("path", rule, limit).query("a", a).query("b", b), Answer.Path.class);
   }
 
   /** The entities with most distinct neighbours. The answer says whether it is an estimate. */
@@ -87,6 +109,12 @@ public final class LinkQueries {
             next.apply(page) == null
                 ? null
                 : cluster.after(page, next.apply(page), request.get(), type));
+  }
+
+  private Request request(String question, ChainRule rule, int limit) {
+    return request(question, limit)
+        .queryIfGiven("directed", rule.directed() ? "true" : null)
+        .queryIfGiven("time_ordered", rule.timeOrdered() ? "true" : null);
   }
 
   private Request request(String question, int limit) {

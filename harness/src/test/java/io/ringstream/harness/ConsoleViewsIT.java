@@ -11,7 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** Making and choosing views, in a real browser. */
+/** Making and choosing views, and paths in order, in a real browser. */
 class ConsoleViewsIT extends ConsoleFixture {
   @BeforeAll
   void saveTheLinks() {
@@ -56,6 +56,18 @@ class ConsoleViewsIT extends ConsoleFixture {
 
     browser.await(".refusal", "There is no view nothing.");
     assertThat(browser.texts("main .stamp")).isEmpty();
+  }
+
+  @Test
+  void aPathInOrderTakesTheLongerWay() throws IOException {
+    open("#/look?a=host:a&b=host:d");
+    browser.await("h2", "Connected by 2 links");
+    browser.click("[name=time_ordered]");
+    browser.await("h2", "Connected by 3 links");
+    browser.screenshot("ordered-path");
+
+    open("#/look?a=host:d&b=host:a&directed=true");
+    browser.await(".note", "No directed chain leads from host:d to host:a.");
   }
 
   private static String link(String src, String dst, String kind, int hour) {

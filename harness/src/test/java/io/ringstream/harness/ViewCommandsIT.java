@@ -54,6 +54,10 @@ class ViewCommandsIT {
     assertThat(run(0, "members a --view week")).contains("3 members. In the view week");
     assertThat(run(0, "groups --view week --json")).contains("\"view\":\"week\"", "\"view_now\"");
     assertThat(run(1, "connected a d --view week")).contains("No link in the view week names d.");
+    assertThat(run(0, "reach b --directed --links --view week"))
+        .contains("2 rows. 1 link.", "b -> c");
+    assertThat(run(1, "path c a --time-ordered --view week")).contains("No time-ordered chain");
+    assertThat(run(0, "path c a --time-ordered")).contains("hub");
     assertThat(run(0, "view list")).contains("week");
     run(0, "view drop week");
     run(2, "view show week");

@@ -141,7 +141,7 @@ public final class Routes {
         ASK,
         200,
         COSTLY,
-        filtering("entity", "hops", "max_degree"),
+        filtering("entity", "hops", "max_degree", "directed", "time_ordered", "links"),
         views.links(LinkQueryEndpoints::reach));
     add(
         GET,
@@ -157,7 +157,7 @@ public final class Routes {
         ASK,
         200,
         PLAIN_PATH,
-        filtering("a", "b"),
+        filtering("a", "b", "directed", "time_ordered"),
         views.links(LinkQueryEndpoints::path));
     add(GET, "/v1/hubs", ASK, 200, COSTLY, filtering(), views.links(LinkQueryEndpoints::hubs));
 

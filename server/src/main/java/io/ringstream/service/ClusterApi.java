@@ -4,6 +4,7 @@ import io.ringstream.api.Alert;
 import io.ringstream.api.Answer;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Backup;
+import io.ringstream.api.ChainRule;
 import io.ringstream.api.ConfirmedTime;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Freshness;
@@ -180,11 +181,13 @@ public interface ClusterApi extends GraphQueries {
         @Nullable String cursor,
         Options options);
 
-    CompletableFuture<Answer.Reach> reach(String entity, int hops, int maxDegree, Options options);
+    /** With {@code withLinks}, it also gives up to {@link #MAX_ROWS} links among what it found. */
+    CompletableFuture<Answer.Reach> reach(
+        String entity, int hops, int maxDegree, ChainRule rule, boolean withLinks, Options options);
 
     CompletableFuture<Answer.Search> search(String pattern, Options options);
 
-    CompletableFuture<Answer.Path> path(String a, String b, Options options);
+    CompletableFuture<Answer.Path> path(String a, String b, ChainRule rule, Options options);
 
     CompletableFuture<Answer.Hubs> hubs(Options options);
   }

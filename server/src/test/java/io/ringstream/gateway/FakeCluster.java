@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.ringstream.api.Answer;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Backup;
+import io.ringstream.api.ChainRule;
 import io.ringstream.api.ConfirmedTime;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Freshness;
@@ -303,7 +304,7 @@ public final class FakeCluster
   }
 
   @Override
-  public CompletableFuture<Answer.Path> path(String a, String b, Options options) {
+  public CompletableFuture<Answer.Path> path(String a, String b, ChainRule rule, Options options) {
     return path(a, b, options.limit(), options.freshness())
         .thenApply(
             chain ->
@@ -340,7 +341,7 @@ public final class FakeCluster
 
   @Override
   public CompletableFuture<Answer.Reach> reach(
-      String entity, int hops, int maxDegree, Options options) {
+      String entity, int hops, int maxDegree, ChainRule rule, boolean withLinks, Options options) {
     var rows = List.of(new Answer.Reached(entity, 0, null), new Answer.Reached("b", 1, entity));
     return answer(
         new Answer.Reach(WATERMARK, false, MUTES, rows, true, List.of()),

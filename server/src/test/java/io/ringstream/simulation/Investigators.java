@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multisets;
 import io.ringstream.api.Answer;
+import io.ringstream.api.ChainRule;
 import io.ringstream.api.Code;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Link;
@@ -184,7 +185,9 @@ final class Investigators {
     int limit = world.oneOf(List.of(3, 10_000, 10_000));
     return question(
         "reach %s in %d below %d of %d%s".formatted(entity, hops, maxDegree, limit, filter),
-        (node, freshness) -> node.reach(entity, hops, maxDegree, filter.options(limit, freshness)),
+        (node, freshness) ->
+            node.reach(
+                entity, hops, maxDegree, ChainRule.ANY, false, filter.options(limit, freshness)),
         answer -> !calm || answer.complete() || answer.entities().size() == limit,
         (answer, graph) -> {
           Subgraph links = filter.of(graph);
@@ -238,7 +241,7 @@ final class Investigators {
     int limit = world.oneOf(List.of(1, 3, 1_000));
     return question(
         "shortest path " + a + " " + b + " of " + limit + filter,
-        (node, freshness) -> node.path(a, b, filter.options(limit, freshness)),
+        (node, freshness) -> node.path(a, b, ChainRule.ANY, filter.options(limit, freshness)),
         answer -> !calm || answer.shortest() || Boolean.FALSE.equals(answer.connected()),
         (answer, graph) -> {
           Subgraph links = filter.of(graph);

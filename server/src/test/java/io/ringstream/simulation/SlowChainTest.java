@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import io.ringstream.api.Answer;
+import io.ringstream.api.ChainRule;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Link;
 import io.ringstream.api.LinkFilter;
@@ -78,7 +79,7 @@ class SlowChainTest {
         String far = "n" + end;
         delayMessages(400L * end);
         long start = world.nowMicros();
-        Answer.Path path = ask(node -> node.linkQueries().path("n0", far, options));
+        Answer.Path path = ask(node -> node.linkQueries().path("n0", far, ChainRule.ANY, options));
         tookMicros = world.nowMicros() - start;
 
         assertThat(path.shortest()).isTrue();

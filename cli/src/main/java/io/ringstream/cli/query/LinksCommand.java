@@ -67,7 +67,11 @@ public final class LinksCommand extends ListingQuestion<Answer.Links, Link> {
 
   @Override
   void print(Link link, Terminal terminal) {
-    terminal.print(link.src() + " -> " + link.dst() + "  " + PathCommand.evidence(link));
+    terminal.print(line(link));
+  }
+
+  static String line(Link link) {
+    return link.src() + " -> " + link.dst() + "  " + PathCommand.evidence(link);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.ringstream.cli.query;
 
 import io.ringstream.api.Answer;
+import io.ringstream.api.ChainRule;
 import io.ringstream.api.Link;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Formatting;
@@ -30,11 +31,12 @@ public final class PathCommand extends LinkQuestion {
   @Option(names = "--limit", paramLabel = "N", description = "Links at most. Default: 100.")
   private @Nullable Integer limit;
 
+  @Mixin private final ChainOptions chains = new ChainOptions();
   @Mixin private final FormatOption export = new FormatOption();
 
   @Override
   int ask(Ringstream cluster) {
-    Answer.Path chain = queries(cluster).path(a, b, export.limit(limit, 100, 1_000));
+    Answer.Path chain = queries(cluster).path(a, b, chains.rule(), export.limit(limit, 100, 1_000));
     Boolean connected = chain.connected();
     if (export.format == null) {
       show(chain, terminal -> draw(cluster, chain, terminal));
@@ -54,7 +56,11 @@ public final class PathCommand extends LinkQuestion {
       return;
     }
     if (!chain.connected()) {
-      printApart(cluster, chain, chain.unknown(), terminal);
+      if (chains.rule().equals(ChainRule.ANY) || !chain.unknown().isEmpty()) {
+        printApart(cluster, chain, chain.unknown(), terminal);
+      } else {
+        terminal.print("No " + chains.noun() + " leads from " + a + " to " + b + ".");
+      }
       return;
     }
     String here = a;
@@ -70,7 +76,7 @@ public final class PathCommand extends LinkQuestion {
     }
     terminal.note(
         chain.shortest()
-            ? "No chain is shorter."
+            ? "No " + chains.noun() + " is shorter."
             : "This is one chain of evidence, and may not be the shortest.");
   }
 

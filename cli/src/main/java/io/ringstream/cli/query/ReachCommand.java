@@ -1,10 +1,13 @@
 package io.ringstream.cli.query;
 
 import io.ringstream.api.Answer;
+import io.ringstream.api.Link;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Formatting;
 import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.client.Ringstream;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,26 +38,54 @@ public final class ReachCommand extends LinkQuestion {
   @Option(names = "--limit", paramLabel = "N", description = "Up to 10,000. Default: 1,000.")
   private @Nullable Integer limit;
 
+  @Option(
+      names = "--links",
+      description =
+          "Also list the links among these entities, up to 10,000. An export then has the links alone.")
+  private boolean withLinks;
+
+  @Mixin private final ChainOptions chains = new ChainOptions();
   @Mixin private final FormatOption export = new FormatOption();
 
   @Override
   int ask(Ringstream cluster) {
     Answer.Reach reach =
-        queries(cluster).reach(entity, hops, maxDegree, export.limit(limit, 1_000, 10_000));
+        queries(cluster)
+            .reach(
+                entity,
+                hops,
+                maxDegree,
+                chains.rule(),
+                withLinks,
+                export.limit(limit, 1_000, 10_000));
     Terminal terminal = remote.terminal();
-    if (export.format != null) {
-      export.format.writeReach(reach.entities(), terminal.linesOf(export.format));
+    List<Link> links = Objects.requireNonNullElse(reach.links(), List.of());
+    if (export.format == null) {
+      showPart(
+          reach,
+          out -> {
+            reach.entities().forEach(row -> print(row, out));
+            links.forEach(link -> out.print(LinksCommand.line(link)));
+          });
+    } else if (withLinks) {
+      export.format.writeLinks(links.stream(), terminal.linesOf(export.format));
     } else {
-      showPart(reach, out -> reach.entities().forEach(row -> print(row, out)));
+      export.format.writeReach(reach.entities(), terminal.linesOf(export.format));
     }
+    boolean hasAllLinks = !Objects.equals(reach.linksComplete(), false);
     reach.unknown().forEach(name -> terminal.note(unknown(cluster, reach, name)));
     terminal.note(
-        Formatting.count(reach.entities().size(), "row")
-            + (reach.complete() ? ". " : ", and NOT all: the limit or the time ran out. ")
+        extent(reach.entities().size(), "row", reach.complete())
+            + (withLinks ? extent(links.size(), "link", hasAllLinks) : "")
             + standing(reach));
-    return export.format != null && !reach.complete()
+    return export.format != null && !(reach.complete() && hasAllLinks)
         ? Exit.UNAVAILABLE
         : Exit.yesIf(reach.unknown().isEmpty());
+  }
+
+  private static String extent(int count, String noun, boolean isAll) {
+    return Formatting.count(count, noun)
+        + (isAll ? ". " : ", and NOT all: the limit or the time ran out. ");
   }
 
   private static void print(Answer.Reached row, Terminal terminal) {

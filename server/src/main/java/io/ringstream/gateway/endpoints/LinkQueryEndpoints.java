@@ -57,6 +57,8 @@ public record LinkQueryEndpoints(GraphQueries graph) {
             query.entity("entity"),
             number(query, "hops", DEFAULT_HOPS, MAX_HOPS),
             number(query, "max_degree", ANY_DEGREE, ANY_DEGREE),
+            query.chainRule(),
+            query.isOn("links", "true", "false"),
             options(call, DEFAULT_ROWS, MAX_ROWS));
   }
 
@@ -85,7 +87,11 @@ public record LinkQueryEndpoints(GraphQueries graph) {
     QueryParameters query = call.query();
     return graph
         .linkQueries()
-        .path(query.entity("a"), query.entity("b"), options(call, DEFAULT_CHAIN, MAX_CHAIN));
+        .path(
+            query.entity("a"),
+            query.entity("b"),
+            query.chainRule(),
+            options(call, DEFAULT_CHAIN, MAX_CHAIN));
   }
 
   public CompletableFuture<Answer.Hubs> hubs(AdmittedRequest call) {

@@ -1,6 +1,7 @@
 package io.ringstream.gateway.request;
 
 import com.google.common.base.Ascii;
+import io.ringstream.api.ChainRule;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Link;
 import io.ringstream.api.LinkFilter;
@@ -86,6 +87,10 @@ public final class QueryParameters {
     String where = optional("where");
     return new LinkFilter(
         where == null || where.isEmpty() ? null : where, isOn("muted", "true", "false"));
+  }
+
+  public ChainRule chainRule() {
+    return new ChainRule(isOn("directed", "true", "false"), isOn("time_ordered", "true", "false"));
   }
 
   public Freshness freshness() {

@@ -1,5 +1,6 @@
 package io.ringstream.gateway.request;
 
+import io.ringstream.api.ChainRule;
 import io.ringstream.api.LinkFilter;
 import io.ringstream.api.Revision;
 import io.ringstream.gateway.admission.AdmissionControl;
@@ -37,7 +38,8 @@ public record Route(
     if ("true".equals(query.optional(Revision.ONLY_PARAMETER))) {
       return AdmissionControl.Cost.LIGHT;
     }
-    return cost == AdmissionControl.Cost.PLAIN_PATH && !query.filter().equals(LinkFilter.NONE)
+    return cost == AdmissionControl.Cost.PLAIN_PATH
+            && !(query.filter().equals(LinkFilter.NONE) && query.chainRule().equals(ChainRule.ANY))
         ? AdmissionControl.Cost.COSTLY
         : cost;
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.ringstream.api.Answer;
+import io.ringstream.api.ChainRule;
 import io.ringstream.api.Code;
 import io.ringstream.api.Link;
 import io.ringstream.api.LinkFilter;
@@ -19,6 +20,7 @@ import io.ringstream.query.groups.GroupQueryService;
 import io.ringstream.query.groups.QuerySnapshot;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ClusterApi.LinkQueries.Options;
+import io.ringstream.shard.scan.ScanMessages;
 import io.ringstream.shard.scan.ScanMessages.SortLinks;
 import io.ringstream.shard.scan.ScanMessages.SortedLinks;
 import java.util.List;
@@ -156,7 +158,7 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
 
   @Override
   public CompletableFuture<Answer.Reach> reach(
-      String entity, int hops, int maxDegree, Options options) {
+      String entity, int hops, int maxDegree, ChainRule rule, boolean withLinks, Options options) {
     return answer(
         List.of(entity),
         options,
@@ -166,11 +168,30 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
                 .thenCompose(
                     unknown ->
                         unknown.isEmpty()
-                            ? new ReachSearch(context, hops, maxDegree, options.limit())
+                            ? new ReachSearch(context, rule, hops, maxDegree, options.limit())
                                 .from(entity)
                                 .thenApply(found -> reach(context, found, unknown))
                             : completedFuture(
-                                reach(context, new ReachSearch.Result(List.of(), true), unknown))));
+                                reach(context, new ReachSearch.Result(List.of(), true), unknown)))
+                .thenCompose(
+                    reach ->
+                        withLinks ? addLinks(context, reach, options) : completedFuture(reach)));
+  }
+
+  private static CompletableFuture<Answer.Reach> addLinks(
+      LinkQueryContext context, Answer.Reach reach, Options options) {
+    List<String> names = reach.entities().stream().map(Answer.Reached::entity).sorted().toList();
+    if (names.isEmpty() || !context.hasTime()) {
+      return completedFuture(reach.withLinks(List.of(), names.isEmpty()));
+    }
+    LinkPageCursor start = LinkPageCursor.first(context.snapshot(), 0, false);
+    return new LinkPageBuilder(context, names, names, MAX_ROWS, start)
+        .fill()
+        .thenApply(
+            page -> {
+              options.memory().add(page.rows().stream().mapToLong(ScanMessages::bytesOf).sum());
+              return reach.withLinks(page.rows(), page.next() == null);
+            });
   }
 
   @Override
@@ -191,8 +212,8 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
   }
 
   @Override
-  public CompletableFuture<Answer.Path> path(String a, String b, Options options) {
-    if (options.filter().equals(LinkFilter.NONE)) {
+  public CompletableFuture<Answer.Path> path(String a, String b, ChainRule rule, Options options) {
+    if (options.filter().equals(LinkFilter.NONE) && rule.equals(ChainRule.ANY)) {
       long startMillis = timer.nowMillis();
       return contexts
           .forest(options)
@@ -208,19 +229,19 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
                 .thenCompose(
                     unknown ->
                         (unknown.isEmpty()
-                                ? search(context, a, b, options)
+                                ? search(context, rule, a, b, options)
                                 : CompletableFuture.<ShortestPathSearch.Result>completedFuture(
                                     new ShortestPathSearch.NoChain()))
                             .thenApply(result -> path(context.snapshot(), result, unknown))));
   }
 
   private static CompletableFuture<ShortestPathSearch.Result> search(
-      LinkQueryContext context, String a, String b, Options options) {
+      LinkQueryContext context, ChainRule rule, String a, String b, Options options) {
     if (context.areApart()) {
       return completedFuture(new ShortestPathSearch.NoChain());
     }
     if (!a.equals(b)) {
-      return new ShortestPathSearch(context, a, b, options.limit(), options.memory())
+      return new ShortestPathSearch(context, rule, a, b, options.limit(), options.memory())
           .find(Integer.MAX_VALUE);
     }
     return context
@@ -257,7 +278,8 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
             options,
             leftMillis - FETCH_MILLIS,
             context ->
-                new ShortestPathSearch(context.optional(), a, b, options.limit(), options.memory())
+                new ShortestPathSearch(
+                        context.optional(), ChainRule.ANY, a, b, options.limit(), options.memory())
                     .find(placed ? maxLinks : 1)
                     .thenApply(result -> better(chain, context.snapshot(), result)))
         .whenComplete(

@@ -3,7 +3,10 @@ package io.ringstream.query.links;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.api.Answer.Reached;
+import io.ringstream.api.ChainRule;
 import io.ringstream.shard.scan.ScanMessages;
+import io.ringstream.shard.scan.ScanMessages.Edge;
+import io.ringstream.shard.scan.Traversal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -16,6 +19,9 @@ import java.util.concurrent.CompletableFuture;
 /**
  * A breadth-first search from one entity. A level starts only when the one before is complete, so
  * every row has its fewest hops even if the search is cut short.
+ *
+ * <p>If times must be in order, a longer chain may reach an entity earlier, which opens more of its
+ * links. That entity then joins the next frontier again, and keeps its row.
  */
 final class ReachSearch {
   private static final int MAX_NAMES_PER_REQUEST = 2048;
@@ -24,17 +30,22 @@ final class ReachSearch {
   private static final int BYTES_PER_PAIR = 48;
 
   private final LinkQueryContext context;
+  private final Traversal traversal;
   private final int maxHops;
   private final int maxDegree;
   private final int limit;
   private final Map<String, Reached> reached = new LinkedHashMap<>();
+  private final Map<String, Long> bestArrivals = new HashMap<>();
+  private Map<String, Long> frontierArrivals = Map.of();
+  private Map<String, Long> nextArrivals = new HashMap<>();
   private long reachedBytes;
   private boolean complete = true;
 
   record Result(List<Reached> rows, boolean complete) {}
 
   /** {@code maxDegree} is {@link Integer#MAX_VALUE} if there is none. */
-  ReachSearch(LinkQueryContext context, int maxHops, int maxDegree, int limit) {
+  ReachSearch(LinkQueryContext context, ChainRule rule, int maxHops, int maxDegree, int limit) {
+    this.traversal = Traversal.forward(rule);
     this.context = context;
     this.maxHops = maxHops;
     this.maxDegree = maxDegree;
@@ -44,17 +55,16 @@ final class ReachSearch {
   /** The start must be an entity. */
   CompletableFuture<Result> from(String start) {
     reached.put(start, new Reached(start, 0, null));
+    bestArrivals.put(start, Traversal.START);
+    nextArrivals.put(start, Traversal.START);
     return level(1).thenApply(_ -> new Result(List.copyOf(reached.values()), complete));
   }
 
   private CompletableFuture<Boolean> level(int hops) {
+    frontierArrivals = nextArrivals;
+    nextArrivals = new HashMap<>();
     // Sorted names are near each other in the index.
-    List<String> frontier =
-        reached.values().stream()
-            .filter(row -> row.hops() == hops - 1)
-            .map(Reached::entity)
-            .sorted()
-            .toList();
+    List<String> frontier = frontierArrivals.keySet().stream().sorted().toList();
     return hops > maxHops || frontier.isEmpty() || !complete
         ? completedFuture(true)
         : expand(frontier, hops, MAX_NAMES_PER_REQUEST).thenCompose(_ -> level(hops + 1));
@@ -67,16 +77,10 @@ final class ReachSearch {
     List<String> names = frontier.subList(0, Math.min(atOnce, frontier.size()));
     List<String> rest = frontier.subList(names.size(), frontier.size());
     if (hops == 1 || maxDegree == Integer.MAX_VALUE) {
-      return new FrontierExpansion(context, false, new AnyDegree(names, hops))
-          .run()
-          .thenCompose(
-              finished -> {
-                complete &= finished;
-                return expand(rest, hops, atOnce);
-              });
+      return follow(names, hops).thenCompose(_ -> expand(rest, hops, atOnce));
     }
     var degrees = new BoundedDegree(names);
-    return new FrontierExpansion(context, true, degrees)
+    return new FrontierExpansion(context, Traversal.ANY, Map.of(), List.of(), true, degrees)
         .run()
         .thenCompose(
             finished -> {
@@ -85,18 +89,33 @@ final class ReachSearch {
               }
               // A name's neighbours count only once it is known not to be a hub.
               complete &= finished && !degrees.overflowed;
-              degrees.neighbors.forEach((name, all) -> all.forEach(one -> add(one, hops, name)));
+              if (!traversal.equals(Traversal.ANY)) {
+                // A degree counts all neighbours, but the rule allows only some of them.
+                return follow(degrees.wanted(), hops).thenCompose(_ -> expand(rest, hops, atOnce));
+              }
+              degrees.neighbors.forEach((name, all) -> all.forEach(one -> add(one, hops, name, 0)));
               return expand(rest, hops, atOnce);
             });
   }
 
-  private void add(String entity, int hops, String via) {
+  private CompletableFuture<Boolean> follow(List<String> names, int hops) {
+    return new FrontierExpansion(
+            context, traversal, frontierArrivals, List.of(), false, new AnyDegree(names, hops))
+        .run()
+        .thenApply(finished -> complete &= finished);
+  }
+
+  private void add(String entity, int hops, String via, long arrival) {
     if (complete && !reached.containsKey(entity)) {
       complete = reached.size() < limit && reachedBytes < context.maxBytes();
       if (complete) {
         reached.put(entity, new Reached(entity, hops, via));
         reachedBytes += ScanMessages.bytesOf(entity);
       }
+    }
+    if (complete && arrival < bestArrivals.getOrDefault(entity, Long.MAX_VALUE)) {
+      bestArrivals.put(entity, arrival);
+      nextArrivals.put(entity, arrival);
     }
   }
 
@@ -116,8 +135,8 @@ final class ReachSearch {
     }
 
     @Override
-    public void found(String name, String neighbor, int shard, long position) {
-      add(neighbor, hops, name);
+    public void found(String name, int shard, Edge edge) {
+      add(edge.neighbor(), hops, name, edge.arrival());
     }
   }
 
@@ -138,7 +157,8 @@ final class ReachSearch {
     }
 
     @Override
-    public void found(String name, String neighbor, int shard, long position) {
+    public void found(String name, int shard, Edge edge) {
+      String neighbor = edge.neighbor();
       Set<String> known = neighbors.get(name);
       if (known == null || overflowed || known.contains(neighbor)) {
         return;

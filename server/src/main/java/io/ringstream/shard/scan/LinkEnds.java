@@ -25,7 +25,7 @@ record LinkEnds(NameHashSet names, NameHashSet others) {
     };
   }
 
-  private static IntPredicate membership(NameHashSet set, Chunk chunk) {
+  static IntPredicate membership(NameHashSet set, Chunk chunk) {
     if (set.size() == 0) {
       return _ -> true;
     }

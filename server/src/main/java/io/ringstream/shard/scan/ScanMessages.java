@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests that questions about the stored links send to any replica of a shard. */
 public final class ScanMessages {
+  private static final int BOXED_LONG_BYTES = 24;
 
   private ScanMessages() {}
 
@@ -91,20 +92,33 @@ public final class ScanMessages {
   /**
    * The neighbours of some distinct names, by the links from a position on.
    *
+   * @param arrivals for each name, the search's arrival there; empty unless times must be in order
+   * @param others if not empty, only these neighbours are reported
    * @param everyPair a neighbour is reported for each name that it has a link to, and not just once
    */
-  public record Expand(Scope scope, Budget budget, long from, List<String> names, boolean everyPair)
+  public record Expand(
+      Scope scope,
+      Budget budget,
+      long from,
+      List<String> names,
+      List<Long> arrivals,
+      List<String> others,
+      Traversal traversal,
+      boolean everyPair)
       implements Scan<Expanded> {
     @Override
     public long nameBytes() {
-      return bytesOf(names);
+      return (long) bytesOf(names) + bytesOf(others) + (long) BOXED_LONG_BYTES * arrivals.size();
     }
   }
 
   public record Expanded(List<Edge> edges, long reached) {}
 
-  /** The link at {@code position} joins a neighbour to the request's name number {@code name}. */
-  public record Edge(int name, String neighbor, long position) {}
+  /**
+   * The link at {@code position} joins a neighbour to the request's name number {@code name}. No
+   * other link that was read gives a lower {@link Traversal arrival}.
+   */
+  public record Edge(int name, String neighbor, long position, long arrival) {}
 
   /** Asks for the first rows of a sorted listing whose keys come after {@link #after}. */
   public interface SortedRequest<R> extends Scan<R> {

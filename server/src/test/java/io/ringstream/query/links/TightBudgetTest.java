@@ -4,16 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.KnownBug;
 import io.ringstream.api.Answer;
+import io.ringstream.api.ChainRule;
 import io.ringstream.api.Link;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.TestMetadata;
-import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.Rpc;
-import io.ringstream.platform.rpc.RpcException;
-import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.compile.PredicateCompiler;
 import io.ringstream.query.groups.QuerySnapshot;
@@ -29,7 +27,6 @@ import io.ringstream.simulation.Subgraph;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -38,7 +35,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -196,7 +192,9 @@ class TightBudgetTest {
     for (int maxDegree : List.of(5, 12, 30, ANY)) {
       for (long bytes : List.of(20_000L, 400_000L)) {
         ReachSearch.Result found =
-            await(new ReachSearch(context(ANY, bytes), 3, maxDegree, 10_000).from(name(1)));
+            await(
+                new ReachSearch(context(ANY, bytes), ChainRule.ANY, 3, maxDegree, 10_000)
+                    .from(name(1)));
 
         Map<String, Integer> fewest = truth.hopsFrom(name(1), maxDegree);
         fewest.values().removeIf(hops -> hops > 3);
@@ -220,7 +218,8 @@ class TightBudgetTest {
 
       ShortestPathSearch.Result result =
           await(
-              new ShortestPathSearch(context(ANY, 1_500), a, b, 100, ReplyMemory.unlimited())
+              new ShortestPathSearch(
+                      context(ANY, 1_500), ChainRule.ANY, a, b, 100, ReplyMemory.unlimited())
                   .find(ANY));
 
       outcomes.add(result.getClass());
@@ -300,7 +299,8 @@ class TightBudgetTest {
   void aDirectLinkBetweenTwoHubsNeedsNoMemory() {
     assertThat(
             await(
-                new ShortestPathSearch(context(ANY, 1), HUB, name(1), 100, ReplyMemory.unlimited())
+                new ShortestPathSearch(
+                        context(ANY, 1), ChainRule.ANY, HUB, name(1), 100, ReplyMemory.unlimited())
                     .find(1)))
         .isInstanceOfSatisfying(
             ShortestPathSearch.Found.class, found -> assertThat(found.links()).hasSize(1));
@@ -312,10 +312,13 @@ class TightBudgetTest {
     IntStream.range(0, 70).forEach(_ -> shards.append(1, burst));
 
     var optional =
-        new ShortestPathSearch(context(ANY, 1).optional(), HUB, "x", 100, ReplyMemory.unlimited())
+        new ShortestPathSearch(
+                context(ANY, 1).optional(), ChainRule.ANY, HUB, "x", 100, ReplyMemory.unlimited())
             .find(1);
     var needed =
-        new ShortestPathSearch(context(ANY, 1), HUB, "x", 100, ReplyMemory.unlimited()).find(1);
+        new ShortestPathSearch(
+                context(ANY, 1), ChainRule.ANY, HUB, "x", 100, ReplyMemory.unlimited())
+            .find(1);
 
     assertThat(await(needed)).isEqualTo(new ShortestPathSearch.GaveUp(2));
     assertThat(optional.exceptionNow()).hasMessage("The index is behind.");
@@ -571,31 +574,5 @@ class TightBudgetTest {
     public void execute(Runnable task) {
       after(0, task);
     }
-  }
-
-  private static final class Loopback implements Rpc {
-    private final Map<Class<?>, Function<Object, CompletableFuture<?>>> handlers = new HashMap<>();
-
-    @Override
-    public int self() {
-      return 1;
-    }
-
-    @Override
-    @SuppressWarnings("unchecked") // A Request<R> is answered with an R.
-    public <R> CompletableFuture<R> call(int node, RpcRequest<R> request, long timeoutMillis) {
-      return node == 0
-          ? CompletableFuture.failedFuture(RpcException.declined("it is down"))
-          : (CompletableFuture<R>) handlers.get(request.getClass()).apply(request);
-    }
-
-    @Override
-    public <R, Q extends RpcRequest<R>> void serve(
-        Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
-      handlers.put(type, request -> handler.apply(type.cast(request)));
-    }
-
-    @Override
-    public void meet(Collection<NodeAddress> members) {}
   }
 }

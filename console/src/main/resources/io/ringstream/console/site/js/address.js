@@ -1,5 +1,7 @@
 // Every question has an address, such as #/look?a=…&b=…. Opening one never orders anything.
 
+const KEPT_TERMS = ["view", "stale", "from", "to", "kinds", "not", "directed", "time_ordered"];
+
 export function here() {
   const [, view, query] = location.hash.match(/^#\/(\w+)\??(.*)/) ?? [];
   return { view, terms: Object.fromEntries(new URLSearchParams(query)) };
@@ -13,8 +15,8 @@ export function address(view, terms = {}) {
 /** A question that follows from the one on the screen, with its view, filter and freshness. */
 export function lookAt(a, b, more) {
   const page = here();
-  const { view, stale, from, to, kinds, not } = page.view === "look" ? page.terms : {};
-  return address("look", { a, b, view, stale, from, to, kinds, not, ...more });
+  const kept = page.view === "look" ? KEPT_TERMS.map((term) => [term, page.terms[term]]) : [];
+  return address("look", { a, b, ...Object.fromEntries(kept), ...more });
 }
 
 /** Brings the address up to date with a step of an investigation, without asking anything again. */

@@ -1,6 +1,7 @@
 // What the chosen entity reaches within a few hops, along the links that pass the filter.
 import { lookAt } from "../address.js";
 import { el, fill } from "../dom.js";
+import { readRule, ruleBoxes } from "../look/chain-rule.js";
 import { where } from "../look/filter.js";
 import { investigate } from "../look/listing.js";
 import { name, note, table } from "../parts.js";
@@ -49,13 +50,14 @@ export function reachTable(work, signal) {
     const chain = (entity) => (entity ? [...chain(via.get(entity)), entity] : []);
     const rows = entities.filter((row) => row.hops > 0);
     const through = (row) => row.hops > 1 && el("div.hint", {}, "through ", name(row.via));
+    const path = (row) => lookAt(pick, row.entity, readRule(work.reach));
     const columns = [
       ["Hops", (row) => row.hops, "number"],
       [
         "Entity",
         (row) => [drawButton(row.entity, () => work.draw(chain(row.entity))), through(row)],
       ],
-      ["", (row) => el("a.quiet", { href: lookAt(pick, row.entity) }, "path"), "number"],
+      ["", (row) => el("a.quiet", { href: path(row) }, "path"), "number"],
     ];
     return [
       note(
@@ -72,6 +74,10 @@ export function reachTable(work, signal) {
       field("hops", "Hops", 20),
       field("max_degree", "Stop at hubs of over", 1e6),
     ),
+    ruleBoxes(work.reach, (changed) => {
+      work.reach = { ...work.reach, ...changed };
+      show();
+    }),
     body,
   ];
 }

@@ -6,6 +6,7 @@ import { exportButton } from "../exports.js";
 import { badge, entity, figure, graphOf, name, note, panel, stamp } from "../parts.js";
 import { count, quote } from "../text.js";
 import { answered } from "./answered.js";
+import { chainNoun } from "./chain-rule.js";
 import { drawChain } from "./drawing.js";
 import { filterTerms, where } from "./filter.js";
 import { linksPanel, orderLink } from "./links.js";
@@ -16,9 +17,9 @@ import { unknownPanel } from "./unknown.js";
 const MOST_LINKS = 200;
 const MOST_TO_EXPAND = 12;
 
-export function pair(a, b, filter, freshness, signal) {
+export function pair(a, b, filter, rule, freshness, signal) {
   return answered("Path", async () => {
-    const terms = { a, b, limit: MOST_LINKS, ...where(filter), ...freshness };
+    const terms = { a, b, limit: MOST_LINKS, ...where(filter), ...rule, ...freshness };
     const chain = await investigate("path", terms, signal);
     if (chain.unknown.length > 0) {
       const instead = (typed, meant) => lookAt(a === typed ? meant : a, b === typed ? meant : b);
@@ -31,6 +32,11 @@ export function pair(a, b, filter, freshness, signal) {
     if (chain.connected === null) {
       const advice = "The search ran out of time. Exclude some hubs, or narrow the range of time.";
       return panel("Not known whether they are connected", stamp(chain), note(advice));
+    }
+    if (!chain.connected && Object.keys(rule).length > 0) {
+      const within = terms.where ? " within your filter." : ".";
+      const words = note(`No ${chainNoun(rule)} leads from `, name(a), " to ", name(b), within);
+      return panel("No such chain", stamp(chain), words);
     }
     if (!chain.connected) return apart(a, b, chain, Boolean(terms.where), freshness);
     if (a === b)
@@ -48,9 +54,10 @@ export function pair(a, b, filter, freshness, signal) {
         note(
           chain.shortest ? badge("good", "shortest") : badge("warn", "may not be the shortest"),
           chain.shortest
-            ? ` No shorter chain ${terms.where ? "passes your filter" : "exists"}, though others may be as short.`
+            ? ` No shorter ${chainNoun(rule)} ${terms.where ? "passes your filter" : "exists"}, though others may be as short.`
             : " The search for a shorter chain ran out of time.",
-          " Each step shows one of the links between its ends, so the times need not be in order.",
+          !rule.time_ordered &&
+            " Each step shows one of the links between its ends, so the times need not be in order.",
           chain.truncated && " Only its beginning is shown.",
         ),
       ),

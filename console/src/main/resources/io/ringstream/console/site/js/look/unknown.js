@@ -16,7 +16,13 @@ export async function unknownPanel(subjects, answer, instead) {
       el("a.entity.suggestion", { href: instead(subject, meant) }, name(meant)),
       "?",
     ]);
-    return note(`No link in ${graphOf(answer)} names `, name(subject), ".", muted, ...offers.flat());
+    return note(
+      `No link in ${graphOf(answer)} names `,
+      name(subject),
+      ".",
+      muted,
+      ...offers.flat(),
+    );
   };
   return panel(
     subjects.length > 1 ? "Unknown entities" : "Unknown entity",

@@ -3,6 +3,7 @@ import { address, go, lookAt } from "../address.js";
 import { el } from "../dom.js";
 import { explore } from "../explore/view.js";
 import { disarm, rearm } from "../text.js";
+import { readRule, ruleBoxes } from "./chain-rule.js";
 import { filterBar, filterTerms, readFilter } from "./filter.js";
 import { entityMeant, indicators, matches } from "./matches.js";
 import { overview } from "./overview.js";
@@ -33,7 +34,9 @@ function answer(terms, freshness, signal) {
   if (!b) return explore(terms, freshness, signal);
   const filter = readFilter(terms);
   const bar = filterBar(filter, (next) => go(lookAt(a, b, filterTerms(next))));
-  return [bar, pair(a, b, filter, freshness, signal)];
+  const rule = readRule(terms);
+  bar.append(ruleBoxes(rule, (changed) => go(lookAt(a, b, changed))));
+  return [bar, pair(a, b, filter, rule, freshness, signal)];
 }
 
 function unusableRange(terms, problem) {
