@@ -49,6 +49,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [Apache Ratis replicates the logs](engine.md) | Yes | Rivals |
 | [Only small chunks are packed again](segments.md) | Yes | Rivals |
 | [Each replica has an index of its own links](index.md) | Yes | Rivals |
+| [Paths in order use the same search from both ends](ordered-paths.md) | Yes | Reasoned |
 | [Busy entities' links are counted ahead of the question](busy-entities.md) | Yes | Before and after |
 | [Late links are in a side file](late-links.md) | Yes | Before and after |
 | [Background work gives way only to its own node](background-work.md) | Yes | Before and after |

@@ -41,10 +41,7 @@ export function matches(q, freshness) {
  */
 export async function search(q, terms, signal) {
   const plain = refang(q).toLowerCase();
-  const logged = plain.replace(
-    /^((?:domain:)?(?:\*\.)?)(.*)/s,
-    (_, start, rest) => start + inAscii(rest),
-  );
+  const logged = plain.replace(/^((?:domain:)?(?:\*\.)?)(.*)/s, (_, start, rest) => start + inAscii(rest));
   let found;
   for (const text of new Set([q, plain, logged, isDomain(plain) ? `*.${logged}` : logged])) {
     found = await investigate("search", { q: text, ...terms }, signal);
@@ -90,8 +87,7 @@ export function indicators(text, freshness) {
     const readings = otherReadingsOf(text);
     await readRealms(text);
     const sited = await searchSites(surely, freshness);
-    const namesOf = (indicator) =>
-      spellings(indicator).flatMap((it) => [it, ...(sited.hosts.get(it) ?? [])]);
+    const namesOf = (indicator) => spellings(indicator).flatMap((it) => [it, ...(sited.hosts.get(it) ?? [])]);
     const { answer, known } = await lookUpAll([...surely, ...readings].flatMap(namesOf), freshness);
     const checked = withKnownReadings(surely, readings, known);
     const rows = checked
