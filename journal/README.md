@@ -127,6 +127,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [The Prometheus client exports the metrics](metrics.md) | Yes | Measured |
 | [A node is one process](launcher.md) | Yes | Reasoned |
 | [Nodes start from a trained cache](starting-warm.md) | Yes | Measured |
+| [A busy core takes longer turns, and optimises late](cost-of-a-busy-core.md) | Yes | Measured |
 | [Shards are added empty, and a batch first asks its earlier shards](adding-shards.md) | Yes | Before and after |
 | [Membership is one list, and a backup is pages of links](growing.md) | Yes | Reasoned |
 

@@ -2,7 +2,7 @@
 
 - **Decision:** parsing and the feed's reads run on pools whose threads start on demand. Homes get their own loop, and from four cores the collector is parallel.
 - **Stands:** yes.
-- **Evidence:** CPU by thread, on a very busy machine. **The gain in rate has not been measured.**
+- **Evidence:** CPU by thread, on a very busy machine. The rate was [measured later](cost-of-a-busy-core.md#eight-nodes-with-homes).
 - **Repeat it:** with `RINGSTREAM_HOMES=true`, compare `bin/bench --nodes 3 --pin 0 --search` with `bin/bench --nodes 3 --set cores=8 --search`.
 
 ## The problem

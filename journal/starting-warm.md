@@ -63,6 +63,6 @@ A node's optimising compiler made 2,550 compilations of 2,300 methods, so few ar
 
 ## Next
 
-Repeat the last row on a sound commit: it had the best p99, at no cost later.
+The last row [gained nothing](cost-of-a-busy-core.md) on a sound commit.
 
 The compilers take 12 s of each node's core in its first half minute, and 20 to 27 s in two minutes with a cut. Less code on the hot paths is the only way to less of that, until a JDK stores compiled code too.

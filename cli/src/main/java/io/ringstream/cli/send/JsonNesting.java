@@ -51,6 +51,18 @@ final class JsonNesting {
     return sent;
   }
 
+  /**
+   * Passes bytes up to one that might end the record or the line, and returns where it stopped.
+   * They are all sent as they are.
+   */
+  int passInside(byte[] bytes, int from, int limit) {
+    int at = from;
+    while (at < limit && depth > 0 && bytes[at] != '\n' && bytes[at] != '}' && bytes[at] != ']') {
+      pass(bytes[at++]);
+    }
+    return at;
+  }
+
   /** Whether stray bytes between two objects of a line end here. Ask before {@link #pass}. */
   boolean endsStray(byte next) {
     boolean ends = next == '{' && depth == 0 && hasStray && followsObject;

@@ -120,7 +120,7 @@ final class Splitter {
   }
 
   synchronized void feed(byte[] bytes, int count) {
-    for (int at = 0; at < count; at++) {
+    for (int at = 0; at < count; at = copyInsideOfRecord(bytes, at + 1, count)) {
       if (json != null && json.endsStray(bytes[at]) && inRecord) {
         // They might begin a batch, and a node skips the whole line that begins with such bytes.
         append((byte) '\n');
@@ -179,6 +179,27 @@ final class Splitter {
     if (json != null && json.hasUnclosedArray()) {
       throw new Failure("an array has no closing bracket, so the input was cut short.");
     }
+  }
+
+  /** Takes the bytes that cannot end the record at once, if they fit. Returns where it stopped. */
+  private int copyInsideOfRecord(byte[] bytes, int from, int count) {
+    if (!inRecord || isOverlong) {
+      return from;
+    }
+    int limit = Math.min(count, from + buffer.length - length);
+    int end = json == null ? lineEnd(bytes, from, limit) : json.passInside(bytes, from, limit);
+    System.arraycopy(bytes, from, buffer, length, end - from);
+    length += end - from;
+    offset += end - from;
+    return end;
+  }
+
+  private static int lineEnd(byte[] bytes, int from, int limit) {
+    int at = from;
+    while (at < limit && bytes[at] != '\n') {
+      at++;
+    }
+    return at;
   }
 
   private void accept(byte next, boolean endsLine) {
