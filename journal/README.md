@@ -119,7 +119,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [A dry run can be continued until it is exact](exact-counts.md) | Yes | Before and after |
 | [The controller polls the forest for watched names](watches.md) | Yes | Before and after |
 | [A watch without targets sees muted links](watches-see-muted-links.md) | Replaced | Tests |
-| [The shards match indicators, and views are checked like cuts](indicators.md) | Yes | Tests, and one run |
+| [The shards match indicators, and views are checked like cuts](indicators.md) | Yes | Tests, and two runs |
 | [A confirmed cut is bound to its number and to its holds](confirmed-cuts.md) | Yes | Tests |
 | [The console's canvas grows as a tree](console.md) | Yes | Before and after |
 | [Every node has the tokens' hashes, under a lease](tokens.md) | Yes | Reasoned |

@@ -37,10 +37,21 @@ An alert's `a` is the pattern, and not the entity that matched. Otherwise one ne
 
 ## What it costs
 
-Not measured yet.
+Each row is one run of `scan` with a million names, on three nodes of 2 GB that shared an overloaded machine. Every answer was right.
+
+| Links/s | Analysts | Alerts timed | Alert p50, p99 (ms) | Send-to-answer p99 (ms) | Peak memory of a node |
+|--:|---|--:|--:|--:|--:|
+| 100,000 | yes | 23,897 | 326, 564 | 341 | 838 MiB |
+| 300,000 | no | 19,037 | 431, 1,099 | 903 | 868 MiB |
+
+In a profile of the second run, the watches had 59 of 3,228 samples outside the compiler, or 1.8%: 40 in the shards' search, 9 in reading alerts' links, and 10 in asking for both.
+The fresh rate itself was not compared with and without a watch. Patterns, neighbours and large clusters were not timed.
+
+With the check of views taken out of the guard, seed 9000001 loses an alert, so the simulation does test it.
 
 ## Next
 
 - Shards report known pairs again in every pass in which they have a link. For busy names, a node should keep the pairs too.
+- The lists are in every snapshot of the controller, which is written after each 4 MiB of log. With a million names that is about 35 MB each time, and may show in a large cluster.
 - A new pattern reads all old links, though the index has its ranges.
 - Alerts of watches with targets have no path. The console finds one on demand.
