@@ -20,6 +20,9 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -102,10 +105,28 @@ public final class Gateway implements AutoCloseable {
       return gateway;
     } catch (CompletionException e) {
       gateway.close();
-      throw new StartupException(
-          "Cannot listen on %s port %d (%s): free that port, or give this node another address."
-              .formatted(host, port, e.getCause() == null ? e : e.getCause().getMessage()));
+      throw cannotListen(host, port, e.getCause() == null ? e : e.getCause());
     }
+  }
+
+  /**
+   * Lets a node stop before it founds a cluster at an address that it cannot use.
+   *
+   * @throws StartupException if the node's HTTP port is taken
+   */
+  public static void requireFreePort(NodeConfig config) {
+    try (var socket = new Socket()) {
+      socket.setReuseAddress(true);
+      socket.bind(new InetSocketAddress(config.listen(), config.self().httpPort()));
+    } catch (IOException e) {
+      throw cannotListen(config.listen(), config.self().httpPort(), e);
+    }
+  }
+
+  private static StartupException cannotListen(String host, int port, Throwable cause) {
+    return new StartupException(
+        "Cannot listen on %s port %d (%s): free that port, or give this node another address."
+            .formatted(host, port, cause.getMessage()));
   }
 
   /** The memory that requests hold at this moment. */

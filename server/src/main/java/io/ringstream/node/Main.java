@@ -79,6 +79,7 @@ public final class Main {
     EventLoopWatchdog.watchForDeadlocks(watchdog);
     var folder = new DataFolder(config, loops.maintenance());
     var peers = new TcpRpc(config, tls);
+    Gateway.requireFreePort(config);
     var logs =
         new RatisLogFactory(new LoopRpc(peers, loops.main()), config.trustDisk(), folder.ledger());
     var clock = new ClusterClock(InstantSource.system(), loops.main()::nowMillis);
