@@ -3,6 +3,7 @@ package io.ringstream.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.ringstream.harness.cluster.PortBlock;
 import io.ringstream.harness.http.Await;
 import java.io.File;
 import java.io.IOException;
@@ -52,6 +53,9 @@ final class Browser implements AutoCloseable {
   /** It warns that it lacks a protocol which nothing here uses. Held, or its level is forgotten. */
   private static final Logger DEVTOOLS_LOG = Logger.getLogger("org.openqa.selenium.devtools");
 
+  /** Left to choose, Selenium may take a port that belongs to a cluster. */
+  private final PortBlock ports = PortBlock.claim();
+
   private final ChromeDriver driver;
 
   Browser(Path downloads) {
@@ -75,7 +79,11 @@ final class Browser implements AutoCloseable {
     File chromedriver = onPath("chromedriver").orElseThrow();
     driver =
         new ChromeDriver(
-            new ChromeDriverService.Builder().usingDriverExecutable(chromedriver).build(), options);
+            new ChromeDriverService.Builder()
+                .usingDriverExecutable(chromedriver)
+                .usingPort(ports.first())
+                .build(),
+            options);
     // The script of ConsoleBenchmark takes nearly the default of 30 s.
     driver.manage().timeouts().scriptTimeout(Duration.ofMinutes(2));
     driver.executeCdpCommand(
@@ -269,7 +277,9 @@ final class Browser implements AutoCloseable {
 
   @Override
   public void close() {
-    driver.quit();
+    try (ports) {
+      driver.quit();
+    }
   }
 
   private boolean tryClick(String selector) {
