@@ -3131,7 +3131,7 @@ components:
               address: {type: string, description: "As host:http-port:peer-port."}
               state: {enum: [waiting, working, draining]}
               up: {type: boolean}
-              holds: {type: integer, description: The logs and journals that are placed on it.}
+              holds: {type: integer, description: The logs and parts of the forest that are placed on it.}
     Backup:
       type: object
       required: [watermark, plan_version, ends, mutes]
@@ -3255,7 +3255,7 @@ components:
         watermark: {$ref: "#/components/schemas/Watermark"}
         head: {type: [integer, "null"], description: "The node that feeds the ring."}
         stages: {type: array, items: {$ref: "#/components/schemas/Stage"}}
-        homes: {type: array, items: {type: integer}, description: "For each partition, the node that records its new names. Empty if the forest has no homes."}
+        homes: {type: array, items: {type: integer}, description: "For each partition, the node that records its new names. Empty until the generation has a ring."}
         directory: {$ref: "#/components/schemas/Directory"}
     Directory:
       description: The part of a forest that is on disk.
@@ -3275,7 +3275,7 @@ components:
       properties:
         index: {type: integer}
         host: {type: integer}
-        keepers: {type: array, items: {type: integer}}
+        keepers: {type: array, items: {type: integer}, description: "Always empty, because a stage in memory has no copies."}
         sealed: {type: boolean}
         blocks: {type: integer}
         capacity: {type: integer}

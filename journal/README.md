@@ -24,8 +24,8 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [Links are on three disks, and the forest is derived](cluster-and-disk.md) | Yes | Reasoned |
 | [Homes, bulk builds and views share one record of names, and one interface](forest-interface.md) | Yes | Reasoned; lookups before and after |
 | [A bulk build hooks names on in stars, and the hooks are its trees](bulk-build.md) | Yes | Before and after |
-| [Sealed stages retire, instead of each entity having a home node](retire-or-homes.md) | Yes | Rivals |
-| [Names get homes, and the ring joins only sets](homes.md) | Open | Tests |
+| [Sealed stages retire, instead of each entity having a home node](retire-or-homes.md) | In part | Rivals |
+| [Names get homes, and the ring joins only sets](homes.md) | Yes | Rivals |
 | [Rounds go over a grid, and a home keeps one table](homes-tuning.md) | Yes | Single runs |
 | [Sixty-four machines, for version 0.3](sixty-four-machines.md) | Open | Measured |
 | [Retired stages form a directory of sorted runs](directory.md) | Yes | Before and after |

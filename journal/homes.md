@@ -1,9 +1,9 @@
 # Names get homes, and the ring joins only sets
 
 - **Decision:** Build a second kind of forest, in which each name has a home on some node and the builder sees only what happens to sets. Claims win in the order of their arrival, within rounds.
-- **Stands:** open. Homes are off by default until both kinds have been compared on 64 machines. The loser will be deleted.
+- **Stands:** yes. [On 64 machines](sixty-four-machines.md) homes took a scan six times as fast as the staged forest, and [they are now the only kind](#one-forest).
 - **Evidence:** Tests, and a few cold runs, most on an overloaded machine. Recovery times and quiet questions have not been timed.
-- **Repeat it:** Set `RINGSTREAM_HOMES=true` for `bin/bench` or for any test on real processes. `bin/simulate 3000001 3000300` and `HomesIT` need no switch.
+- **Repeat it:** `bin/bench`, `bin/simulate 1 300` and `HomesIT`. The last commit that can run the staged forest is `d722039a`, where `RINGSTREAM_HOMES` chooses the kind.
 
 ## The problem
 
@@ -58,9 +58,26 @@ A claim says whether its name may wait, and a leaf waits only for a name that ma
 
 ## What was reused
 
-An era is one stage, so the head, the stage's runner, the exports and the directory's copying are those of the staged forest. A generation's kind is one flag of its directory.
-To delete the staged kind, remove `ShardFetcher`, `RingFeedService`, `BundleLabelResolver`, `LabelCache`, `JournalFollower`, `StageRecovery` and the journal's part of `RingReconciler`.
-To delete homes, remove the package `home`, `RoundFetcher`, `EraReconciler` and `HomePlacer`.
+An era is one stage, so the head, the stage's runner, the exports and the directory's copying are those of the staged forest.
+
+## One forest
+
+Journals' followers, the recovery of stages, the head's fetcher of all links and the shards' feed for it are deleted.
+Two parts of the staged forest remain. `check` needs the layout without name runs, for a folder of 0.2. And `Stage.pass(Bundle)`, `Stage.replay` and the readers' branches for that layout
+are reached only by unit tests, which check the union-find and its files through them. Those tests should move to windows, and the code should then go.
+
+A folder of 0.1 or 0.2 has a staged generation. Letting it answer during the rebuild would have kept the whole staged ring alive, with no seed to test it, and would need room for two forests.
+So the controller's first round discards it, and it is replaced as a lost forest is, by a bulk build. Questions wait for that.
+
+Moving all tests to homes showed the following.
+
+| What showed | What was done |
+|---|---|
+| A node that was added counted as slow for 30 s, because nobody could call it before it was a member. It got homes only after 50 s. | Failed calls count only from its admission. |
+| `check` would report a torn journal, which is never synced and never loaded. | It skips journals. |
+| A scan of 900,000 links no longer filled a disk of 128 MiB. Its forest took 21 MiB on each of three nodes. | The test's scan is twice as long. |
+| The simulation replaced a forest in 1 seed of 600, now that lost journals do not cause it. | Damage to a forest file strikes all its replicas twice as often. |
+| Slow reads of segments did not slow the ring, which reads new links from the write buffer. | `SlowRingIT` delays the network under small rounds instead. |
 
 ## What was measured
 
