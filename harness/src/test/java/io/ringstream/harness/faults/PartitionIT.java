@@ -32,13 +32,16 @@ class PartitionIT {
   /** No stage retires here, so the head and the builder need no other node to answer. */
   @Test
   void aWholeRingThatIsCutOffNeverAnswersFromBeforeACut() {
-    try (var drill = Drill.underLoad(clusters, ClusterSpec.ofNodes(7))) {
+    try (var drill = Drill.underLoad(clusters, ClusterSpec.ofNodes(9))) {
       // The cut needs a majority of every shard, so the head and the builder must not share one.
-      for (int moves = 0; shareAShard(drill, ring(drill)); moves++) {
+      // Both avoid the controller's members, and it takes nine nodes to leave such a pair.
+      List<Integer> ring = ring(drill);
+      for (int moves = 0; shareAShard(drill, ring); moves++) {
         assertThat(moves).as("moves of the ring").isLessThan(10);
         moveRing(drill);
+        ring = ring(drill);
       }
-      cutWithout(drill, ring(drill));
+      cutWithout(drill, ring);
       drill.finish();
     }
   }
