@@ -50,6 +50,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [Only small chunks are packed again](segments.md) | Yes | Rivals |
 | [Each replica has an index of its own links](index.md) | Yes | Rivals |
 | [Paths in order use the same search from both ends](ordered-paths.md) | Yes | Reasoned |
+| [Background work and timers give way to a cut](tuning-cuts.md) | Yes | Before and after |
 | [Busy entities' links are counted ahead of the question](busy-entities.md) | Yes | Before and after |
 | [Late links are in a side file](late-links.md) | Yes | Before and after |
 | [Background work gives way only to its own node](background-work.md) | Yes | Before and after |
@@ -146,6 +147,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [Which known losses and wrong answers of 0.2.1 have ended](losses-and-wrong-answers.md) | Yes | Tests |
 | [An independent checker is kept, and checked version 0.2](checks-0.2.md) | Yes | Measured |
 | [The measurements of version 0.2](performance-0.2.md) | Yes | Before and after |
+| [One shard of full size](full-size.md) | Yes | Measured |
 | [The measurements of version 0.3](performance-0.3.md) | Yes | Before and after |
 | [The checks of version 0.1](checks-0.1.md) | History | Tests |
 | [The measurements of version 0.1](performance-0.1.md) | History | Before and after |

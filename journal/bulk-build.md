@@ -100,7 +100,5 @@ Without rounds, the first 1,000 links of any path take at most 9 round trips. Af
 
 ## Next
 
-- Time the cut on eight idle cores, and then shorten the compiler's work, which every first cut pays.
-- Writing is farthest from its limit. Members of large groups go through the sorter as 40 bytes, where 8 would do.
-- Chains send over a kilobyte a link. If a link between two unknown names pinned the end with the smaller fingerprint, and not the source, a third of a shuffled chain would be leaves. But `Desk` would pin more names.
+- [Tuning it](tuning-cuts.md) has later figures, and says what is left of the time.
 - Round trips for a path grow with the square of the rounds. A hook could store which vertices held its link's ends in each earlier round.

@@ -1,7 +1,7 @@
 # Busy entities' links are counted ahead of the question
 
 - **Decision:** for each window of 5.5 million positions, the replica that indexes stores how many links its busy names have with each neighbour.
-- **Stands:** yes. It serves the busiest entities, and not yet the tier below them.
+- **Stands:** yes.
 - **Evidence:** before and after, on one folder, on an overloaded machine. The rival designs were only reasoned about.
 - **Repeat it:** `bin/bench index --nodes 1 --links 150M` asks such questions. The figures came from a separate script, and the first 150 million of 1.45 billion links of `Desk`.
 
@@ -27,11 +27,11 @@ would not stay in the page cache. Stored counts need 263 windows of two files, a
 
 ## How it works
 
-- A name is busy if it is in enough chunks of a sample. The threshold moves until a window's pairs just fit in the index's heap, which also bounds the disk.
+- A name is busy if it is in enough chunks of a sample. The threshold moves until a window's pairs just fit its allowance, which also bounds the disk.
 - A file is used only if no unpurged cut can touch its times, and every mute and the predicate depend only on the two names within those times.
   Otherwise that window is scanned, so answers stay exact.
 - Late links are counted in a second file. A purge deletes the files whose times it may touch. For a weekly cut that is the main files of that week and
-  most late files. Writing a late file again reads its window, but unpacks only the late links.
+  most late files. Writing a late file again reads only the side files of its window.
 - Links in order of time use the same paging and cache as neighbours. Segments are visited by their times, and skipped once they cannot make the page.
 
 ## Results
@@ -58,11 +58,24 @@ Counting costs 0.3 µs and 0.53 bytes a link, beside 1.7 µs and 4.3 bytes for t
 At first all three replicas counted. Now only the one that indexes does, since questions go there first. If it fails, busy entities are as slow as before until
 its successor has counted, which projects to seven minutes.
 
+## Several passes
+
+The results above are for one pass, in which a window's pairs had to fit 21 MB. Hosts in under about 100 of its chunks were not counted. With 235 million links, and beside ingest, four of them took 2.5 s or more.
+A profile of that scan was flat, with 26% in zstd, so no tuning could give the factor of five that a full shard needed.
+
+Now a survey notes each busy name's links, and the range of names in each chunk. Each pass then counts as many names as fit, and reads only their chunks. Names that share chunks get near numbers, so on `Desk` a pass reads a few sites.
+The passes may fill the memory five times. A name whose pairs alone do not fit is left out, and no longer spoils the window.
+
+On `Desk` the threshold stays at its floor of 24 chunks, and fills the memory 3 to 4.5 times. **The price is 2.3 bytes a link instead of 0.53,** on one replica of three, and about 0.9 µs instead of 0.3.
+On [a full shard](full-size.md), from a cold disk, the two hosts that had gained nothing took 0.2 and 0.6 s.
+
+The slowest are now just under the threshold. They took 3.6 and 3.7 s, and 2.6 and 2.7 s after a cut had taken a fifth of the links. A scan now asks the disk for up to 64 chunks at once, which made the latter 1.6 and 1.2 s.
+
+The simulation caught two mistakes. Names had moved to the end of the file, but a cursor cannot go back, so counts were too low. And a file listed sampled names that had no link within its times, so a purge missed them.
+
 ## Wrong guesses, and what is still weak
 
-- I expected the threshold to settle near 30 chunks a window. The hosts that gained nothing are in over 100. **On a full shard they project to 5 to 12 s, which misses the target.**
-  They are far fewer than 1% of entities. A scan costs them about 0.25 ms a chunk, half of it to unpack. Next: count a window in several passes, each for part of the names.
-- Nothing was measured on a full shard, or from a cold disk.
+- I expected the threshold to settle near 30 chunks a window. The hosts that gained nothing are in over 100.
 - A predicate or mute that reads `kind`, `sensor` or tags still scans. Adding the kind to a pair would serve the console's filter.
 - A cut that is not about time deletes all the counts, even if it drops one link.
-- A name with more neighbours in one window than fit in memory, about 180,000, drives the threshold past itself, so nobody is counted in that window. The first data of `BusyEntityIT` did that. Several passes would mend it too.
+- A name with more neighbours in one window than fit in memory, about 180,000, is still scanned.

@@ -54,6 +54,7 @@ That took [a test with nine such cuts](background-work.md) from 383 to 290 s, in
 
 Deleting the follower's run at once would be simpler. But searches would then be incomplete if the indexing replica failed.
 
-## Next
+## Reading only the side files
 
-- Counting reads the main files of young segments, which is most of the 2.8 GB that the last purge read. The side files alone would do.
+Counting read the main files of young segments, which was most of the 19 GB that a full shard's purge read. If a cut cannot touch the times of a run's links that came on time, it now counts only the late ones, from the side files.
+Questions about old times and the late files of the pair counts read the same way. [The figures at full size](full-size.md) show the effect.

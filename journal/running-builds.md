@@ -51,6 +51,7 @@ A barrier needs one round trip to the controller, and each task one more for its
 
 The rest of a tiny cut waits for timers. In that run, committing the result took 0.14 s, hearing of the base's copies 0.30 s, and starting the ring and switching 0.16 s.
 Only the last existed before, so **a cut of a tiny store is about 0.45 s slower than it was.** Small stores could use the replay, but then most tests on real processes would never see a base.
+Those timers have since [been shortened](tuning-cuts.md).
 
 A shuffled byte is written once, read once and sent once. It is checksummed four times, at over 10 GB/s each. Records wait in at most about 12 MB of heap on their way to a task.
 
