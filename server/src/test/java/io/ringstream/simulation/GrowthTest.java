@@ -23,7 +23,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster of three grows to twelve, and then loses a node. */
 class GrowthTest {
@@ -36,10 +37,11 @@ class GrowthTest {
   private World world;
   private Fleet fleet;
 
-  @Test
-  void leadersAndTheForestSpreadAndEachLostReplicaGoesToAnotherNode() throws IOException {
+  @ParameterizedTest
+  @ValueSource(longs = {World.FIRST_SEED_THAT_GROWS, World.FIRST_SEED_THAT_GROWS + 1})
+  void leadersAndTheForestSpreadAndEachLostReplicaGoesToAnotherNode(long seed) throws IOException {
     try (FileSystem disks = Jimfs.newFileSystem(Configuration.unix())) {
-      world = new World(World.FIRST_SEED_THAT_GROWS, null);
+      world = new World(seed, null);
       fleet = new Fleet(world, SHAPE, disks.getPath("/"));
       fleet.calm();
       world.runFor(15 * SECOND);
@@ -48,7 +50,7 @@ class GrowthTest {
       IntStream.range(3, NODES).forEach(id -> ask(node -> node.nodes().admit(id, OPERATOR)));
       assertThat(ask(ClusterApi::status).warnings()).anyMatch(it -> it.contains("shards grow 12"));
       ask(node -> node.nodes().growShards(2 * NODES, OPERATOR));
-      Status grown = awaitHomesOnAllNodes();
+      Status grown = statusAfter(40);
 
       assertThat(grown.whole()).isTrue();
       assertThat(grown.warnings()).noneMatch(it -> it.contains("shards grow"));
@@ -75,16 +77,6 @@ class GrowthTest {
       assertThat(sendAll()).isEqualTo(watermarks);
       assertThat(ask(node -> node.questions().summary(Freshness.FRESH)).links()).isEqualTo(BATCHES);
     }
-  }
-
-  /** A node that has just been added may count as slow at first, and then gets its homes later. */
-  private Status awaitHomesOnAllNodes() {
-    Status status = statusAfter(40);
-    while (Set.copyOf(status.generations().getFirst().homes()).size() < NODES
-        && world.nowMicros() < 200 * SECOND) {
-      status = statusAfter(10);
-    }
-    return statusAfter(5);
   }
 
   private Status statusAfter(int seconds) {
