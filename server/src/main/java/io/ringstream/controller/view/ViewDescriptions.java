@@ -26,6 +26,8 @@ public record ViewDescriptions(
       "The disks have no room to build it until a cut has been purged.";
   private static final String LOST =
       "Part of its forest is damaged or out of reach, so it is being built again.";
+  private static final String BEHIND =
+      "It is too far behind to answer fresh questions. If that lasts, narrow its predicate, or add nodes or memory.";
 
   public View.Listing list(ControllerState state) {
     return new View.Listing(
@@ -75,6 +77,8 @@ public record ViewDescriptions(
       reason = PAUSED;
     } else if (forest.serving() != null && ready.isEmpty()) {
       reason = LOST;
+    } else if (ready.isPresent() && isBehind(state, ready.get())) {
+      reason = BEHIND;
     }
     View.State unready = view.failure() == null ? View.State.BUILDING : View.State.FAILED;
     return new View(
@@ -92,6 +96,11 @@ public record ViewDescriptions(
         view.shares(),
         forest.building() == null ? null : progress(forest.building()),
         reason);
+  }
+
+  private boolean isBehind(ControllerState state, ForestGeneration view) {
+    long newest = state.ledger().ringWatermark();
+    return ViewReconciler.lackingPart(ringProgress, state.metadata().serving(), view, newest) > 0;
   }
 
   private Double progress(ForestGeneration building) {

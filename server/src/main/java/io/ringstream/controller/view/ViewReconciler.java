@@ -28,8 +28,8 @@ public final class ViewReconciler {
   /** A build reads all links sooner than a view's small ring takes in this part of them. */
   private static final double REBUILD_BACKLOG_PART = 0.25;
 
-  private static final long MIN_REBUILD_BACKLOG_LINKS = 100_000;
-  private static final long MIN_REBUILD_LAG_MILLIS = 5_000;
+  private static final long MIN_BACKLOG_LINKS = 100_000;
+  private static final long MIN_LAG_MILLIS = 5_000;
 
   private final HeadReportTracker ringProgress;
   private final BuildReconciler builds;
@@ -136,15 +136,19 @@ public final class ViewReconciler {
   }
 
   private boolean isFarBehind(NextControllerState pendingState, ForestGeneration generation) {
-    long all =
-        ringProgress
-            .progress(pendingState.metadata().serving())
-            .map(ForestProgress::fed)
-            .orElse(0L);
-    long backlog = all - ringProgress.progress(generation).map(ForestProgress::fed).orElse(all);
-    return backlog >= Math.max(MIN_REBUILD_BACKLOG_LINKS, (long) (REBUILD_BACKLOG_PART * all))
-        && !ringProgress.lagsAtMost(
-            generation, pendingState.ringWatermark(), MIN_REBUILD_LAG_MILLIS);
+    ForestGeneration main = pendingState.metadata().serving();
+    return lackingPart(ringProgress, main, generation, pendingState.ringWatermark())
+        >= REBUILD_BACKLOG_PART;
+  }
+
+  /** The part of the main forest's links that a view has yet to read, or 0 if it is keeping up. */
+  static double lackingPart(
+      HeadReportTracker ringProgress, ForestGeneration main, ForestGeneration view, long newest) {
+    long all = ringProgress.progress(main).map(ForestProgress::fed).orElse(0L);
+    long backlog = all - ringProgress.progress(view).map(ForestProgress::fed).orElse(all);
+    return backlog < MIN_BACKLOG_LINKS || ringProgress.lagsAtMost(view, newest, MIN_LAG_MILLIS)
+        ? 0
+        : (double) backlog / all;
   }
 
   /** A generation keeps its partitions, and a new one may get no more than the main forest has. */

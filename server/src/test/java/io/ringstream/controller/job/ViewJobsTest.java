@@ -10,6 +10,7 @@ import io.ringstream.controller.protocol.ControllerMessages.ReportTaggingCount;
 import io.ringstream.controller.protocol.ViewMessages.CreateView;
 import io.ringstream.controller.protocol.ViewMessages.RefreshView;
 import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.controller.view.ViewDescriptions;
 import io.ringstream.controller.view.ViewReconciler;
 import io.ringstream.controller.view.ViewUpdater;
 import io.ringstream.forest.ForestTotals;
@@ -162,6 +163,25 @@ class ViewJobsTest extends JobQueueFixture {
     step();
 
     assertThat(forest("v").generations()).hasSize(2);
+  }
+
+  @Test
+  void aViewSaysSoOnceItHasBeenFarBehindForFiveSeconds() {
+    var descriptions = new ViewDescriptions(liveness, ring, builds, _ -> false);
+    ready("v", "true");
+    long stoodAt = state().ledger().watermark();
+    catchUp(forest("v").serving());
+    commit(NextControllerState::nextWatermark);
+    ring.committed(state());
+    RingCheckpoint loaded = ForestBase.unbuilt(new long[] {1_000_000, 0}).checkpoint();
+    ring.heard(state().metadata().serving().ringEpochId(), loaded, state().ledger().watermark());
+    assertThat(descriptions.list(state()).views().getFirst().reason()).isNull();
+
+    nowMillis += 5_000;
+    ring.heard(forest("v").serving().ringEpochId(), forest("v").serving().base(), stoodAt);
+    ring.heard(state().metadata().serving().ringEpochId(), loaded, state().ledger().watermark());
+
+    assertThat(descriptions.list(state()).views().getFirst().reason()).contains("too far behind");
   }
 
   @Test
