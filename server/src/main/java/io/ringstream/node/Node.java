@@ -161,6 +161,7 @@ public final class Node implements ClusterApi {
         new RingNode(
             config,
             incarnation,
+            world.forest().stageCapacity(),
             world.peers(),
             loops,
             metadataCache,

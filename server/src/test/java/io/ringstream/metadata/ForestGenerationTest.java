@@ -6,6 +6,7 @@ import io.ringstream.forest.ForestTotals;
 import io.ringstream.forest.StageStats;
 import io.ringstream.forest.journal.JournalOffset;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ForestGenerationTest {
@@ -25,8 +26,15 @@ class ForestGenerationTest {
               List.of(STAGE, STAGE)));
 
   @Test
+  void onlyTheCheckpointsBuilderMayBeAheadOfIt() {
+    assertThat(
+            IntStream.range(0, 3).filter(stage -> repaired.mayBeAhead(stage, before.ringEpoch())))
+        .containsExactly(1);
+  }
+
+  @Test
   void aNewRingEpochLeavesOutTheRetiredStagesAndKeepsTheirTotals() {
-    var assignment = new StageAssignment(0, 1);
+    var assignment = new StageAssignment(0, 1, List.of());
     ForestGeneration next =
         repaired
             .with(new RingAssignment(assignment, 0, List.of(assignment, assignment, assignment)))
@@ -36,5 +44,10 @@ class ForestGenerationTest {
     assertThat(next.ring().stageNumbers()).containsExactly(1);
     assertThat(next.base().stages()).hasSize(1);
     assertThat(next.base().totals()).isEqualTo(repaired.base().totals());
+  }
+
+  @Test
+  void aStageThatMissedARingEpochCannotKnowWhatLiesUpstream() {
+    assertThat(repaired.restartedFrom(repaired.base()).mayBeAhead(1, before.ringEpoch())).isFalse();
   }
 }

@@ -2,7 +2,9 @@ package io.ringstream.ring.protocol;
 
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.directory.ForestFolders;
+import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.ViewMemory;
 import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.disk.DiskLedger.Priority;
 import io.ringstream.platform.disk.DiskLedger.Reservation;
@@ -22,12 +24,22 @@ public record RingContext(
     ControllerClient controller,
     Counters counters,
     ForestFolders folders,
-    DiskLedger ledger) {
+    DiskLedger ledger,
+    int stageCapacity) {
   private static final long TIMEOUT_MILLIS = 2_000;
   private static final long RETRY_MILLIS = 100;
 
   public EventLoop loop() {
     return endpoint.loop();
+  }
+
+  /** The blocks that a new stage of that generation holds on this node. */
+  public int stageCapacityOf(long generation) {
+    ClusterMetadata metadata = metadataCache.metadata();
+    return metadata
+        .generation(generation)
+        .map(known -> new ViewMemory(metadata).stageCapacity(known, stageCapacity))
+        .orElse(stageCapacity);
   }
 
   /**
