@@ -18,6 +18,11 @@ public final class HomeMessages {
   public record ClaimNames(RingEpochId ringEpoch, int era, long watermark, byte[] claims)
       implements RpcRequest<NameStates> {
     @Override
+    public boolean resumable() {
+      return true;
+    }
+
+    @Override
     public boolean bulk() {
       return claims.length > BULK_BYTES;
     }
@@ -34,6 +39,11 @@ public final class HomeMessages {
   public record BindNames(
       RingEpochId ringEpoch, int era, byte[] binds, int[] awaited, long[] sets, int retired)
       implements RpcRequest<NameStates> {
+    @Override
+    public boolean resumable() {
+      return true;
+    }
+
     @Override
     public boolean bulk() {
       return binds.length > BULK_BYTES;
@@ -71,6 +81,11 @@ public final class HomeMessages {
   public record RelayLetters(RoundStep step, int senders, List<Letter> letters)
       implements RpcRequest<LetterReplies> {
     @Override
+    public boolean resumable() {
+      return true;
+    }
+
+    @Override
     public boolean bulk() {
       return true;
     }
@@ -78,6 +93,11 @@ public final class HomeMessages {
 
   /** The letters of several windows for one home. */
   public record DeliverLetters(List<Letter> letters) implements RpcRequest<LetterReplies> {
+    @Override
+    public boolean resumable() {
+      return true;
+    }
+
     @Override
     public boolean bulk() {
       return true;

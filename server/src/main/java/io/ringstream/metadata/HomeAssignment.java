@@ -22,6 +22,14 @@ public record HomeAssignment(
   private static final int MIN_ROUND_LINKS = 64;
   private static final int MIN_ERA_NAMES = 8;
 
+  /**
+   * With little memory, a round may be this many times as large as usual, up to so many links. If
+   * its names all turn out to be new, they take 16 MB over all homes.
+   */
+  private static final int MAX_STRETCH = 6;
+
+  private static final int MAX_STRETCHED_LINKS = 131_072;
+
   /** A request costs as much as relaying this many links' claims. It means from 16 nodes on. */
   private static final int GRID_LINKS_PER_PAIR = 4_096;
 
@@ -90,10 +98,18 @@ public record HomeAssignment(
     return memtableNames * NAME_BYTES;
   }
 
-  /** The most links that one round may have. */
+  /** The most links of a round whose names may all be new. */
   public int roundLinks() {
     long most = Math.min((long) nodeCount() * MAX_ROUND_LINKS_PER_NODE, stageCapacity * 3L / 2);
     return (int) Math.max(MIN_ROUND_LINKS, Math.min(most, eraNames()));
+  }
+
+  /**
+   * The most links of any round. Known names take no room, and a slow network needs large rounds.
+   */
+  public int stretchedRoundLinks() {
+    int most = Math.min(MAX_STRETCHED_LINKS, nodeCount() * MAX_ROUND_LINKS_PER_NODE);
+    return Math.max(roundLinks(), Math.min(most, MAX_STRETCH * roundLinks()));
   }
 
   /**
@@ -108,6 +124,6 @@ public record HomeAssignment(
    * it seldom touches.
    */
   public int stageBlocks() {
-    return stageCapacity + 2 * roundLinks() + 2;
+    return stageCapacity + 2 * stretchedRoundLinks() + 2;
   }
 }

@@ -20,6 +20,7 @@ import java.util.function.LongSupplier;
  */
 final class EraReconciler {
   private static final long SHORT_REPLAY_LINKS_PER_NODE = 32_768;
+  private static final long BALANCE_MAX_LAG_MILLIS = 10_000;
 
   private final NodeLiveness liveness;
   private final HeadReportTracker ringProgress;
@@ -88,7 +89,8 @@ final class EraReconciler {
     }
     // A move would discard a replay that questions or a job are waiting for.
     if (generation.id() != metadata.serving().id()
-        || ringProgress.stoodAt(generation) == RingCheckpoint.BETWEEN_WATERMARKS) {
+        || !ringProgress.lagsAtMost(
+            generation, pendingState.ringWatermark(), BALANCE_MAX_LAG_MILLIS)) {
       placer.postponeBalancing(generation);
     }
     long replayLinks =

@@ -33,6 +33,12 @@ final class HomePlacer {
   static final long SETTLE_MILLIS = 20_000;
 
   /**
+   * A home that is slow but works is left when the replay is short. An era ends and retires within
+   * this time, unless that home holds it up too.
+   */
+  static final long SLOW_PATIENCE_MILLIS = 8_000;
+
+  /**
    * A node that held up rounds is avoided for this long, and each further time for four times as
    * long.
    */
@@ -47,6 +53,7 @@ final class HomePlacer {
   private final LongSupplier clock;
   private final Map<Integer, Penalty> penalties = new HashMap<>();
   private final Map<Long, BetterHomes> better = new HashMap<>();
+  private final Map<Long, Long> slowSinceMillis = new HashMap<>();
 
   private record Penalty(long millis, long untilMillis) {}
 
@@ -79,6 +86,7 @@ final class HomePlacer {
             .map(node -> new HomeAssignment.Host(node, incarnation(generation, node).orElse(0L)))
             .toList();
     better.remove(generation.id());
+    slowSinceMillis.remove(generation.id());
     return sized(metadata, generation, hosts);
   }
 
@@ -141,6 +149,7 @@ final class HomePlacer {
       ClusterMetadata metadata, ForestGeneration generation, boolean replayIsShort) {
     HomeAssignment homes = requireNonNull(generation.ring().homes());
     List<Integer> best = bestHomes(metadata, generation);
+    boolean hasSlowHome = false;
     for (int partition = 0; partition < best.size(); partition++) {
       HomeAssignment.Host host = homes.hosts().get(partition);
       boolean hasRestarted =
@@ -153,9 +162,21 @@ final class HomePlacer {
       int rival = best.get(partition);
       if (liveness.isUp(rival)
           && fitness(metadata, generation, partition, rival).compareTo(present) < 0) {
-        return Optional.of(present.why);
+        if (present != Fitness.SLOW) {
+          return Optional.of(present.why);
+        }
+        hasSlowHome = true;
       }
     }
+    long now = clock.getAsLong();
+    if (hasSlowHome) {
+      long since = slowSinceMillis.computeIfAbsent(generation.id(), _ -> now);
+      return Optional.of(Fitness.SLOW.why)
+          .filter(_ -> replayIsShort || now - since >= SLOW_PATIENCE_MILLIS);
+    }
+    slowSinceMillis
+        .keySet()
+        .removeIf(id -> id == generation.id() || metadata.generation(id).isEmpty());
     if (generation.isOfView()
         && liveness.hasHeardFromAll(metadata)
         && sized(metadata, generation, homes.hosts()).hasTwiceTheRoomOf(homes)) {
@@ -166,7 +187,6 @@ final class HomePlacer {
       better.remove(generation.id());
       return Optional.empty();
     }
-    long now = clock.getAsLong();
     BetterHomes known =
         better.merge(
             generation.id(),

@@ -19,6 +19,10 @@ import java.util.function.LongConsumer;
 final class OutboundConnection extends FramedConnection {
   static final long TICK_MILLIS = 250;
 
+  /** The failure of calls whose connection ended although the other side had not fallen silent. */
+  @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace.
+  static final RpcException BROKEN = RpcException.unknown("the connection was lost");
+
   // Counted in ticks rather than by the clock, so that our own pause is not held against the peer.
   private static final int PING_AFTER_TICKS = 2;
   private static final int GIVE_UP_AFTER_TICKS = 10;
@@ -140,10 +144,12 @@ final class OutboundConnection extends FramedConnection {
     }
     open = false;
     onClosed.run();
+    RpcException lost =
+        silentTicks < GIVE_UP_AFTER_TICKS
+            ? BROKEN
+            : RpcException.unknown("the connection fell silent");
     RpcException failure =
-        greeted
-            ? RpcException.unknown("the connection was lost")
-            : RpcException.declined("node " + hello.to() + " is out of reach");
+        greeted ? lost : RpcException.declined("node " + hello.to() + " is out of reach");
     List<Call> waiting = List.copyOf(calls.values());
     calls.clear();
     waiting.forEach(call -> call.reply().completeExceptionally(failure));

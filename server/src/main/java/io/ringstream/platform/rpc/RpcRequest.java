@@ -12,6 +12,13 @@ public interface RpcRequest<R> {
     return true;
   }
 
+  /**
+   * For a request that cannot be repeated, and whose loss is costly: see {@link ResumableCalls}.
+   */
+  default boolean resumable() {
+    return false;
+  }
+
   /** The reply that says nothing but "received". */
   record Done() {
     public static final Done DONE = new Done();

@@ -82,6 +82,7 @@ public final class TcpRpc implements Rpc, AutoCloseable {
 
   private final SequencedSet<InboundConnection> unidentified = new LinkedHashSet<>();
   private final RequestRelay relays;
+  private final ResumableCalls resumables;
   private final Map<Integer, Long> clusterIds = new HashMap<>();
   private volatile LongSupplier clusterId = () -> NO_CLUSTER;
   private volatile FeatureLevels levels = FeatureLevels.SUPPORTED;
@@ -112,6 +113,9 @@ public final class TcpRpc implements Rpc, AutoCloseable {
             this::post,
             () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
             counters);
+    this.resumables =
+        new ResumableCalls(relays::send, request -> handle(request.name(), request.body()));
+    serve(ResumableCalls.ResumableCall.class, resumables::serve);
     serve(RequestEnvelope.class, this::relay);
     serve(RequestRelay.RelayPing.class, _ -> completedFuture(RpcRequest.Done.DONE));
     meet(config.members());
@@ -181,8 +185,7 @@ public final class TcpRpc implements Rpc, AutoCloseable {
     RequestType type = RequestType.of(request.getClass());
     int sentBytes = envelope.body().bytes();
     var reply = new CompletableFuture<EncodedMessage>();
-    network.execute(
-        () -> Futures.relay(request.mayRelay() ? relays.send(envelope) : post(envelope), reply));
+    network.execute(() -> Futures.relay(send(request, envelope), reply));
     return reply.thenApply(
         message -> {
           // A request that brought no reply may never have left, so only these are counted.
@@ -199,7 +202,15 @@ public final class TcpRpc implements Rpc, AutoCloseable {
     network.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
   }
 
+  private CompletableFuture<EncodedMessage> send(RpcRequest<?> request, RequestEnvelope envelope) {
+    if (!request.mayRelay()) {
+      return post(envelope);
+    }
+    return request.resumable() ? resumables.send(envelope) : relays.send(envelope);
+  }
+
   private void tick() {
+    resumables.tick();
     List.copyOf(connections.values()).forEach(OutboundConnection::tick);
     unidentified.removeIf(known -> !known.isUnidentified());
     unidentified.forEach(InboundConnection::closeIfOverdue);

@@ -26,6 +26,8 @@ final class EraFill {
   private final double fullBytes;
   private final long maxBlocks;
   private final long maxUnretiredNames;
+  private final long usualRoundLinks;
+  private final long stretchedRoundLinks;
 
   /** The names of each era that has ended, until it is retired. */
   private final TreeMap<Integer, Long> ended = new TreeMap<>();
@@ -36,6 +38,9 @@ final class EraFill {
   private long names;
   private long blocks;
   private long bundleBytes;
+  private long roundLinks;
+  private long roundGrowth;
+  private long nextRoundLinks;
 
   EraFill(HomeAssignment homes) {
     this.fullLinks = (double) homes.eraLinks();
@@ -44,9 +49,14 @@ final class EraFill {
     this.fullBytes = (double) Stage.bytesOf(homes.stageCapacity());
     this.maxBlocks = homes.stageBlocks();
     this.maxUnretiredNames = homes.unretiredNames();
+    this.usualRoundLinks = homes.roundLinks();
+    this.stretchedRoundLinks = homes.stretchedRoundLinks();
+    this.nextRoundLinks = usualRoundLinks;
   }
 
   void add(long windowLinks, WindowOutcome outcome) {
+    roundLinks += windowLinks;
+    roundGrowth += Math.max(outcome.newNames(), outcome.blocks());
     links += windowLinks;
     names += outcome.newNames();
     unretiredNames += outcome.newNames();
@@ -54,8 +64,17 @@ final class EraFill {
     bundleBytes += outcome.bundle().length;
   }
 
+  /**
+   * A round that took little room stretches the next one. A small round says little, so it counts
+   * as filled up with new names.
+   */
   void addRound(long millis) {
     roundMillis += millis;
+    long unseen = Math.max(1, usualRoundLinks / 2 - roundLinks);
+    long fitting = usualRoundLinks * (roundLinks + unseen) / (roundGrowth + unseen);
+    nextRoundLinks = Math.clamp(fitting, usualRoundLinks, stretchedRoundLinks);
+    roundLinks = 0;
+    roundGrowth = 0;
   }
 
   void end(int era) {
@@ -85,7 +104,7 @@ final class EraFill {
   long room() {
     return fill() >= LIMIT || unretiredNames >= maxUnretiredNames
         ? 0
-        : Math.max(0, (maxBlocks - blocks) / 2 - 1);
+        : Math.clamp((maxBlocks - blocks) / 2 - 1, 0, nextRoundLinks);
   }
 
   private double fill() {

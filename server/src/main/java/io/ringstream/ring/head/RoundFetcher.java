@@ -64,6 +64,12 @@ final class RoundFetcher implements LinkFetcher {
   private static final int MAX_BYTES_PER_LINK = 96;
 
   /**
+   * If a round takes this long for each home, it waits for distance and not for the cost of
+   * messages. The grid's second hop then only delays it.
+   */
+  private static final long GRID_MAX_MILLIS_PER_HOME = 150;
+
+  /**
    * While a home is out of reach and cannot move, this keeps ring epochs from following each other
    * without a pause.
    */
@@ -98,6 +104,7 @@ final class RoundFetcher implements LinkFetcher {
   private boolean bindsTwice;
 
   private long bytesPerLink = MAX_BYTES_PER_LINK;
+  private long lastRoundMillis;
   private RoundLog log;
   private long lastPullMillis;
   private boolean awaitsEra;
@@ -284,7 +291,7 @@ final class RoundFetcher implements LinkFetcher {
      * Cuts a long way into equal rounds, in which every shard gets the same fraction of its way.
      */
     void start() {
-      long room = Math.min(Math.min(roundLinks, ROUND_BYTES / bytesPerLink), eraFill.room());
+      long room = Math.min(ROUND_BYTES / bytesPerLink, eraFill.room());
       var ranges = new ArrayList<Range>();
       long rounds = Math.ceilDiv(LongStream.of(goal.positions()).sum() - reached.fed(), room);
       for (int shard = 0; shard < ends.length; shard++) {
@@ -306,7 +313,9 @@ final class RoundFetcher implements LinkFetcher {
       }
       windows = ranges.size();
       List<Order> orders = ranges.stream().map(range -> order(range, 0)).toList();
-      if (grid == null || size() < (long) windows * grid.columns() * GRID_LINKS_PER_COLUMN) {
+      if (grid == null
+          || lastRoundMillis > GRID_MAX_MILLIS_PER_HOME * homeNodes
+          || size() < (long) windows * grid.columns() * GRID_LINKS_PER_COLUMN) {
         orders.forEach(this::feedDirectly);
       } else {
         feedByRows(grid, orders);
@@ -456,7 +465,8 @@ final class RoundFetcher implements LinkFetcher {
       round = null;
       slowHomes.roundEnded();
       bindsTwice = secondBindVotes > 0;
-      eraFill.addRound(context.loop().nowMillis() - beganMillis);
+      lastRoundMillis = context.loop().nowMillis() - beganMillis;
+      eraFill.addRound(lastRoundMillis);
       bytesPerLink = Math.clamp(bundleBytes / size() + 1, bytesPerLink / 2, MAX_BYTES_PER_LINK);
       arriveAt(ends, links, counts);
       nextRoundMillis = beganMillis + MILLIS_PER_REQUEST * requests / homeNodes;

@@ -4,11 +4,15 @@ import io.ringstream.home.WindowOutcome;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Sums up the rounds of a busy ring in the log, so that an operator sees which step is slow. */
+/**
+ * Sums up the rounds of a busy or slow ring in the log, so that an operator sees which step is
+ * slow.
+ */
 final class RoundLog {
   private static final Logger LOG = LoggerFactory.getLogger(RoundLog.class);
   private static final long EVERY_MILLIS = 10_000;
   private static final long MIN_LINKS = 1_000_000;
+  private static final long SLOW_ROUND_MILLIS = 500;
 
   private final long generation;
   private final long sinceMillis;
@@ -53,7 +57,7 @@ final class RoundLog {
     if (nowMillis - sinceMillis < EVERY_MILLIS) {
       return this;
     }
-    if (links >= MIN_LINKS) {
+    if (links >= MIN_LINKS || roundMillis / rounds >= SLOW_ROUND_MILLIS) {
       LOG.info(
           "Rounds of generation {}, now in era {}: {} links in {} ms, as {} rounds, {} windows, {} requests, {} blocks and {} bytes."
               + " A round took {} ms: {} to claim, {} to bind and {} to resolve. In all they waited {} ms for eras to end or retire, and {} for the ring.",

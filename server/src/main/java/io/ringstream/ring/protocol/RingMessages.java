@@ -43,6 +43,11 @@ public final class RingMessages {
       List<StageStats> allStats)
       implements RpcRequest<Done> {
     @Override
+    public boolean resumable() {
+      return true;
+    }
+
+    @Override
     public boolean bulk() {
       return true;
     }
@@ -89,7 +94,12 @@ public final class RingMessages {
       @EntityLookupCodec List<EntityLookup> entityLookups,
       GroupSizeHistogram.@Nullable SnapshotPoint moment,
       List<StageStats> allStats)
-      implements RpcRequest<Done> {}
+      implements RpcRequest<Done> {
+    @Override
+    public boolean resumable() {
+      return true;
+    }
+  }
 
   /**
    * Sent by the last stage to the head when a message has passed it, and waits for the next stage
@@ -97,7 +107,12 @@ public final class RingMessages {
    */
   @JsonTypeName("PendingLookup")
   public record WaitingForStage(RingEpochId ringEpoch, long sequence, List<StageStats> allStats)
-      implements RpcRequest<Done> {}
+      implements RpcRequest<Done> {
+    @Override
+    public boolean resumable() {
+      return true;
+    }
+  }
 
   /** Asks any node to find the sets of these names for a head, through the retired stages. */
   public record ResolveNames(

@@ -149,6 +149,11 @@ public final class ShardMessages {
     public static final long TIMEOUT_MILLIS = 600_000;
 
     @Override
+    public boolean resumable() {
+      return true;
+    }
+
+    @Override
     public boolean bulk() {
       return true;
     }
@@ -157,6 +162,11 @@ public final class ShardMessages {
   /** Asks any node to request each of those windows from the node at the same place. */
   public record FeedRow(List<Integer> nodes, List<FeedWindow> windows)
       implements RpcRequest<RowResponse> {
+    @Override
+    public boolean resumable() {
+      return true;
+    }
+
     @Override
     public boolean bulk() {
       return true;

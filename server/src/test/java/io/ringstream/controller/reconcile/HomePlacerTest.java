@@ -99,6 +99,14 @@ class HomePlacerTest {
     assertThat(placer.avoided(metadata)).containsExactly(0);
   }
 
+  @Test
+  void aSlowHomeWaitsForAShortReplayButNotForLong() {
+    placer.heldUp(0);
+    assertThat(placer.whyMove(metadata, generation, false)).isEmpty();
+    pass(HomePlacer.SLOW_PATIENCE_MILLIS, 0, 1, 2);
+    assertThat(placer.whyMove(metadata, generation, false)).contains("a home is slow");
+  }
+
   private List<Integer> place() {
     HomeAssignment homes = placer.place(metadata, generation);
     generation = generation.with(generation.ring().with(homes));
