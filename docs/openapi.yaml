@@ -2783,15 +2783,15 @@ components:
           description: False if the limit or the time ran out. The rows are right all the same.
         unknown: {$ref: "#/components/schemas/Unknown"}
         links:
-          type: array
+          type: [array, "null"]
           maxItems: 10000
           items: {$ref: "#/components/schemas/Link"}
           description: |
-            Only with `links=true`: the links that pass `where` and have both ends in `entities`, oldest first.
+            Null unless `links=true`: the links that pass `where` and have both ends in `entities`, oldest first.
             `directed` and `time_ordered` choose the entities, and not these links.
         links_complete:
-          type: boolean
-          description: Only with `links=true`. False if there may be more links, because the limit, the time or the memory ran out.
+          type: [boolean, "null"]
+          description: Null unless `links=true`. False if there may be more links, because the limit, the time or the memory ran out.
     Reached:
       type: object
       required: [entity, hops, via]

@@ -765,10 +765,10 @@ def to_networkx(reach):
     import networkx
 
     about = ("watermark", "complete", "links_complete", "view", "view_now")
-    kind = networkx.MultiDiGraph if "links" in reach else networkx.Graph
-    graph = kind(**{name: reach[name] for name in about if name in reach})
+    kind = networkx.MultiDiGraph if reach.get("links") is not None else networkx.Graph
+    graph = kind(**{name: reach[name] for name in about if reach.get(name) is not None})
     graph.add_nodes_from((row["entity"], {"hops": row["hops"]}) for row in reach["entities"])
-    if "links" in reach:
+    if reach.get("links") is not None:
         if not reach["links_complete"]:
             warnings.warn("This graph may lack links: narrow the question with `where` or fewer hops.", stacklevel=2)
         graph.add_edges_from((link["src"], link["dst"], link) for link in reach["links"])

@@ -1,6 +1,5 @@
 package io.ringstream.api;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.time.Instant;
 import java.util.List;
@@ -229,8 +228,8 @@ public sealed interface Answer {
       List<Reached> entities,
       boolean complete,
       List<String> unknown,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Link> links,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean linksComplete)
+      @Nullable List<Link> links,
+      @Nullable Boolean linksComplete)
       implements Answer {
     /** An answer without links. */
     public Reach(
