@@ -119,7 +119,7 @@ public record Status(
    * @param watermark the last that has been all the way round
    * @param head the node that feeds the ring; {@code null} until the generation is laid out
    * @param stages those that are in memory
-   * @param homes for each partition, the node that records its new names; empty if the builder does
+   * @param homes for each partition, the node that records its new names; empty without a ring
    */
   public record Generation(
       long id,

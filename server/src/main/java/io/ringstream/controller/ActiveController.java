@@ -1,7 +1,6 @@
 package io.ringstream.controller;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.api.ConfirmedTime;
 import io.ringstream.api.Job;
@@ -37,7 +36,6 @@ import io.ringstream.controller.protocol.ControllerMessages.ReadFloor;
 import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
 import io.ringstream.controller.protocol.ControllerMessages.ReadRevision;
 import io.ringstream.controller.protocol.ControllerMessages.RecordAudit;
-import io.ringstream.controller.protocol.ControllerMessages.ReportJournalLost;
 import io.ringstream.controller.protocol.ControllerMessages.ReportRingFailure;
 import io.ringstream.controller.protocol.ControllerMessages.ReportShardProgress;
 import io.ringstream.controller.protocol.ControllerMessages.ReportTaggingCount;
@@ -330,11 +328,6 @@ final class ActiveController implements CommitBatcher.Listener {
         pendingState ->
             ring.broken(pendingState, report.ringEpoch(), report.suspect(), report.slowSender()),
         _ -> Done.DONE);
-  }
-
-  CompletableFuture<Done> lost(ReportJournalLost report) {
-    ringProgress.stuck(report.ringEpoch());
-    return completedFuture(Done.DONE);
   }
 
   CompletableFuture<Jobs> place(SubmitJob request) {

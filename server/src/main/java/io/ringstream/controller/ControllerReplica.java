@@ -38,7 +38,6 @@ import io.ringstream.controller.protocol.ControllerMessages.ReadWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.RecordAudit;
 import io.ringstream.controller.protocol.ControllerMessages.RemoveNode;
 import io.ringstream.controller.protocol.ControllerMessages.RemovePolicy;
-import io.ringstream.controller.protocol.ControllerMessages.ReportJournalLost;
 import io.ringstream.controller.protocol.ControllerMessages.ReportRingFailure;
 import io.ringstream.controller.protocol.ControllerMessages.ReportShardProgress;
 import io.ringstream.controller.protocol.ControllerMessages.ReportTaggingCount;
@@ -163,7 +162,6 @@ public final class ControllerReplica {
     endpoint.serve(PollWatermark.class, request -> activeController().poll(request));
     endpoint.serve(AddStage.class, request -> activeController().extend(request));
     endpoint.serve(ReportRingFailure.class, request -> activeController().broken(request));
-    endpoint.serve(ReportJournalLost.class, request -> activeController().lost(request));
     endpoint.answer(IssueFence.class, ask -> activeController().fence().issue(ask.subject()));
     endpoint.serve(ReadRevision.class, request -> activeController().revision(request));
     endpoint.serve(SubmitJob.class, request -> activeController().place(request));

@@ -166,7 +166,7 @@ record StatusBuilder(
     return new Status.Stage(
         index,
         assignment.host(),
-        assignment.followers(),
+        List.of(),
         index + 1 < generation.ring().endStage(),
         isReported ? reached.stages().get(index - reached.firstStage()).blocks() : 0,
         liveness.lastNodeReport(assignment.host()).map(NodeReport::stageCapacity).orElse(0));
@@ -198,22 +198,9 @@ record StatusBuilder(
   }
 
   private boolean hasAllReplicas(ForestGeneration generation) {
-    RingCheckpoint saved = state.checkpoint(generation);
     int replicas = Math.min(ClusterMetadata.REPLICAS, state.metadata().workers().size());
     return liveness.hasAllReplicas(generation)
-        && generation.directory().partitions().stream().allMatch(nodes -> nodes.size() >= replicas)
-        && IntStream.range(generation.directory().retired(), generation.ring().endStage())
-            .filter(_ -> !generation.directory().hasEras())
-            .allMatch(
-                stage -> {
-                  List<Integer> holders = generation.ring().assignment(stage).holders();
-                  return holders.size() >= replicas
-                      && holders.stream()
-                          .allMatch(
-                              node ->
-                                  liveness.keeps(
-                                      node, generation.ringEpochId(), stage, saved.extent(stage)));
-                });
+        && generation.directory().partitions().stream().allMatch(nodes -> nodes.size() >= replicas);
   }
 
   private List<String> ringWarnings(Status.Generation ring, RecoveryWarnings recovery) {

@@ -63,17 +63,6 @@ record ZoneWarnings(ClusterMetadata metadata, NodeLiveness liveness) {
           owner + "partitions ",
           IntStream.range(0, directory.partitions().size())
               .filter(partition -> isCrowded(generation, partition)));
-      // A forest with homes keeps no copies of its stages, and feeds them again after any failure.
-      name(
-          names,
-          owner + "stages ",
-          generation
-              .ring()
-              .stageNumbers()
-              .filter(stage -> !directory.hasEras() && stage >= directory.retired())
-              .filter(
-                  stage ->
-                      !metadata.zones().isSpread(generation.ring().assignment(stage).holders())));
     }
     return names;
   }

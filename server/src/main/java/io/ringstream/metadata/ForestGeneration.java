@@ -88,15 +88,6 @@ public record ForestGeneration(
     return ringEpoch > 0 && !isLaidOut() && directory.partitions().isEmpty();
   }
 
-  /**
-   * Whether a stage may keep what it did after the base, in that earlier ring epoch. The builder
-   * may: all of that is below the floor and came through the same sealed stages, so the same links
-   * are only applied again, which changes nothing.
-   */
-  public boolean mayBeAhead(int stage, long earlierRingEpoch) {
-    return stage == base.endStage() - 1 && ringEpoch == earlierRingEpoch + 1;
-  }
-
   /** The most stages that its ring may have. */
   public int maxStages(ClusterMetadata metadata) {
     if (isOfView()) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The nodes of a ring.
  *
- * @param head it holds no stage and keeps nothing on disk, so it has no followers
+ * @param head it holds no stage and keeps nothing on disk
  * @param firstStage the number of the first of {@code stages}; all before it have been retired
  * @param stages the stages that are in memory
  * @param homes null unless the generation has eras
@@ -21,7 +21,7 @@ public record RingAssignment(
     List<StageAssignment> stages,
     @Nullable HomeAssignment homes) {
   public static final RingAssignment NONE =
-      new RingAssignment(new StageAssignment(RpcException.NOBODY, 0, List.of()), 0, List.of());
+      new RingAssignment(new StageAssignment(RpcException.NOBODY, 0), 0, List.of());
 
   public RingAssignment(StageAssignment head, int firstStage, List<StageAssignment> stages) {
     this(head, firstStage, stages, null);

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import io.ringstream.forest.ForestTotals;
 import io.ringstream.forest.StageStats;
-import io.ringstream.forest.journal.JournalOffset;
 import java.util.List;
 
 /**
@@ -49,14 +48,6 @@ public record RingCheckpoint(
     return firstStage() + stages.size();
   }
 
-  public boolean isSealed(int stage) {
-    return stage + 1 < endStage();
-  }
-
-  public JournalOffset extent(int stage) {
-    return stage < endStage() ? stages.get(stage - firstStage()).extent() : JournalOffset.EMPTY;
-  }
-
   public int blocks(int stage) {
     return stage < endStage() ? (int) stages.get(stage - firstStage()).blocks() : 0;
   }
@@ -79,13 +70,6 @@ public record RingCheckpoint(
 
   public RingCheckpoint withStagesOf(RingCheckpoint other) {
     return startingAfter(other.retired).withStages(other.stages);
-  }
-
-  /** Whether it is further on than another point of its generation, and behind it in nothing. */
-  public boolean isBeyond(RingCheckpoint other) {
-    return fed() >= other.fed()
-        && endStage() >= other.endStage()
-        && (fed() > other.fed() || endStage() > other.endStage() || watermark > other.watermark);
   }
 
   @Override

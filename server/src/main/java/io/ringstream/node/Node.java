@@ -161,7 +161,6 @@ public final class Node implements ClusterApi {
         new RingNode(
             config,
             incarnation,
-            world.forest().stageCapacity(),
             world.peers(),
             loops,
             metadataCache,

@@ -26,15 +26,13 @@ import io.ringstream.ring.head.HomeNameResolver;
 import io.ringstream.ring.head.PendingQueries;
 import io.ringstream.ring.head.RingHead;
 import io.ringstream.ring.protocol.RingContext;
-import io.ringstream.ring.protocol.RingMessages.FetchJournal;
 import io.ringstream.ring.protocol.RingMessages.LookUpInGeneration;
 import io.ringstream.ring.protocol.RingMessages.LookUpInView;
 import io.ringstream.ring.protocol.RingMessages.LookupRequest;
-import io.ringstream.ring.protocol.RingMessages.RecoverJournal;
 import io.ringstream.ring.protocol.RingMessages.RingMessage;
 import io.ringstream.ring.protocol.RingMessages.RingResult;
 import io.ringstream.ring.protocol.RingMessages.WaitingForStage;
-import io.ringstream.ring.stage.StageReplica;
+import io.ringstream.ring.stage.HostedStage;
 import io.ringstream.ring.stage.StageRunner;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,10 +49,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Runs this node's heads, stages and journal replicas for the rings of both generations, as the
- * metadata assigns them.
- */
+/** Runs this node's heads and stages, as the metadata assigns them. */
 public final class RingNode {
   private static final long REPORT_EVERY_MILLIS = 50;
   private static final long AWAIT_METADATA_MILLIS = 5;
@@ -63,7 +58,7 @@ public final class RingNode {
   private final RingContext context;
   private final long incarnation;
   private final Duration scrubEvery;
-  private final Map<StageId, StageReplica> replicas = new LinkedHashMap<>();
+  private final Map<StageId, HostedStage> stages = new LinkedHashMap<>();
   private final Map<RingEpochId, RingHead> heads = new LinkedHashMap<>();
   private volatile List<NodeReport.JournalStatus> report = List.of();
 
@@ -72,12 +67,11 @@ public final class RingNode {
 
   private long arrangedVersion;
 
-  private record StageId(long generation, int stage) {}
+  private record StageId(RingEpochId ringEpoch, int stage) {}
 
   public RingNode(
       NodeConfig config,
       long incarnation,
-      int stageCapacity,
       Rpc peers,
       EventLoops loops,
       MetadataCache metadataCache,
@@ -91,14 +85,7 @@ public final class RingNode {
     var folders = new ForestFolders(config.data());
     this.context =
         new RingContext(
-            endpoint,
-            loops.maintenance(),
-            metadataCache,
-            controller,
-            counters,
-            folders,
-            ledger,
-            stageCapacity);
+            endpoint, loops.maintenance(), metadataCache, controller, counters, folders, ledger);
     this.incarnation = incarnation;
     this.scrubEvery = config.scrubEvery();
     DurableFiles.createDirectories(folders.stages());
@@ -115,9 +102,6 @@ public final class RingNode {
     endpoint.serve(
         LookUpInGeneration.class, ask -> head(ask.generation()).askServingOrNot(ask.lookup()));
     endpoint.serve(LookUpInView.class, ask -> head(ask.generation()).ask(ask.lookup()));
-    endpoint.answer(
-        FetchJournal.class, ask -> replica(ask.ringEpoch().generation(), ask.stage()).serve(ask));
-    endpoint.answer(RecoverJournal.class, ask -> replica(ask.generation(), ask.stage()).serve(ask));
     HomeNameResolver.serve(context);
     new StageReadService(
         peers,
@@ -129,9 +113,7 @@ public final class RingNode {
         .loop()
         .every(
             REPORT_EVERY_MILLIS,
-            () ->
-                report =
-                    replicas.values().stream().flatMap(stage -> stage.report().stream()).toList());
+            () -> report = stages.values().stream().map(HostedStage::report).toList());
   }
 
   /** Any thread may call. */
@@ -152,33 +134,33 @@ public final class RingNode {
   }
 
   private void arrange(ClusterMetadata metadata) {
-    var kept = new LinkedHashMap<StageId, StageReplica>();
+    var kept = new LinkedHashMap<StageId, HostedStage>();
     var files = new HashSet<Path>();
-    var secondSteps = new ArrayList<Runnable>();
+    var openings = new ArrayList<Runnable>();
     for (ForestGeneration generation : metadata.generations()) {
       for (int stage : generation.ring().stageNumbers().toArray()) {
-        StageAssignment assignment = generation.ring().assignment(stage);
-        if (assignment.holders().contains(context.endpoint().self())) {
-          var id = new StageId(generation.id(), stage);
-          StageReplica known = replicas.remove(id);
-          StageReplica replica =
-              known != null ? known : new StageReplica(context, generation, stage, scrubEvery);
-          replica.release(generation, hosts(assignment));
-          secondSteps.add(() -> replica.assume(hosts(assignment)));
-          kept.put(id, replica);
-          files.add(context.folders().journal(generation.id(), stage));
-          if (hosts(assignment)) {
-            files.add(context.folders().export(generation.ringEpochId(), stage));
+        if (hosts(generation.ring().assignment(stage))) {
+          var id = new StageId(generation.ringEpochId(), stage);
+          HostedStage known = stages.remove(id);
+          if (known != null) {
+            kept.put(id, known);
+          } else {
+            openings.add(
+                () -> stages.put(id, new HostedStage(context, generation, stage, scrubEvery)));
           }
+          files.add(context.folders().journal(generation.id(), stage));
+          files.add(context.folders().export(generation.ringEpochId(), stage));
         }
       }
     }
-    replicas.values().forEach(StageReplica::close);
-    replicas.clear();
-    replicas.putAll(kept);
+    stages.values().forEach(HostedStage::close);
+    stages.clear();
+    stages.putAll(kept);
     deleteOtherFiles(files, metadata);
     arrangedVersion = metadata.version();
-    secondSteps.forEach(Runnable::run);
+    // New stages come last, when the memory of the closed ones is free.
+    openings.forEach(Runnable::run);
+    kept.values().forEach(stage -> stage.runner().forward());
     arrangeHeads(metadata);
   }
 
@@ -264,12 +246,6 @@ public final class RingNode {
   }
 
   private Optional<StageRunner> runner(RingEpochId ringEpoch, int stage) {
-    return Optional.ofNullable(replicas.get(new StageId(ringEpoch.generation(), stage)))
-        .flatMap(replica -> replica.runner(ringEpoch));
-  }
-
-  private StageReplica replica(long generation, int stage) {
-    return Optional.ofNullable(replicas.get(new StageId(generation, stage)))
-        .orElseThrow(RingNode::notHere);
+    return Optional.ofNullable(stages.get(new StageId(ringEpoch, stage))).map(HostedStage::runner);
   }
 }

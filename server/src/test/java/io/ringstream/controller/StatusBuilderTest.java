@@ -77,8 +77,7 @@ class StatusBuilderTest {
               CAPACITY,
               0,
               healthy.copies(),
-              List.of(
-                  new NodeReport.JournalStatus(serving.ringEpochId(), 1, Long.MAX_VALUE, false)),
+              List.of(new NodeReport.JournalStatus(serving.ringEpochId(), 1, false)),
               List.of(new NodeReport.Partition(serving.id(), 0, stages, 500, false)),
               Status.Delays.NONE));
 
@@ -174,9 +173,7 @@ class StatusBuilderTest {
         founded().groups().stream()
             .map(group -> new NodeReport.ReplicaStatus(group, true, true, Set.of(0), null))
             .toList(),
-        List.of(
-            new NodeReport.JournalStatus(
-                founded().serving().ringEpochId(), 0, Long.MAX_VALUE, false)),
+        List.of(new NodeReport.JournalStatus(founded().serving().ringEpochId(), 0, false)),
         List.of(),
         Status.Delays.NONE);
   }
@@ -208,7 +205,7 @@ class StatusBuilderTest {
   private static ClusterMetadata founded() {
     var stage =
         new StageStats(new JournalOffset(100, 7), BLOCKS, CAPACITY, BLOCKS, 2, 3, List.of());
-    var assignment = new StageAssignment(0, 1, List.of());
+    var assignment = new StageAssignment(0, 1);
     ClusterMetadata metadata = TestMetadata.founding(1);
     return metadata.with(
         metadata

@@ -6,7 +6,6 @@ import io.ringstream.forest.ForestTotals;
 import io.ringstream.forest.StageStats;
 import io.ringstream.forest.journal.JournalOffset;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ForestGenerationTest {
@@ -26,15 +25,8 @@ class ForestGenerationTest {
               List.of(STAGE, STAGE)));
 
   @Test
-  void onlyTheCheckpointsBuilderMayBeAheadOfIt() {
-    assertThat(
-            IntStream.range(0, 3).filter(stage -> repaired.mayBeAhead(stage, before.ringEpoch())))
-        .containsExactly(1);
-  }
-
-  @Test
   void aNewRingEpochLeavesOutTheRetiredStagesAndKeepsTheirTotals() {
-    var assignment = new StageAssignment(0, 1, List.of());
+    var assignment = new StageAssignment(0, 1);
     ForestGeneration next =
         repaired
             .with(new RingAssignment(assignment, 0, List.of(assignment, assignment, assignment)))
@@ -44,10 +36,5 @@ class ForestGenerationTest {
     assertThat(next.ring().stageNumbers()).containsExactly(1);
     assertThat(next.base().stages()).hasSize(1);
     assertThat(next.base().totals()).isEqualTo(repaired.base().totals());
-  }
-
-  @Test
-  void aStageThatMissedARingEpochCannotKnowWhatLiesUpstream() {
-    assertThat(repaired.restartedFrom(repaired.base()).mayBeAhead(1, before.ringEpoch())).isFalse();
   }
 }

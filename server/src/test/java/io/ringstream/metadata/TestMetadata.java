@@ -47,11 +47,20 @@ public final class TestMetadata {
   /** Its ring has its head and its only stage on that node, and its directory is there too. */
   public static ClusterMetadata laidOut(int nodes, int host) {
     ClusterMetadata metadata = founding(nodes);
-    var assignment = new StageAssignment(host, 1, List.of());
+    var assignment = new StageAssignment(host, 1);
     return metadata.with(
         metadata
             .serving()
             .with(new RingAssignment(assignment, 0, List.of(assignment)))
             .with(new DirectoryAssignment(List.of(List.of(host)), 0, 0)));
+  }
+
+  /** The same, with that host as the only home. */
+  public static ClusterMetadata laidOutWithHome(int nodes, int host) {
+    ClusterMetadata metadata = laidOut(nodes, host);
+    ForestGeneration serving = metadata.serving();
+    var homes = new HomeAssignment(List.of(new HomeAssignment.Host(host, 1)), List.of(), 4, 2);
+    return metadata.with(
+        serving.with(serving.ring().with(homes)).with(serving.directory().withEras()));
   }
 }

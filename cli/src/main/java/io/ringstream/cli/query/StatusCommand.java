@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -131,14 +130,13 @@ public final class StatusCommand implements Callable<Integer> {
 
   private static List<List<String>> stages(Status.Generation generation) {
     var rows = new ArrayList<List<String>>();
-    rows.add(List.of("STAGE", "ROLE", "NODE", "COPIES ON", "FILL"));
+    rows.add(List.of("STAGE", "ROLE", "NODE", "FILL"));
     for (Status.Stage stage : generation.stages()) {
       rows.add(
           List.of(
               Integer.toString(stage.index()),
               stage.sealed() ? "sealed" : "builder",
               Integer.toString(stage.host()),
-              stage.keepers().stream().map(String::valueOf).collect(Collectors.joining(", ")),
               Formatting.bar((double) stage.blocks() / Math.max(1, stage.capacity()))));
     }
     return rows;

@@ -281,9 +281,6 @@ public final class ControllerMessages {
   public record ReportRingFailure(RingEpochId ringEpoch, int suspect, int slowSender)
       implements RpcRequest<Done> {}
 
-  /** Reports that a stage's host has so far reached no usable replica of its journal. */
-  public record ReportJournalLost(RingEpochId ringEpoch) implements RpcRequest<Done> {}
-
   /**
    * Submits a job. For a cut, {@code holds} are the predicates that were compiled into its spec, by
    * id. A mute that {@code isRestored} was in force in a backup, and is taken whatever it costs.

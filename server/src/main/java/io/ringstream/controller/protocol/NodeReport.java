@@ -1,7 +1,6 @@
 package io.ringstream.controller.protocol;
 
 import io.ringstream.api.Status;
-import io.ringstream.forest.journal.JournalOffset;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.raft.MemberElectionState;
@@ -191,23 +190,13 @@ public record NodeReport(
   public record Producers(double fill, boolean lost) {}
 
   /**
-   * A journal, of which that many bytes are synced and known to be those of that ring epoch.
+   * The journal of a stage that the node hosts.
    *
-   * @param paused the disk has no room for more of it, or for the files of its sealed stage
+   * @param paused the disk has no room for the files of its sealed stage
    */
-  public record JournalStatus(RingEpochId ringEpoch, int stage, long bytes, boolean paused) {}
+  public record JournalStatus(RingEpochId ringEpoch, int stage, boolean paused) {}
 
   public Optional<ReplicaStatus> replica(int group) {
     return copies.stream().filter(replica -> replica.group() == group).findFirst();
-  }
-
-  public boolean keeps(RingEpochId ringEpoch, int stage, JournalOffset extent) {
-    return extent.bytes() == 0
-        || journals.stream()
-            .anyMatch(
-                kept ->
-                    kept.ringEpoch().equals(ringEpoch)
-                        && kept.stage() == stage
-                        && kept.bytes() >= extent.bytes());
   }
 }

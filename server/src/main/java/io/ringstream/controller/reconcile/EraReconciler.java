@@ -14,8 +14,8 @@ import java.util.Optional;
 import java.util.function.LongSupplier;
 
 /**
- * The part of {@link RingReconciler} for a generation with homes. Such a generation has no copies
- * of what is in memory, so its only checkpoints are the ends of eras: one entry retires an era and
+ * The part of {@link RingReconciler} that looks after eras and homes. A generation has no copies of
+ * what is in memory, so its only checkpoints are the ends of eras: one entry retires an era and
  * commits its checkpoint.
  */
 final class EraReconciler {

@@ -7,7 +7,6 @@ import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
-import io.ringstream.metadata.StageAssignment;
 import io.ringstream.platform.config.NodeAddress;
 import java.util.Comparator;
 import java.util.List;
@@ -158,7 +157,7 @@ public final class MembershipReconciler {
             .flatMap(
                 generation ->
                     Stream.concat(
-                        generation.ring().assignments().stream().map(StageAssignment::holders),
+                        generation.ring().assignments().stream().map(it -> List.of(it.host())),
                         generation.directory().partitions().stream()));
     int replicas =
         (int) Stream.concat(logs, forest).filter(holders -> holders.contains(id)).count();

@@ -4,7 +4,6 @@ import io.ringstream.api.Refusal;
 import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
-import io.ringstream.controller.state.PausedForests;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.RingAssignment;
@@ -12,8 +11,6 @@ import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.metadata.StageAssignment;
 import io.ringstream.platform.rpc.RpcException;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -26,19 +23,15 @@ import org.slf4j.LoggerFactory;
  * epoch, in which the stages in memory start again from the last checkpoint, and the shards feed
  * them from there.
  *
- * <p>It also manages the lifecycle of stages. The stage is opened when the one before it seals. It
- * is final when a committed checkpoint has a stage after it, retired when the directory has it, and
- * freed when no ring message needs it any more.
+ * <p>It also opens each era's stage. {@link EraReconciler} retires and frees it.
  */
 public final class RingReconciler {
   private static final Logger LOG = LoggerFactory.getLogger(RingReconciler.class);
-  private static final long FOLLOWER_AWAY_MILLIS = 10_000;
 
   /** A ring that has just needed a slow host would need one again in its next epoch. */
   static final long KEEP_SLOW_HOST_MILLIS = 30_000;
 
   private final NodeLiveness liveness;
-  private final HeadReportTracker ringProgress;
   private final DirectoryReconciler directory;
   private final LongSupplier clock;
   private final EraReconciler eras;
@@ -52,7 +45,6 @@ public final class RingReconciler {
     this.eras = new EraReconciler(liveness, ringProgress, directory, clock);
     this.clock = clock;
     this.liveness = liveness;
-    this.ringProgress = ringProgress;
     this.directory = directory;
   }
 
@@ -65,7 +57,7 @@ public final class RingReconciler {
       if (!generation.isLaidOut()) {
         RingCheckpoint start = generation.directory().start(metadata.shards().size());
         directory
-            .prepare(pendingState, withEras(generation))
+            .prepare(pendingState, generation.with(generation.directory().withEras()))
             .ifPresent(ready -> layOut(pendingState, ready, start, null));
       } else if (!generation.ring().assignments().stream()
           .allMatch(assignment -> isManned(metadata, assignment))) {
@@ -81,22 +73,13 @@ public final class RingReconciler {
             generation,
             pendingState.checkpoint(generation),
             "a node in the ring is slow");
-      } else if (generation.directory().hasEras()) {
+      } else {
         ForestGeneration next = eras.advance(pendingState, generation);
         eras.whyRestart(
                 pendingState, next, next.directory().retired() > generation.directory().retired())
             .ifPresent(why -> layOut(pendingState, next, pendingState.checkpoint(next), why));
-      } else {
-        advance(pendingState, generation);
       }
     }
-  }
-
-  /** Every new generation gets homes. Only one that 0.2 has placed is without them. */
-  private ForestGeneration withEras(ForestGeneration generation) {
-    return generation.directory().partitions().isEmpty()
-        ? generation.with(generation.directory().withEras())
-        : generation;
   }
 
   public void extend(NextControllerState pendingState, RingEpochId ringEpoch, int stage) {
@@ -136,28 +119,6 @@ public final class RingReconciler {
     }
   }
 
-  private void advance(NextControllerState pendingState, ForestGeneration generation) {
-    saveCheckpoint(pendingState, generation);
-    RingCheckpoint saved = pendingState.checkpoint(generation);
-    int sealed = Math.max(saved.firstStage(), saved.endStage() - 1);
-    ForestGeneration next = generation.with(generation.directory().withSealed(sealed));
-    next = next.with(directory.reconcile(pendingState.metadata(), next));
-    // Until the ring runs, a follower that is away may have the only replica of a stage's journal.
-    Optional<RingCheckpoint> progress = ringProgress.progress(generation);
-    if (progress.isPresent()) {
-      RingAssignment ring = next.ring();
-      int first = Math.max(ring.firstStage(), progress.get().firstStage());
-      next =
-          next.with(
-              withLivingFollowers(pendingState.metadata(), ring.only(first, ring.endStage())));
-      next = next.with(withSpreadJournals(pendingState.metadata(), next, saved));
-    }
-    if (!next.ring().equals(generation.ring())
-        || !next.directory().equals(generation.directory())) {
-      pendingState.revise(pendingState.metadata().with(next));
-    }
-  }
-
   /** Assigns the ring to nodes. Returns false, with nothing changed, if too few nodes are up. */
   private boolean layOut(
       NextControllerState pendingState,
@@ -184,9 +145,7 @@ public final class RingReconciler {
       }
       next = next.with(next.ring().withHead(head.get()));
     }
-    if (next.directory().hasEras()) {
-      next = eras.withHomes(metadata, next);
-    }
+    next = eras.withHomes(metadata, next);
     if (why != null) {
       LOG.info(
           "Generation {} begins ring epoch {}, with its head on node {} and its stages on nodes {}: {}",
@@ -233,88 +192,5 @@ public final class RingReconciler {
     return moves
         .flatMap(Optional::stream)
         .anyMatch(assignment -> !metadata.isSlow(assignment.host()));
-  }
-
-  /**
-   * Saves a checkpoint. It waits for every holder of a journal that is not down, slow or out of
-   * room.
-   */
-  private void saveCheckpoint(NextControllerState pendingState, ForestGeneration generation) {
-    RingCheckpoint candidate = ringProgress.awaitingReplication(generation).orElse(null);
-    if (candidate == null) {
-      return;
-    }
-    int first = Math.max(candidate.firstStage(), generation.directory().retired());
-    for (int stage = first; stage < candidate.endStage(); stage++) {
-      StageAssignment assignment = generation.ring().assignment(stage);
-      for (int holder : assignment.holders()) {
-        boolean lags =
-            pendingState.metadata().isSlow(holder)
-                || new PausedForests(liveness).hasPausedJournal(holder, generation, stage);
-        boolean isExcused = liveness.isDown(holder) || (lags && holder != assignment.host());
-        if (!isExcused
-            && !liveness.keeps(holder, generation.ringEpochId(), stage, candidate.extent(stage))) {
-          return;
-        }
-      }
-    }
-    ringProgress.copied(generation);
-    if (candidate.isBeyond(pendingState.checkpoint(generation))) {
-      pendingState.save(generation, candidate.startingAt(first));
-    }
-  }
-
-  /** A follower makes way for one in another zone only while all holders have the checkpoint. */
-  private RingAssignment withSpreadJournals(
-      ClusterMetadata metadata, ForestGeneration generation, RingCheckpoint saved) {
-    RingAssignment ring = generation.ring();
-    for (int stage :
-        ring.stageNumbers().filter(it -> it >= generation.directory().retired()).toArray()) {
-      StageAssignment present = ring.assignment(stage);
-      StageAssignment spread = StagePlacer.spread(metadata, liveness, present, stage);
-      if (!spread.equals(present)
-          && present.holders().stream()
-              .allMatch(
-                  node ->
-                      liveness.keeps(node, generation.ringEpochId(), stage, saved.extent(stage)))) {
-        ring = ring.with(stage, spread);
-      }
-    }
-    return ring;
-  }
-
-  private RingAssignment withLivingFollowers(ClusterMetadata metadata, RingAssignment ring) {
-    RingAssignment next = ring;
-    for (int stage = ring.firstStage(); stage < ring.endStage(); stage++) {
-      StageAssignment assignment = ring.assignment(stage);
-      List<Integer> staying =
-          assignment.followers().stream()
-              .filter(
-                  node ->
-                      metadata.workers().contains(node)
-                          && liveness.silentMillis(node) < FOLLOWER_AWAY_MILLIS)
-              .toList();
-      // After a repair there may be more than two followers. Those that are down are dropped first.
-      if (staying.size() >= ClusterMetadata.REPLICAS) {
-        staying =
-            staying.stream()
-                .sorted(Comparator.comparing(liveness::isDown))
-                .limit(ClusterMetadata.REPLICAS - 1)
-                .toList();
-      }
-      StageAssignment repaired =
-          StagePlacer.withAllFollowers(
-              metadata,
-              liveness,
-              new StageAssignment(assignment.host(), assignment.incarnation(), staying),
-              stage);
-      // A follower that is down is better than none, because it may come back.
-      boolean worse =
-          repaired.holders().size()
-                  < Math.min(ClusterMetadata.REPLICAS, assignment.holders().size())
-              && metadata.workers().containsAll(assignment.followers());
-      next = next.with(stage, worse ? assignment : repaired);
-    }
-    return next;
   }
 }

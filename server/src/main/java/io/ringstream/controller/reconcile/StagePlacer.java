@@ -6,17 +6,11 @@ import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.StageAssignment;
 import io.ringstream.metadata.ViewMemory;
 import io.ringstream.platform.config.MemoryBudget;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Chooses nodes for heads, for stages and for the replicas of their journals. It has no side
- * effects.
- */
+/** Chooses nodes for heads and stages. It has no side effects. */
 final class StagePlacer {
   private StagePlacer() {}
 
@@ -34,25 +28,19 @@ final class StagePlacer {
     return metadata.workers().stream()
         .filter(liveness::isUp)
         .min(preference)
-        .map(host -> new StageAssignment(host, incarnation(liveness, host), List.of()));
+        .map(host -> new StageAssignment(host, incarnation(liveness, host)));
   }
 
-  /**
-   * A host for one stage of {@code generation}, which must be the metadata's. A node that has the
-   * journal is best. All earlier holders stay, because any of them may have the last undamaged
-   * replica.
-   */
+  /** A host for one stage of {@code generation}, which must be the metadata's. */
   static Optional<StageAssignment> host(
       ClusterMetadata metadata, NodeLiveness liveness, ForestGeneration generation, int stage) {
     StageAssignment old = generation.ring().has(stage) ? generation.ring().assignment(stage) : null;
-    List<Integer> holders = old == null ? List.of() : old.holders();
     double size = new ViewMemory(metadata).stagePart(generation);
     Comparator<Integer> preference =
         healthyFirst(metadata, liveness)
             .thenComparing(
                 node -> filled(metadata, node, old) + size > MemoryBudget.STAGES_PER_NODE)
             .thenComparing(node -> old == null || node != old.host())
-            .thenComparing(node -> !holders.contains(node))
             .thenComparingDouble(
                 node -> filled(metadata, node, old) + (isHead(metadata, node) ? 1 : 0))
             .thenComparing(node -> metadata.control().target().contains(node))
@@ -66,67 +54,7 @@ final class StagePlacer {
                     && (generation.isOfView()
                         || hosted(metadata, node, old) < MemoryBudget.STAGES_PER_NODE))
         .min(preference)
-        .map(
-            host -> {
-              if (generation.directory().hasEras()) {
-                return new StageAssignment(host, incarnation(liveness, host), List.of());
-              }
-              List<Integer> followers =
-                  holders.stream().filter(node -> !node.equals(host)).toList();
-              var assignment = new StageAssignment(host, incarnation(liveness, host), followers);
-              return withAllFollowers(metadata, liveness, assignment, stage);
-            });
-  }
-
-  /** Adds missing followers to a stage, from the living nodes that hold the fewest journals. */
-  static StageAssignment withAllFollowers(
-      ClusterMetadata metadata, NodeLiveness liveness, StageAssignment assignment, int stage) {
-    if (assignment.holders().size() >= ClusterMetadata.REPLICAS) {
-      return assignment;
-    }
-    var holders = new ArrayList<>(assignment.holders());
-    for (int count = holders.size(); count < ClusterMetadata.REPLICAS; count++) {
-      metadata
-          .zones()
-          .place(
-              holders,
-              metadata.workers().stream().filter(liveness::isUp),
-              followerPreference(metadata, liveness, stage))
-          .ifPresent(holders::add);
-    }
-    return withHolders(assignment, holders);
-  }
-
-  /** Replaces one follower, if that spreads the stage's journal over more zones. */
-  static StageAssignment spread(
-      ClusterMetadata metadata, NodeLiveness liveness, StageAssignment assignment, int stage) {
-    List<Integer> holders = assignment.holders();
-    Comparator<Integer> hostFirst = Comparator.comparing(node -> node != assignment.host());
-    return metadata
-        .zones()
-        .spreadingMove(
-            holders,
-            metadata.spreadingTargets(holders).filter(liveness::isReady),
-            hostFirst.thenComparing(followerPreference(metadata, liveness, stage)))
-        .map(move -> withHolders(assignment, move.applyTo(holders)))
-        .orElse(assignment);
-  }
-
-  private static StageAssignment withHolders(StageAssignment assignment, List<Integer> holders) {
-    return new StageAssignment(
-        assignment.host(),
-        assignment.incarnation(),
-        holders.stream().filter(node -> node != assignment.host()).toList());
-  }
-
-  private static Comparator<Integer> followerPreference(
-      ClusterMetadata metadata, NodeLiveness liveness, int stage) {
-    return healthyFirst(metadata, liveness)
-        .thenComparingLong(
-            node ->
-                stages(metadata).filter(other -> other.holders().contains(node)).count()
-                    + (isHead(metadata, node) ? 1 : 0))
-        .thenComparingInt(node -> turn(metadata, node, stage));
+        .map(host -> new StageAssignment(host, incarnation(liveness, host)));
   }
 
   private static Comparator<Integer> healthyFirst(ClusterMetadata metadata, NodeLiveness liveness) {
@@ -135,11 +63,6 @@ final class StagePlacer {
         .thenComparingLong(
             node -> liveness.nodeReport(node).map(it -> it.disk().marginUsedBytes()).orElse(0L))
         .thenComparingInt(liveness::recentSlowLinks);
-  }
-
-  /** Successive journals go to successive nodes, so that all share the work of keeping them. */
-  private static int turn(ClusterMetadata metadata, int node, int stage) {
-    return Math.floorMod(metadata.workers().indexOf(node) - stage, metadata.workers().size());
   }
 
   private static long incarnation(NodeLiveness liveness, int node) {
@@ -178,10 +101,5 @@ final class StagePlacer {
     return generation.ring().stages().stream()
         .filter(assignment -> assignment != except && assignment.host() == node)
         .count();
-  }
-
-  private static Stream<StageAssignment> stages(ClusterMetadata metadata) {
-    return metadata.generations().stream()
-        .flatMap(generation -> generation.ring().stages().stream());
   }
 }

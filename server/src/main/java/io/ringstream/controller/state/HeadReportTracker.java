@@ -26,7 +26,6 @@ public final class HeadReportTracker {
   private final LongSupplier clock;
   private final Map<RingEpochId, Heard> heard = new HashMap<>();
   private final Map<RingEpochId, Heard> first = new HashMap<>();
-  private final Map<RingEpochId, RingCheckpoint> awaitingReplication = new HashMap<>();
   private final Map<RingEpochId, Long> stuckAtMillis = new HashMap<>();
   private final Map<RingEpochId, EraReport> eras = new HashMap<>();
   private final Set<RingEpochId> builtForJobs = new HashSet<>();
@@ -84,12 +83,7 @@ public final class HeadReportTracker {
     }
     for (Set<RingEpochId> ringEpochs :
         List.of(
-            heard.keySet(),
-            first.keySet(),
-            awaitingReplication.keySet(),
-            stuckAtMillis.keySet(),
-            eras.keySet(),
-            builtForJobs)) {
+            heard.keySet(), first.keySet(), stuckAtMillis.keySet(), eras.keySet(), builtForJobs)) {
       ringEpochs.removeIf(ringEpoch -> state.metadata().generation(ringEpoch).isEmpty());
     }
   }
@@ -156,19 +150,6 @@ public final class HeadReportTracker {
         && progress(other).isPresent()
         && stoodAt(other) != RingCheckpoint.BETWEEN_WATERMARKS
         && stoodAt(generation) >= stoodAt(other);
-  }
-
-  /**
-   * The point that followers are copying towards. It is held until it is {@link #copied}, since
-   * they would never catch up with one that moved on with the ring.
-   */
-  public Optional<RingCheckpoint> awaitingReplication(ForestGeneration generation) {
-    return progress(generation)
-        .map(latest -> awaitingReplication.computeIfAbsent(generation.ringEpochId(), _ -> latest));
-  }
-
-  public void copied(ForestGeneration generation) {
-    awaitingReplication.remove(generation.ringEpochId());
   }
 
   public @Nullable Long secondsLeft(ForestGeneration generation, long saved) {

@@ -1,11 +1,9 @@
 package io.ringstream.controller.state;
 
 import io.ringstream.controller.protocol.NodeReport;
-import io.ringstream.forest.journal.JournalOffset;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
 import io.ringstream.metadata.ForestGeneration;
-import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.config.NodeAddress;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -321,12 +319,6 @@ public final class NodeLiveness {
   public boolean hasPurged(int node, int jobs) {
     Heard last = heard.get(node);
     return last != null && last.purgedThrough() >= jobs;
-  }
-
-  public boolean keeps(int node, RingEpochId ringEpoch, int stage, JournalOffset extent) {
-    return nodeReport(node)
-        .filter(nodeReport -> nodeReport.keeps(ringEpoch, stage, extent))
-        .isPresent();
   }
 
   /**

@@ -30,8 +30,7 @@ public record PausedForests(NodeLiveness liveness) {
         .findFirst();
   }
 
-  /** Whether that node, as the stage's host or as a follower, waits for room. */
-  public boolean hasPausedJournal(int node, ForestGeneration generation, int stage) {
+  private boolean hasPausedJournal(int node, ForestGeneration generation, int stage) {
     return liveness.nodeReport(node).stream()
         .flatMap(report -> report.journals().stream())
         .filter(NodeReport.JournalStatus::paused)

@@ -1,8 +1,5 @@
 package io.ringstream.forest.journal;
 
-import static java.util.Objects.requireNonNull;
-
-import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.disk.FileIo;
 import io.ringstream.platform.os.PageCache;
 import java.io.IOException;
@@ -18,15 +15,14 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The file of one stage: frames, appended and never changed. The stage's host writes it, and its
- * followers copy it byte for byte.
+ * The file of one stage: frames, appended and never changed. Only the stage's host has it.
  *
  * <pre>
  * frame = length u16 | contents | CRC32C of the format's name, the previous frame's checksum, the length and the contents
  * </pre>
  *
  * Since checksums are chained, two journals with the same checksum at the same place are the same
- * up to there. That is how a copy is told from one that went another way before a repair.
+ * up to there.
  */
 public final class StageJournal implements AutoCloseable {
   static final int MAX_CONTENTS_BYTES = 4096;
@@ -41,7 +37,6 @@ public final class StageJournal implements AutoCloseable {
   private final FileChannel channel;
   private @Nullable ByteBuffer unwritten;
   private long writtenBytes;
-  private volatile boolean isNameSynced;
   private JournalOffset end = JournalOffset.EMPTY;
 
   /** Whole frames, checked, and how far they reach. */
@@ -109,19 +104,6 @@ public final class StageJournal implements AutoCloseable {
     return new Frames(Arrays.copyOf(read.array(), (int) (sound.bytes() - from.bytes())), sound);
   }
 
-  /**
-   * Appends frames read from another replica. Returns false, with nothing changed, unless they
-   * continue this journal.
-   */
-  public boolean appendCopied(Frames frames) {
-    if (!soundEnd(frames.bytes(), frames.bytes().length, end).equals(frames.end())) {
-      return false;
-    }
-    write(ByteBuffer.wrap(frames.bytes()));
-    end = frames.end();
-    return true;
-  }
-
   /** Reads the whole file, and returns its longest valid prefix. For tools. */
   public JournalOffset verify() {
     Frames frames = read(JournalOffset.EMPTY, Long.MAX_VALUE, BUFFER_BYTES);
@@ -141,24 +123,6 @@ public final class StageJournal implements AutoCloseable {
     if (unwritten != null && unwritten.position() > 0) {
       write(unwritten.flip());
       unwritten.clear();
-    }
-  }
-
-  /**
-   * Syncs what was flushed, and the first time also the file's name. Unlike the rest, any thread
-   * may call it, even after closing.
-   */
-  public void sync() {
-    try {
-      channel.force(false);
-      if (!isNameSynced) {
-        DurableFiles.syncDirectory(requireNonNull(file.toAbsolutePath().getParent()));
-        isNameSynced = true;
-      }
-    } catch (IOException failure) {
-      if (channel.isOpen()) {
-        throw new UncheckedIOException(failure);
-      }
     }
   }
 

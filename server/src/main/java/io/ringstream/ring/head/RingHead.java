@@ -64,7 +64,7 @@ public final class RingHead {
   private final List<String> mutes;
   private final long windowBytes;
   private final RingSender sender;
-  private final LinkFetcher fetcher;
+  private final RoundFetcher fetcher;
   private final PendingQueries questions;
   private final CheckpointTracker progress;
   private final TreeMap<Long, Underway> underway = new TreeMap<>();
@@ -108,20 +108,14 @@ public final class RingHead {
         new EntityResolver(
             new LabelLookupClient(context.endpoint(), context.metadataCache(), true),
             generation.id());
-    QuestionResolver resolver;
-    if (generation.directory().hasEras()) {
-      boolean isServing = generation.isOfView() || metadata.serves(generation);
-      this.fetcher = new RoundFetcher(context, generation, isServing, sender, this::proceed);
-      resolver = new HomeQuestionResolver(new HomeClient(context.endpoint()), generation, sets);
-    } else {
-      this.fetcher = new ShardFetcher(context, generation, windowBytes, this::proceed);
-      resolver = sets::resolve;
-    }
+    boolean isServing = generation.isOfView() || metadata.serves(generation);
+    this.fetcher = new RoundFetcher(context, generation, isServing, sender, this::proceed);
+    var resolver = new HomeQuestionResolver(new HomeClient(context.endpoint()), generation, sets);
     this.questions =
         new PendingQueries(context.loop(), resolver, fetcher::watermark, this::proceed);
     this.progress = new CheckpointTracker(generation.base());
     this.lastSent = generation.base();
-    // The first ring message is empty, and comes back when every stage has loaded.
+    // The first ring message is empty, and comes back when the stage has opened.
     send(List.of(), lastSent.firstStage());
     poll();
     tick();
@@ -246,7 +240,7 @@ public final class RingHead {
 
   /** A message that waits for its questions keeps its place, because stages go by its sequence. */
   private void send(List<Question> boarding, int firstStage) {
-    LinkFetcher.Load load = fetcher.take();
+    RoundFetcher.Load load = fetcher.take();
     long sequence = nextSequence++;
     lastSent = load.point().startingAfter(totalsBefore(firstStage));
     underway.put(sequence, new Underway(lastSent, load.bytes(), load.sealsBefore(), boarding));

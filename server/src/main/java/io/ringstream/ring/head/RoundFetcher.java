@@ -37,14 +37,20 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Feeds a ring that has homes. A <i>round</i> is one range of each shard, cut into windows that all
- * run at once. The next round begins only when every name of this one is bound, so between rounds
- * the homes and the bundles describe exactly the links before some positions. Only there does an
- * era end or a question enter the ring.
+ * Feeds a ring. A <i>round</i> is one range of each shard, cut into windows that all run at once.
+ * The next round begins only when every name of this one is bound, so between rounds the homes and
+ * the bundles describe exactly the links before some positions. Only there does an era end or a
+ * question enter the ring.
  *
  * <p>A window that may have claimed names is never fed again: if it fails, so does the ring epoch.
  */
-final class RoundFetcher implements LinkFetcher {
+final class RoundFetcher {
+  /** In place of a number of retired stages: nothing needs any stage. */
+  private static final int IDLE = Integer.MAX_VALUE;
+
+  /** A shard that is further ahead than this is read as history, even for the serving ring. */
+  private static final long MAX_LIVE_LINKS = 4_000_000;
+
   private static final long RETRY_MILLIS = 20;
   private static final int REFUSALS_BEFORE_AVOIDED = 6;
 
@@ -121,6 +127,13 @@ final class RoundFetcher implements LinkFetcher {
   private boolean hasCaughtUp;
   private boolean closed;
 
+  /**
+   * Bundles, and the point that the ring will have reached once it has applied them.
+   *
+   * @param sealsBefore if an era ends at that point, the number of the next; otherwise 0
+   */
+  record Load(List<byte[]> bundles, long bytes, RingCheckpoint point, int sealsBefore) {}
+
   RoundFetcher(
       RingContext context,
       ForestGeneration generation,
@@ -146,48 +159,53 @@ final class RoundFetcher implements LinkFetcher {
     this.needsCheckpoint = !isServing;
   }
 
-  @Override
-  public int oldestRetired(int retired) {
+  /** The first stage that a request under way needs in the ring, or else {@code retired}. */
+  int oldestRetired(int retired) {
     return round == null ? retired : round.shared.retired();
   }
 
-  @Override
-  public int heldRetired() {
+  /** The first stage that the bundles which are ready need in the ring, if there are any. */
+  int heldRetired() {
     return heldRetired;
   }
 
-  @Override
-  public long heldBytes() {
+  long heldBytes() {
     return heldBytes;
   }
 
-  @Override
-  public long watermark() {
+  /**
+   * The watermark that the links fetched so far reach exactly, unless they end between two
+   * watermarks.
+   */
+  long watermark() {
     return isAtRest() ? reached.watermark() : RingCheckpoint.BETWEEN_WATERMARKS;
   }
 
-  @Override
-  public boolean isAtRest() {
+  /** Whether it has reached its target, or never had one. */
+  boolean isAtRest() {
     return target == null;
   }
 
-  @Override
-  public boolean endsEra() {
+  /** Whether the next load ends an era. It must then be taken before anything more is pulled. */
+  boolean endsEra() {
     return round == null && eraIsDue() && generation.ring().has(era + 1);
   }
 
-  @Override
-  public int slowHome() {
+  /** The home that holds up every round, or {@code NOBODY}. */
+  int slowHome() {
     return slowHomes.slowHome();
   }
 
-  @Override
-  public void update(ForestGeneration next) {
+  /** Takes a later version of the ring epoch's metadata. */
+  void update(ForestGeneration next) {
     generation = next;
   }
 
-  @Override
-  public void aimAt(WatermarkResponse watermarkResponse) {
+  /**
+   * Sets the next target. The fetcher must be at rest. It may skip watermarks, since the ring need
+   * not stop at each.
+   */
+  void aimAt(WatermarkResponse watermarkResponse) {
     target = watermarkResponse;
     arriveAt(
         ShardPositions.widened(reached.positions(), watermarkResponse.positions().length),
@@ -195,8 +213,8 @@ final class RoundFetcher implements LinkFetcher {
         reached.counts());
   }
 
-  @Override
-  public void pull(long freeBytes, boolean serving, int retired) {
+  /** Asks the shards for more, as far as {@code freeBytes} allows. */
+  void pull(long freeBytes, boolean serving, int retired) {
 
     long now = context.loop().nowMillis();
     log.waited(awaitsEra || awaitsRing ? now - lastPullMillis : 0, awaitsEra);
@@ -213,8 +231,7 @@ final class RoundFetcher implements LinkFetcher {
     }
   }
 
-  @Override
-  public Load take() {
+  Load take() {
     var load = new Load(bundles, heldBytes, reached, endsEra() ? era + 1 : 0);
     bundles = new ArrayList<>();
     heldRetired = IDLE;
@@ -227,8 +244,7 @@ final class RoundFetcher implements LinkFetcher {
     return load;
   }
 
-  @Override
-  public void close() {
+  void close() {
     closed = true;
   }
 

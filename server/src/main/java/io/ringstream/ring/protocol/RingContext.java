@@ -2,9 +2,7 @@ package io.ringstream.ring.protocol;
 
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.directory.ForestFolders;
-import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
-import io.ringstream.metadata.ViewMemory;
 import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.disk.DiskLedger.Priority;
 import io.ringstream.platform.disk.DiskLedger.Reservation;
@@ -24,22 +22,12 @@ public record RingContext(
     ControllerClient controller,
     Counters counters,
     ForestFolders folders,
-    DiskLedger ledger,
-    int stageCapacity) {
+    DiskLedger ledger) {
   private static final long TIMEOUT_MILLIS = 2_000;
   private static final long RETRY_MILLIS = 100;
 
   public EventLoop loop() {
     return endpoint.loop();
-  }
-
-  /** The blocks that a new stage of that generation holds on this node. */
-  public int stageCapacityOf(long generation) {
-    ClusterMetadata metadata = metadataCache.metadata();
-    return metadata
-        .generation(generation)
-        .map(known -> new ViewMemory(metadata).stageCapacity(known, stageCapacity))
-        .orElse(stageCapacity);
   }
 
   /**

@@ -8,8 +8,6 @@ import io.ringstream.forest.GroupSizeHistogram;
 import io.ringstream.forest.StageSetPage;
 import io.ringstream.forest.StageSetScanner;
 import io.ringstream.forest.StageStats;
-import io.ringstream.forest.journal.JournalOffset;
-import io.ringstream.forest.journal.StageJournal;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.platform.rpc.RpcRequest.Done;
@@ -204,35 +202,4 @@ public final class RingMessages {
       return labels.length > 2 * BULK_LABELS;
     }
   }
-
-  /** Sent by a follower to the host, to fetch the frames after {@code from}. */
-  public record FetchJournal(RingEpochId ringEpoch, int stage, JournalOffset from)
-      implements RpcRequest<JournalChunk> {
-    @Override
-    public boolean bulk() {
-      return true;
-    }
-  }
-
-  /**
-   * Sent by a new host to any replica, to fetch the frames after {@code from} of the journal that
-   * ends at {@code target}.
-   */
-  public record RecoverJournal(long generation, int stage, JournalOffset from, JournalOffset target)
-      implements RpcRequest<JournalChunk> {
-    @Override
-    public boolean bulk() {
-      return true;
-    }
-  }
-
-  /**
-   * Part of a journal.
-   *
-   * @param frames null if the journal asked for is not the one here
-   * @param isCurrent they end where the host's stage stands, between two ring messages
-   * @param isFinal nothing will ever come after these frames, in this ring epoch
-   */
-  public record JournalChunk(
-      StageJournal.@Nullable Frames frames, boolean isCurrent, boolean isFinal) {}
 }

@@ -1,7 +1,6 @@
 package io.ringstream.ring.stage;
 
 import io.ringstream.controller.protocol.ControllerMessages.AddStage;
-import io.ringstream.forest.Bundle;
 import io.ringstream.forest.EntityLookup;
 import io.ringstream.forest.GroupSizeHistogram;
 import io.ringstream.forest.Stage;
@@ -10,7 +9,6 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.RingAssignment;
 import io.ringstream.metadata.RingEpochId;
-import io.ringstream.platform.disk.DiskLedger.Reservation;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.ring.protocol.RingContext;
 import io.ringstream.ring.protocol.RingMessages.RingMessage;
@@ -24,7 +22,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,37 +32,27 @@ import org.slf4j.LoggerFactory;
 public final class StageRunner {
   private static final Logger LOG = LoggerFactory.getLogger(StageRunner.class);
 
-  /** A label adds at most one block and one join to the journal, each of up to 26 bytes. */
-  private static final long MAX_JOURNAL_BYTES_PER_LABEL = 52;
-
   private final RingContext context;
   private final RingEpochId ringEpoch;
   private final int head;
   private final int index;
-  private final boolean takesWindows;
   private final Stage stage;
   private final StageExporter exporter;
   private final RingSender sender;
   private final TreeMap<Long, RingMessage> inbox = new TreeMap<>();
   private final Deque<RingMessage> outbox = new ArrayDeque<>();
-  private State state = State.LOADING;
-  private @Nullable Bundle spent;
+  private State state = State.RUNNING;
 
   /** The sequence is unknown until the ring message arrives that opens this stage. */
   private long nextSequence = -1;
 
   private boolean workIsQueued;
-  private boolean journalLacksRoom;
   private boolean hasSentOn;
   private boolean hasAskedForSuccessor;
 
   private enum State {
-    LOADING,
     RUNNING,
-    /**
-     * The stage's journal is damaged. The next ring epoch loads the stage again, from an undamaged
-     * replica.
-     */
+    /** The stage's journal is damaged. The next ring epoch feeds its era again. */
     DAMAGED,
     CLOSED
   }
@@ -75,7 +62,6 @@ public final class StageRunner {
     this.ringEpoch = generation.ringEpochId();
     this.head = generation.head();
     this.index = index;
-    this.takesWindows = generation.directory().hasEras();
     this.stage = stage;
     this.exporter =
         new StageExporter(context, generation, index, stage, () -> workIsQueued, this::damaged);
@@ -90,15 +76,9 @@ public final class StageRunner {
     return state == State.CLOSED;
   }
 
-  /** The stage, if it has loaded and its journal can be trusted. */
+  /** The stage, if its journal can be trusted. */
   public Optional<Stage> stage() {
     return state == State.RUNNING ? Optional.of(stage) : Optional.empty();
-  }
-
-  void loaded(boolean sealed) {
-    stage.setSealed(sealed);
-    state = State.RUNNING;
-    queueWork();
   }
 
   /** The head's window bounds how many can wait here. */
@@ -110,7 +90,7 @@ public final class StageRunner {
 
   public void damaged(String how) {
     if (state == State.RUNNING) {
-      LOG.warn("Stage {} must be loaded again: {}", index, how);
+      LOG.warn("Stage {} must be fed again: {}", index, how);
       state = State.DAMAGED;
       sender.reportFailure(RpcException.NOBODY);
     }
@@ -118,29 +98,25 @@ public final class StageRunner {
 
   /** Whether the stage waits for room on the disk. */
   boolean isPaused() {
-    return journalLacksRoom || exporter.lacksRoom();
+    return exporter.lacksRoom();
   }
 
-  /** Tries again what had no room, and exports a sealed stage's files for the replicas to fetch. */
+  /** Exports a sealed stage's files for the replicas to fetch. */
   void tick() {
-    if (journalLacksRoom) {
-      queueWork();
-    }
     if (state == State.RUNNING && stage.isSealed()) {
       exporter.ensureExported();
     }
   }
 
-  /** Ends this runner, and returns its stage for the caller to use again or close. */
-  Stage close() {
+  void close() {
     state = State.CLOSED;
     exporter.close();
     sender.close();
-    return stage;
+    stage.close();
   }
 
   /** Forwards the messages that wait for the next stage, if the metadata has one by now. */
-  void forward() {
+  public void forward() {
     ClusterMetadata metadata = context.metadataCache().metadata();
     RingAssignment ring =
         metadata.generation(ringEpoch).map(ForestGeneration::ring).orElse(RingAssignment.NONE);
@@ -152,8 +128,8 @@ public final class StageRunner {
   }
 
   /**
-   * Handles one message per task, with one task in the loop's queue at a time. Followers and the
-   * node's other stages then wait for one message, and not for the whole inbox.
+   * Handles one message per task, with one task in the loop's queue at a time. The node's other
+   * stages then wait for one message, and not for the whole inbox.
    */
   private void queueWork() {
     if (!workIsQueued && inbox.containsKey(nextSequence)) {
@@ -165,28 +141,14 @@ public final class StageRunner {
   private void work() {
     workIsQueued = false;
     RingMessage ringMessage = state == State.RUNNING ? inbox.get(nextSequence) : null;
-    if (ringMessage == null) {
-      return;
-    }
-    long labels =
-        stage.isSealed() || takesWindows
-            ? 0
-            : ringMessage.bundles().stream().mapToLong(Bundle::labelsIn).sum();
-    Optional<Reservation> room =
-        context.tryReserveAsHost(
-            ringEpoch.generation(),
-            Math.min(labels, context.stageCapacity()) * MAX_JOURNAL_BYTES_PER_LABEL);
-    journalLacksRoom = room.isEmpty();
-    if (room.isPresent()) {
-      try (var _ = room.get()) {
-        inbox.remove(nextSequence++);
-        handle(ringMessage);
-      }
+    if (ringMessage != null) {
+      inbox.remove(nextSequence++);
+      handle(ringMessage);
     }
   }
 
   private void handle(RingMessage ringMessage) {
-    List<byte[]> onward = takesWindows ? passWindows(ringMessage) : pass(ringMessage.bundles());
+    List<byte[]> onward = passWindows(ringMessage);
     List<EntityLookup> entityLookups =
         ringMessage.entityLookups().stream().map(stage::pass).toList();
     List<StageStats> allStats =
@@ -206,19 +168,6 @@ public final class StageRunner {
     ringMessage.bundles().forEach(window -> stage.passWindow(window).ifPresent(onward::add));
     if (index < ringMessage.sealsBefore()) {
       stage.seal();
-    }
-    return onward;
-  }
-
-  private List<byte[]> pass(List<byte[]> bundles) {
-    var onward = new ArrayList<byte[]>();
-    for (byte[] bytes : bundles) {
-      Bundle bundle = spent == null ? Bundle.decode(bytes) : Bundle.decode(bytes, spent);
-      spent = bundle;
-      stage.pass(bundle);
-      if (bundle.links() > 0) {
-        onward.add(bundle.encode());
-      }
     }
     return onward;
   }

@@ -95,8 +95,7 @@ public final class ShardMessages {
   }
 
   /**
-   * Asks any replica for the next links from {@code from}, as that ring epoch's generation is to
-   * see them.
+   * The next links from {@code from}, as that ring epoch's generation is to see them.
    *
    * @param epoch of the shard, when the controller gave out {@code to}
    * @param live answers wait for these links; otherwise they are history, and give way
@@ -111,30 +110,10 @@ public final class ShardMessages {
       RingEpochId ringEpoch,
       int retired,
       int maxLabels,
-      boolean live)
-      implements RpcRequest<FeedResponse> {
+      boolean live) {
     /** With one more chunk, the names of this many links just fit a bundle. */
     public static final int MAX_LINKS = 28_672;
-
-    public Feed startingAt(long position) {
-      return new Feed(shard, epoch, position, to, ringEpoch, retired, maxLabels, live);
-    }
-
-    @Override
-    public boolean bulk() {
-      return true;
-    }
   }
-
-  /**
-   * Bundles, and what they stand for.
-   *
-   * @param links the stored links before {@code reached} that survive
-   * @param counts what the generation's last job found in them
-   * @param bundled those that are in the bundles
-   */
-  public record FeedResponse(
-      long reached, long links, JobMatchCounts counts, int bundled, List<byte[]> bundles) {}
 
   /**
    * Asks any replica to take the next links of {@code read} to their homes. If it declines, it has
@@ -183,7 +162,12 @@ public final class ShardMessages {
   /** The response is null if the node declined. */
   public record RowWindow(@Nullable WindowResponse response) {}
 
-  /** Like a {@link FeedResponse}, for one window. */
+  /**
+   * A window that has been fed.
+   *
+   * @param links the stored links before {@code reached} that survive
+   * @param counts what the generation's last job found in them
+   */
   public record WindowResponse(
       long reached, long links, JobMatchCounts counts, WindowOutcome outcome) {}
 

@@ -81,10 +81,6 @@ public final class ShardReadService {
     this.clock = feed.loop();
     this.metadataCache = metadataCache;
     this.replicas = replicas;
-    feed.peers()
-        .serve(
-            Feed.class,
-            new RingFeedService(feed, workers, scan, metadataCache, this::feedSlice, limits)::feed);
     feed.peers().serve(FeedRow.class, new RowFeedService(feed.peers())::feed);
     var homes = new WindowFeeder(feed, metadataCache, limits.labelCacheBytes());
     feed.peers()

@@ -116,14 +116,14 @@ class JobSchedulerTest {
   void aCutFailsIfADiskHasNoRoomForItsJournalsAndSaysWhatItNeeds() {
     placeLargeCut(1);
     reconciler.reconcile(pendingState, _ -> true);
-    var host = new StageAssignment(0, 1, List.of(1));
+    var host = new StageAssignment(0, 1);
     ForestGeneration building =
         requireNonNull(pendingState.metadata().building())
             .with(new RingAssignment(host, 0, List.of(host)));
     pendingState.revise(pendingState.metadata().with(building));
 
     reconcileWithPausedJournal(1, building);
-    assertThat(pendingState.metadata().building()).as("after a follower paused").isNotNull();
+    assertThat(pendingState.metadata().building()).as("after another node paused").isNotNull();
     reconcileWithPausedJournal(0, building);
 
     assertThat(pendingState.metadata().building()).isNull();
@@ -153,7 +153,7 @@ class JobSchedulerTest {
 
   private void reconcileWithPausedJournal(int node, ForestGeneration forest) {
     var disk = new NodeReport.Disk(1, true, -30 << 20, 100 << 20, List.of());
-    var journal = new NodeReport.JournalStatus(forest.ringEpochId(), 0, 0, true);
+    var journal = new NodeReport.JournalStatus(forest.ringEpochId(), 0, true);
     liveness.heard(
         node,
         new NodeReport(

@@ -296,7 +296,7 @@ class UpgradedJobsTest extends JobQueueFixture {
   }
 
   private void layOutTheForest() {
-    var host = new StageAssignment(0, 1, List.of());
+    var host = new StageAssignment(0, 1);
     var ring = new RingAssignment(host, 0, List.of(host));
     commit(next -> next.revise(next.metadata().with(next.metadata().serving().with(ring))));
   }

@@ -33,7 +33,7 @@ class RingReconcilerTest {
       new NextControllerState(
           new ControllerState(
               1,
-              TestMetadata.laidOut(5, 3),
+              TestMetadata.laidOutWithHome(5, 3),
               ControllerState.Ledger.empty(5),
               List.of(),
               WatchState.EMPTY));

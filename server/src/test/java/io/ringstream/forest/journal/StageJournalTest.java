@@ -6,16 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.forest.Forest;
-import io.ringstream.platform.raft.Syncs;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class StageJournalTest {
   private final Forest forest = new Forest(100);
@@ -23,13 +20,6 @@ class StageJournalTest {
   @AfterEach
   void close() throws IOException {
     forest.close();
-  }
-
-  @Test
-  void theFirstSyncAlsoMakesTheNameDurable(@TempDir Path stages) throws Exception {
-    try (var fresh = new StageJournal(stages.resolve("new.journal"))) {
-      assertThat(Syncs.below(stages, fresh::sync)).containsExactly("new.journal", "");
-    }
   }
 
   @Test
@@ -67,14 +57,6 @@ class StageJournalTest {
       StageJournal copy = other.journal(0);
       assertThat(otherEnds.getLast().bytes()).isEqualTo(ends.getLast().bytes());
       assertThat(ends.stream().map(copy::holds)).containsExactly(true, true, false, false);
-
-      copy.keep(otherEnds.get(2));
-      assertThat(copy.appendCopied(forest.journal(0).read(ends.get(2), Long.MAX_VALUE, 1_000)))
-          .isFalse();
-      copy.keep(ends.get(1));
-      assertThat(copy.appendCopied(forest.journal(0).read(ends.get(1), Long.MAX_VALUE, 1_000)))
-          .isTrue();
-      assertThat(other.file(0)).hasBinaryContent(Files.readAllBytes(forest.file(0)));
     }
   }
 

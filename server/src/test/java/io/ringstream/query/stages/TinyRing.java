@@ -287,7 +287,7 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
         new HomeAssignment(
             Collections.nCopies(2, new HomeAssignment.Host(0, 0)), List.of(), capacity, capacity);
     ClusterMetadata metadata = ClusterMetadata.founding(TestMetadata.members(1), KEY);
-    var assignment = new StageAssignment(0, 0, List.of());
+    var assignment = new StageAssignment(0, 0);
     ForestGeneration serving =
         metadata
             .serving()

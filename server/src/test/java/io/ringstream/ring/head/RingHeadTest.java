@@ -49,7 +49,7 @@ class RingHeadTest {
   void start(@TempDir Path data) {
     NodeConfig config =
         Configs.of("c", 0, TestMetadata.members(1), data, Duration.ZERO, Duration.ZERO);
-    ClusterMetadata metadata = TestMetadata.laidOut(1, 0);
+    ClusterMetadata metadata = TestMetadata.laidOutWithHome(1, 0);
     MetadataCache metadataCache = TestMetadata.metadataCache(data, metadata);
     var endpoint = new LoopRpc(peers, loop);
     var control = new ControllerClient(config, endpoint, metadataCache);
@@ -61,8 +61,7 @@ class RingHeadTest {
             control,
             new Counters(),
             new ForestFolders(data),
-            DiskLedger.unlimited(),
-            4);
+            DiskLedger.unlimited());
     head = new RingHead(context, metadata, metadata.serving());
   }
 

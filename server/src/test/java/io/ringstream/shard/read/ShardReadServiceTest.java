@@ -11,7 +11,6 @@ import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.MetadataUpdate;
-import io.ringstream.metadata.RingEpochId;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.model.Chunks;
 import io.ringstream.platform.loop.EventLoop;
@@ -25,8 +24,8 @@ import io.ringstream.shard.protocol.ShardMessages.CountMatches;
 import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
 import io.ringstream.shard.protocol.ShardMessages.Export;
 import io.ringstream.shard.protocol.ShardMessages.Exported;
-import io.ringstream.shard.protocol.ShardMessages.Feed;
 import io.ringstream.shard.state.ShardStateMachine;
+import io.ringstream.shard.store.PositionRange;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -51,6 +50,7 @@ class ShardReadServiceTest {
   private final ClusterMetadata founding = TestMetadata.founding(1);
   private ShardStateMachine copy;
   private MetadataCache metadataCache;
+  private ShardReadService service;
 
   @BeforeEach
   void start(@TempDir Path folder) {
@@ -62,13 +62,14 @@ class ShardReadServiceTest {
       copy.store().commit();
     }
     metadataCache = TestMetadata.metadataCache(folder, founding);
-    new ShardReadService(
-        new LoopRpc(peers, new ManualEventLoop()),
-        new ManualEventLoop(),
-        new LoopRpc(peers, scan),
-        metadataCache,
-        _ -> copy,
-        new ForestMemoryLimits(4, 0, 0, 1_000));
+    service =
+        new ShardReadService(
+            new LoopRpc(peers, new ManualEventLoop()),
+            new ManualEventLoop(),
+            new LoopRpc(peers, scan),
+            metadataCache,
+            _ -> copy,
+            new ForestMemoryLimits(4, 0, 0, 1_000));
   }
 
   @AfterEach
@@ -118,7 +119,11 @@ class ShardReadServiceTest {
     hear(
         cutOfAll(new JobRecord.Running())
             .withGenerations(founding.serving(), ForestGeneration.empty(2, 1, 1)));
-    assertThat(answer(new Feed(0, 0, 0, LINKS, new RingEpochId(2, 0), 0, 1_000, false)).links())
+    assertThat(
+            service
+                .readFor(2, 0, new PositionRange(0, LINKS), 1_000)
+                .filterInto((_, _, _) -> {})
+                .links())
         .isZero();
 
     hear(cutOfAll(new JobRecord.Cancelled()));

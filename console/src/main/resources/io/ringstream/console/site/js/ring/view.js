@@ -118,7 +118,6 @@ function generation(ring, purpose, status, orders = []) {
       (stage) => (down.has(stage.host) ? badge("bad", `${stage.host} down`) : stage.host),
       "number",
     ],
-    ring.homes.length === 0 && ["Followers", (stage) => stage.keepers.join(", "), "tight"],
     ["Fill", (stage) => bar(share(stage), stage.sealed ? "plain" : "busy"), "wide"],
     ["Blocks", (stage) => number(stage.blocks), "number"],
   ].filter(Boolean);
