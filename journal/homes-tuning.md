@@ -77,6 +77,40 @@ Seventeen nodes on six shared cores went 14 s without a fresh answer. Two false 
 fed all six million links once more. An era was bounded in links, which assumed idle cores. Now it also ends after 5 s of rounds, and homes are evened out only when little would be replayed.
 The same cause would explain the earlier gaps of 43 to 98 s, but those were not reproduced. Four busy loops on each of four nodes' cores gave no gap over 2.6 s.
 
+## A slow network
+
+`BadNetworkIT` gives five nodes a round trip of 340 ms, breaks a connection now and then, and sends 15,000 links a second, nearly all between known names. The forest has 8 MB.
+The ring took 3,000 links a second, and no fresh answer came in 120 s.
+
+A round is five to seven round trips: the window, the claim, one or two binds, and up to three lookups of sets. So it takes about 2 s at any size, and only its size sets the ring's speed.
+Each row below is one run on an overloaded machine.
+
+| Version | The ring's speed | New ring epochs | First fresh answer | The cut |
+|---|--:|--:|--:|--:|
+| At first | 3,000/s | 3 in 120 s | None | Not reached |
+| No grid when rounds wait for distance, rounds of up to 50,000 links, and no evening out while the ring is 10 s behind | 19,000/s | 12 in 80 s | 24 s | Just over 120 s |
+| The same again | | 7 in 110 s | 106 s | Stopped |
+| Calls outlive a broken connection, and rounds have up to 127,000 links | 55,000/s while catching up | None | 16 s | 85 s |
+
+The changes within a row were not timed one by one. Of the cut's 85 s, the build took 43, catching up 26, and taking over 16.
+
+**Larger rounds.** A round was sized as if all its names were new. It now stretches up to sixfold if the last one took little room. A wrong guess costs at most 16 MB of memtables over all homes.
+From two nodes of ordinary memory on, the main forest's rounds are already larger than that, so only small forests and views change.
+
+**Broken connections.** Each cost a ring epoch and its replay. There were three ways out.
+
+| Option | Verdict |
+|---|---|
+| Feed the window again | Wrong. Its names are bound already, so its pieces would never reach the builder. |
+| Make claims, binds, relays, windows and ring messages each safe to repeat | Five mechanisms, each with its own proof |
+| Keep replies below all of them, in `ResumableCalls` | Built. A handler still runs at most once. |
+
+Each call lists its caller's open calls, so the other node keeps only those replies. It also names the process that it is for, which costs one round trip at first contact.
+A connection that falls silent is not tried again, so a paused or cut-off node is noticed as soon as before. The simulation's network has no such layer, and its lost messages still end epochs.
+The cost of the extra envelope was not measured.
+
+**A slow home** now waits up to 8 s for an era to retire before it moves, so that less is replayed. Only a unit test covers that; the gaps of 8 s on 64 machines have not been measured again.
+
 ## Wrong guesses
 
 - **Prefetching the entries of an era that is being written** moved the cost and did not lower it: about 500 ns before, and 600 after.
@@ -86,5 +120,6 @@ The same cause would explain the earlier gaps of 43 to 98 s, but those were not 
 
 - A question still takes about two rounds. Starting a round as soon as the last one's claims are in should save a quarter of that.
 - Traffic that mixes all sites is still slower than without homes: 242,000 links a second against 313,000, with a cut. Each node learns every name and set for itself.
-- A home that is only somewhat slow could wait for a short replay before it moves.
+- On a slow network, half of a round goes to following sets through retired eras, at one round trip for each step. A window could stop as soon as both ends of a link have met.
+- The credit of senders allows 250,000 links of lag however slow the ring is.
 - A directory larger than memory has not been timed with homes.
