@@ -132,7 +132,10 @@ final class Window {
     return all;
   }
 
-  /** The sets whose roots the bundle needs, as far as the names have sets yet. */
+  /**
+   * The sets whose roots the bundle needs, as far as the names have sets yet. A link needs none
+   * once its two sets have met.
+   */
   BitSet neededSets() {
     var needed = new BitSet();
     for (int name = grown.nextSetBit(0); name >= 0; name = grown.nextSetBit(name + 1)) {
@@ -145,8 +148,8 @@ final class Window {
           || !ClaimCodec.isDepth(states[links.end(2 * link + 1)])) {
         continue;
       }
-      int src = setOf[links.end(2 * link)];
-      int dst = setOf[links.end(2 * link + 1)];
+      int src = sets.latest(setOf[links.end(2 * link)]);
+      int dst = sets.latest(setOf[links.end(2 * link + 1)]);
       if (src == dst) {
         settled.set(link);
       } else {

@@ -207,7 +207,7 @@ public final class WindowFeeder {
     private void resolveAtHomes(boolean homesAnswer) {
       var lookup = new SetLookup();
       if (route == null || !homesAnswer || lookup.labels.length <= grid.columns()) {
-        resolve(window.neededSets());
+        resolve();
       } else {
         exchange(
             home -> bindAt(home, new byte[0], new int[0], lookup),
@@ -216,8 +216,8 @@ public final class WindowFeeder {
     }
 
     /** A lookup changes nothing, so it is repeated until it succeeds or the ring epoch ends. */
-    private void resolve(BitSet needed) {
-      long[] labels = window.sets.nextLookup(needed);
+    private void resolve() {
+      long[] labels = window.sets.nextLookup(window.neededSets());
       if (labels.length == 0 || stages.isEmpty()) {
         finish();
         return;
@@ -230,9 +230,9 @@ public final class WindowFeeder {
                   goOn(
                       () -> {
                         window.sets.accept(found, _ -> true);
-                        resolve(needed);
+                        resolve();
                       }),
-              _ -> endpoint.loop().after(RETRY_MILLIS, () -> goOn(() -> resolve(needed))));
+              _ -> endpoint.loop().after(RETRY_MILLIS, () -> goOn(this::resolve)));
     }
 
     private void finish() {
