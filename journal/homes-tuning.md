@@ -91,6 +91,8 @@ Each row below is one run on an overloaded machine.
 | No grid when rounds wait for distance, rounds of up to 50,000 links, and no evening out while the ring is 10 s behind | 19,000/s | 12 in 80 s | 24 s | Just over 120 s |
 | The same again | | 7 in 110 s | 106 s | Stopped |
 | Calls outlive a broken connection, and rounds have up to 127,000 links | 55,000/s while catching up | None | 16 s | 85 s |
+| The same again | 59,000/s | None | 51 s | 94 s |
+| A link's sets are followed only until they meet, so a round takes 2.0 s instead of 2.4 | 64,000/s | None | 7 s | 75 s |
 
 The changes within a row were not timed one by one. Of the cut's 85 s, the build took 43, catching up 26, and taking over 16.
 
@@ -120,6 +122,6 @@ The cost of the extra envelope was not measured.
 
 - A question still takes about two rounds. Starting a round as soon as the last one's claims are in should save a quarter of that.
 - Traffic that mixes all sites is still slower than without homes: 242,000 links a second against 313,000, with a cut. Each node learns every name and set for itself.
-- On a slow network, half of a round goes to following sets through retired eras, at one round trip for each step. A window could stop as soon as both ends of a link have met.
+- On a slow network, a third of a round goes to following sets through retired eras, at one round trip for each step. Two rounds are then near the time limit of a fresh question, so many are refused.
 - The credit of senders allows 250,000 links of lag however slow the ring is.
 - A directory larger than memory has not been timed with homes.
