@@ -38,6 +38,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -154,6 +155,19 @@ public final class DirectoryServer {
   /** The same for the labels of sets, in retired stages. */
   public LabelLookupResults lookUpSets(long generation, long[] labels, StageLookupRange stages) {
     return currentStore(generation).lookUp(labels, stages);
+  }
+
+  /**
+   * Room for a file that a home is about to write. The serving generation is never refused, because
+   * the controller admitted its links with room for their forest. It runs on the directory's loop.
+   */
+  public Optional<DiskLedger.Reservation> tryReserveAsHome(ForestFileId id, long bytes) {
+    ClusterMetadata metadata = metadataCache.metadata();
+    if (id.generation() == metadata.serving().id()) {
+      return Optional.of(ledger.reserve(0));
+    }
+    return Optional.ofNullable(replicas.get(new ReplicaId(id.generation(), id.partition())))
+        .flatMap(replica -> replica.tryReserve(DiskLedger.Priority.FOREST, bytes));
   }
 
   /**

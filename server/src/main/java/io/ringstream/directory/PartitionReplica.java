@@ -123,6 +123,13 @@ final class PartitionReplica {
     return !mayGrow.getAsBoolean() || (merges.isIdle() && lacksRoom());
   }
 
+  /** After a refusal, the replica is paused until the disk has that much room. */
+  Optional<Reservation> tryReserve(Priority priority, long bytes) {
+    Optional<Reservation> room = ledger.tryReserve(priority, bytes);
+    refusedBytes = room.isEmpty() ? bytes : 0;
+    return room;
+  }
+
   private boolean lacksRoom() {
     return refusedBytes > 0 && refusedBytes > ledger.availableBytes(Priority.FOREST);
   }
@@ -377,8 +384,7 @@ final class PartitionReplica {
     private Optional<Output> openIfItFits() {
       long bytes = length * PagedFile.PAGE_BYTES;
       Optional<Reservation> room =
-          ledger.tryReserve(replacesDamage(file) ? Priority.JOURNAL : Priority.FOREST, bytes);
-      refusedBytes = room.isEmpty() ? bytes : 0;
+          tryReserve(replacesDamage(file) ? Priority.JOURNAL : Priority.FOREST, bytes);
       Path path =
           provisional == null
               ? store.path(file)

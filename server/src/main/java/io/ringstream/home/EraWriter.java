@@ -1,16 +1,19 @@
 package io.ringstream.home;
 
+import static java.util.Objects.requireNonNull;
+
 import io.ringstream.directory.DirectoryServer;
 import io.ringstream.directory.ForestFolders;
 import io.ringstream.forest.NameRunWriter;
 import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.forest.file.PagedFileWriter;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.platform.disk.DiskLedger.Reservation;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.rpc.RpcRequest.Done;
 import java.nio.file.Path;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class EraWriter {
   private static final int STEP_NAMES = 16_384;
   private static final int PREFETCH_NAMES = 128;
+  private static final long MAX_BYTES_PER_NAME = 64;
+  private static final long RETRY_MILLIS = 500;
 
   private final EventLoop loop;
   private final DirectoryServer directory;
@@ -28,8 +33,10 @@ final class EraWriter {
   private final ForestGeneration generation;
   private final Memtable.Era era;
   private final CompletableFuture<Done> finished = new CompletableFuture<>();
-  private @Nullable PagedFileWriter file;
+  private @Nullable OpenRun open;
   private int[][] entriesByPartition = {};
+
+  private record OpenRun(PagedFileWriter file, Reservation room) {}
 
   EraWriter(
       EventLoop loop,
@@ -50,7 +57,7 @@ final class EraWriter {
         () -> {
           entriesByPartition =
               generation.directory().partitioning().sortedPlaces(era.fingerprints());
-          writeNext(partitions.iterator());
+          writeNext(partitions);
         });
     return finished;
   }
@@ -61,31 +68,39 @@ final class EraWriter {
   }
 
   private void finish() {
-    if (file != null) {
-      file.close();
-      file = null;
+    if (open != null) {
+      open.file().close();
+      open.room().close();
+      open = null;
     }
     entriesByPartition = new int[0][];
     finished.complete(Done.DONE);
   }
 
-  private void writeNext(Iterator<Integer> partitions) {
-    if (finished.isDone() || !partitions.hasNext()) {
+  private void writeNext(List<Integer> partitions) {
+    if (finished.isDone() || partitions.isEmpty()) {
       finish();
       return;
     }
     var id =
         ForestFileId.ofStage(
-            generation.id(), partitions.next(), ForestFileId.Kind.NAMES, era.number);
+            generation.id(), partitions.getFirst(), ForestFileId.Kind.NAMES, era.number);
     Path path =
         folder.resolve(generation.id() + "-" + generation.ringEpoch() + "-" + id.exportName());
     int[] entries = entriesByPartition[id.partition()];
-    file = new PagedFileWriter(path, id, "home", PagedFileWriter.Durability.TRANSIENT);
+    Optional<Reservation> room =
+        directory.tryReserveAsHome(id, entries.length * MAX_BYTES_PER_NAME);
+    if (room.isEmpty()) {
+      loop.after(RETRY_MILLIS, () -> writeNext(partitions));
+      return;
+    }
+    var file = new PagedFileWriter(path, id, "home", PagedFileWriter.Durability.TRANSIENT);
+    open = new OpenRun(file, room.get());
     var run = new NameRunWriter(file, generation.directory().partitioning(), entries.length);
     Runnable goOn =
         () -> {
           ForestFolders.delete(path);
-          writeNext(partitions);
+          writeNext(partitions.subList(1, partitions.size()));
         };
     write(
         run,
@@ -113,7 +128,8 @@ final class EraWriter {
       loop.execute(() -> write(run, entries, to, whenWritten));
     } else {
       run.commit();
-      file = null;
+      requireNonNull(open).room().close();
+      open = null;
       whenWritten.run();
     }
   }

@@ -64,6 +64,7 @@ final class HomePlacer {
     FIT(""),
     LEAVING("a home is leaving the cluster"),
     SLOW("a home is slow"),
+    FULL("a home has no room on its disk"),
     BEHIND("a home lacks files of its partition"),
     SILENT("a home has fallen silent"),
     GONE("a home has left the ring");
@@ -264,6 +265,14 @@ final class HomePlacer {
             generation.directory().layout().firstLiveStage(), generation.directory().retired() - 1);
     if (liveness.isUp(node) && stages < needed) {
       return Fitness.BEHIND;
+    }
+    // Only the serving generation's homes write their eras whatever room is left.
+    if (generation.id() != metadata.serving().id()
+        && liveness
+            .partition(node, generation.id(), partition)
+            .filter(NodeReport.Partition::paused)
+            .isPresent()) {
+      return Fitness.FULL;
     }
     if (isSlow(metadata, node)) {
       return Fitness.SLOW;
