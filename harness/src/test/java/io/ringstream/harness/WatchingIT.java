@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.ringstream.api.Job;
+import io.ringstream.api.View;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
 import io.ringstream.harness.cluster.LocalCluster;
@@ -17,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -104,6 +106,11 @@ class WatchingIT {
         Request.links("{}\n" + Handmade.line("c", "d")).with("on_error", "skip").from("p", 0));
     client.jobCut("one", "src == 'c'");
     client.awaitCut("one", Job::purged);
+    client.send(Request.put("/v1/views/all", Map.of("where", "src == 'a'")));
+    Await.until(
+        "the view",
+        () -> client.send(Request.get("/v1/views/all")).as(View.class),
+        view -> view.state() == View.State.READY);
     client.send(Request.get("/v1/summary"));
   }
 
