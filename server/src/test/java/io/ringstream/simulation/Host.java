@@ -10,6 +10,7 @@ import io.ringstream.node.LatencyProbes;
 import io.ringstream.node.Node;
 import io.ringstream.node.NodeEnvironment;
 import io.ringstream.platform.config.Configs;
+import io.ringstream.platform.config.MemoryBudget;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.disk.DiskLedger;
@@ -32,14 +33,13 @@ final class Host implements ReplicatedLog.Factory {
   private final World world;
   private final Fleet fleet;
   private final Shape shape;
-  private final NodeConfig config;
   private final Disk disk;
   private final List<LogMember<?>> logs = new ArrayList<>();
+  private NodeConfig config;
   private Life life;
   private Port port;
   private Node node;
-  private int stageCapacity;
-  private long filterCacheBytes = 8 * 1024;
+  private ForestMemoryLimits forest;
   private DedupSettings dedup;
   private long diskFullUntilMicros;
   private SlowNode.Cause slowness;
@@ -51,7 +51,8 @@ final class Host implements ReplicatedLog.Factory {
     this.fleet = fleet;
     this.shape = fleet.shape();
     this.disk = disk;
-    this.stageCapacity = shape.stageCapacity();
+    // The caches are so small that they forget all the time.
+    this.forest = new ForestMemoryLimits(shape.stageCapacity(), 8 * 1024, 1024, 64);
     this.dedup = DedupSettings.standard(() -> world.nowMicros() / MILLI);
     this.config =
         Configs.of(
@@ -134,8 +135,7 @@ final class Host implements ReplicatedLog.Factory {
                 fleet.webhooks(),
                 new LatencyProbes.Machine(life.newLoop("probes", () -> 0), () -> 0, this::sync),
                 new Counters(),
-                // The caches are so small that they forget all the time.
-                new ForestMemoryLimits(stageCapacity, filterCacheBytes, 1024, 64),
+                forest,
                 dedup));
   }
 
@@ -161,7 +161,15 @@ final class Host implements ReplicatedLog.Factory {
 
   /** It takes effect at the next start. */
   void setStageCapacity(int blocks) {
-    stageCapacity = blocks;
+    forest =
+        new ForestMemoryLimits(
+            blocks, forest.filterCacheBytes(), forest.labelCacheBytes(), forest.feedLabels());
+  }
+
+  /** It takes effect at the next start. */
+  void setMemory(MemoryBudget budget, ForestMemoryLimits limits) {
+    config = Configs.withBudget(config, budget);
+    forest = limits;
   }
 
   /** It takes effect at the next start. */
@@ -171,7 +179,9 @@ final class Host implements ReplicatedLog.Factory {
 
   /** It takes effect at the next start. A bulk build borrows that memory. */
   void setFilterCacheBytes(long bytes) {
-    filterCacheBytes = bytes;
+    forest =
+        new ForestMemoryLimits(
+            forest.stageCapacity(), bytes, forest.labelCacheBytes(), forest.feedLabels());
   }
 
   void fillDisk(long micros) {

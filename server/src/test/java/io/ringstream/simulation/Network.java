@@ -38,6 +38,12 @@ final class Network {
   private final SetMultimap<List<?>, RingEpochId> ringEpochsByEra = HashMultimap.create();
   private List<Integer> headAndLeader = List.of();
   private Listener listener = (_, _, _) -> {};
+  private Meter meter = (_, _, _, _, _) -> {};
+
+  /** Counts what passes between two nodes. A reply adds bytes to its request's kind. */
+  interface Meter {
+    void add(int from, int to, Class<?> kind, int requests, int bytes);
+  }
 
   /** Is told of every request that a node sends. */
   interface Listener {
@@ -139,6 +145,14 @@ final class Network {
 
   void listen(Listener next) {
     listener = next;
+  }
+
+  void measure(Meter next) {
+    meter = next;
+  }
+
+  Meter meter() {
+    return meter;
   }
 
   /** Counts what the nodes' own requests reveal. */

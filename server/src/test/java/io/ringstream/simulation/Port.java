@@ -90,7 +90,12 @@ final class Port implements Rpc {
             request.mayRelay() ? network.relayMicros(self) : 0,
             reply);
     loop.execute(() -> send(new Lane(node, request.bulk()), call));
-    return reply.thenApply(bytes -> (R) decode(bytes, REPLY_TYPES.get(request.getClass())));
+    network.meter().add(self, node, request.getClass(), 1, call.body().length);
+    return reply.thenApply(
+        bytes -> {
+          network.meter().add(node, self, request.getClass(), 0, bytes.length);
+          return (R) decode(bytes, REPLY_TYPES.get(request.getClass()));
+        });
   }
 
   Life life() {

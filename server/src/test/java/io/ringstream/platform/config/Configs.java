@@ -42,4 +42,22 @@ public final class Configs {
         false,
         new SecurityConfig(null, null, false));
   }
+
+  public static NodeConfig withBudget(NodeConfig config, MemoryBudget budget) {
+    return new NodeConfig(
+        config.file(),
+        config.cluster(),
+        config.id(),
+        config.members(),
+        config.zone(),
+        config.listen(),
+        config.data(),
+        budget,
+        config.cores(),
+        config.replaceAfter(),
+        config.scrubEvery(),
+        config.diskLimitBytes(),
+        config.trustDisk(),
+        config.security());
+  }
 }
