@@ -148,6 +148,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [An independent checker is kept, and checked version 0.2](checks-0.2.md) | Yes | Measured |
 | [The measurements of version 0.2](performance-0.2.md) | Yes | Before and after |
 | [One shard of full size](full-size.md) | Yes | Measured |
+| [Messages at 16, 64 and 256 nodes](many-nodes.md) | Yes | Measured |
 | [The measurements of version 0.3](performance-0.3.md) | Yes | Before and after |
 | [The checks of version 0.1](checks-0.1.md) | History | Tests |
 | [The measurements of version 0.1](performance-0.1.md) | History | Before and after |
