@@ -142,3 +142,58 @@ The last search of each run found every unique name and tag that should survive.
 
 These runs had no network faults, power loss, damaged files, full disks or TLS, and no build ran out of room. Few batches got 429, so overload was hardly tested.
 The search finds text, and not the fingerprints in the forest and its spill files. Only runs 5 and 7 are known to have had stored counts for busy names.
+
+## The check of views, growth, zones and the new watches
+
+A third independent check ran once homes had become the only forest. It used new HTTP clients and a new model: a list of links, with a plain union-find for the graph and for each view. Its scripts are not in the repository.
+
+| Promise | How it was checked |
+|---|---|
+| No acknowledged link is lost, and nothing joins a watermark that a client has seen. | Every summary must count exactly. At the end, all unmuted links are listed and compared with the model. |
+| A retry counts once and gets its first watermark, also after shards were added or its mapping changed. Another body gets 409. | A fifth of the batches race with a copy. Two clients send old batches of about 420 producers again, to any node. Some batches use a mapping that is then replaced. |
+| Answers are exact and fresh, in views too. None is from before a finished cut. | Seven kinds of question go to the graph and to four views: one by kind, one by tag, one that is refreshed every 15 s, and one that is dropped and replaced every 25 s. Cuts, taggings and mutes follow each other meanwhile. |
+| The watermark determines `view_now`, which never goes back. | All answers of a view are compared. |
+| `purged` is true of the disks. | A fifth of the links have a unique name. When a cut is purged, all data files are searched for its names, also inside zstd frames. |
+| Alerts are true, numbered without gaps, and neither lost nor repeated. | Seven watches cover names, patterns, `each_neighbor`, targets, and targets in three views. Each span of watermarks in which a name matches needs exactly one alert. |
+| An alert's link shows the match, and is gone after its cut. | Old pages of alerts are read again throughout. |
+| A cluster outlasts the loss of a zone, also during a cut. | The zone goes within a second of the cut's order. It returns only once the cut is done and a fresh answer has come. |
+| A hand-over or a broken connection loses nothing. | Nodes get SIGTERM, once with SIGKILL 0.3 s later. For 15 s, all connections to a random node's peer port are reset every 0.6 s. |
+
+The runs had eight cores of a machine whose load was 40 to 110 on 32 cores, so the times say little about speed. Each run's seed is its number. The forests had 4 to 16 MiB.
+
+| Run | Commit | Nodes | Faults | Links | Answers (in views) | Cuts | Alerts | Result |
+|--:|---|---|---|--:|--:|--:|--:|---|
+| 1 | `3d7ab2ad` | Six in three zones; 6 to 10 shards | Kill, SIGTERM, resets, pause, wipe; a zone killed, and one wiped | 236,786 | 6,060 (3,942) | 14 | 3,483 | **Failed** by two mistakes in the scripts. All else held. |
+| 2 | `3d7ab2ad` | Five; 5 to 7 shards | Upgrade from 0.2.1 after an orderly stop; SIGTERM, wipe, a kill in a hand-over, a kill of all | 159,144 | 4,240 (2,066) | 8 | 1,941 | Held. |
+| 3 | `3d7ab2ad` | Six in three zones; 6 to 12 shards | Resets, pause, SIGTERM, kill, wipe; zones paused, stopped, killed, and wiped after an absence beyond `replace-after` | 384,052 | 9,986 (6,431) | 15 | 4,186 | Held. |
+| 4 | `3d7ab2ad` | Four; 4 to 6 shards | Resets, two kills, SIGTERM, pause, wipe | 254,312 | 5,167 (3,300) | 4 | 2,396 | Held. |
+| 5 | `015022a3` | Five; 5 to 7 shards | Upgrade from 0.2.1, which was killed during a cut; kill, resets, wipe, SIGTERM | 672,476 | 4,475 (2,487) | 6 | 2,229 | Held. |
+| 6 | `015022a3` | Five in three zones; 5 to 9 shards | SIGTERM, resets; zones killed, wiped and paused | 235,929 | 4,394 (2,843) | 6 | 2,554 | Held. |
+
+In run 1, the script sent the audit log an unknown parameter, and the model expected muted links in the last listing, which rightly leaves them out. The same listing matches the corrected model.
+In both upgrades, 0.2.1 had two watches and a finished cut, and the clients kept sending.
+
+The model caught a lost link and a replaced alert that were planted in run 1's record. It missed a planted disk search, which was older than all links of the cut that it was put after, and caught a later one.
+The last search of each run found every unique name that should survive.
+
+After a zone was killed, a fresh answer came within 3 s. A node exited within 3.1 s of SIGTERM. With a zone paused, the longest time without a fresh answer was 7.2 s, or 15.6 s in a view.
+Those two figures include the clients' own waits of 7 s for paused nodes.
+
+The referee, an outside judge that replays all acknowledged links, found no violation in four runs. The nodes started cold, without their cache of classes.
+
+| Workload | Commit | Nodes | Links, in millions | Offered a second | Answers | Cuts | Faults | Longest time without a fresh answer |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| Long chains | `3d7ab2ad` | 5 | 1.0 | 50,000, of which it took 33,000 | 3,477 | 1 | 0 | 18.2 s |
+| Pairs | `3d7ab2ad` | 4 | 1.0 | 50,000 | 3,427 | 1 | 0 | 3.1 s |
+| Every fault in turn | `3d7ab2ad` | 5 | 2.4 | 20,000 | 28,513 | 5 | 5 | 12.9 s |
+| Every fault in turn | `015022a3` | 5 | 3.6 | 30,000 | 23,467 | 5 | 5 | 20.1 s |
+
+With long chains, the median time from sending a link to an answer about it was 15 s, and with pairs 7 s, without any fault. That misses "within seconds". How much of it the busy machine caused was not measured.
+
+These were not checked:
+
+- Views and watches under more than about 5,000 links a second, so no view was driven to fall behind, miss a cut or fail.
+- Exact spans for the watch in the refreshed view. A refresh's watermark is known only from the answers around it, so those alerts were checked against what the answers showed.
+- Stale answers in views, since the six runs got only one stale answer in all.
+- Fingerprints in the files of forests and views, since the disk search finds only text.
+- Partitions, power loss, full disks, TLS, backups, holds, webhooks, `max_alerts`, expiry, changes to watches, paths in order and the built-in mappings.
