@@ -60,4 +60,57 @@ On the scan the nodes are evenly loaded, and the feed and the directory take 4.3
 
 The longest time without a fresh answer was 4.0 s with homes, and 2.4 s without. Gaps of 43 to 98 s, seen with homes on starved cores, did not recur and are unexplained.
 
-Not yet measured: 24 and 64 nodes, warm and fresh rates, recovery times, nodes of eight cores, and Neo4j.
+## Homes alone, against 0.2.1
+
+The versions took turns, with a new seed for each pair. Cells list the runs in order. The *late* figures cover the links from 50% to 95% of the stream, which is the warmest part.
+That is only 5 to 45 s, and it counts acknowledgements, so the ring may have lagged. The forest's disk is the folders `forest`, `stages` and `homes` at the last acknowledgement. It includes merges under way, and lacks eras still in memory.
+
+### Full speed, at `f5419e68`
+
+| Workload | Version | 1,000 links/s | The same, late | CPU, µs a link | The same, late | p99, s | Forest, bytes an entity |
+|---|---|---|---|---|---|---|---|
+| `Desk`, 100 million | 0.2.1 | 753, 1,083, 1,305 | 1,141, 1,466, 1,854 | 10.4, 7.0, 5.9 | 6.6, 5.0, 4.1 | 19, 16, 8.9 | 219 |
+| | Now | 1,317, 1,602, 1,831 | 1,407, 1,846, 2,055 | 5.9, 4.9, 4.3 | 5.1, 3.9, 3.7 | 5.8, 5.8, 4.9 | 105 to 107 |
+| `Sprawl`, 30 million | 0.2.1 | Out of time, 513, 423 | 1,217, 557 | 14.7, 17.9 | 5.6, 12.3 | 29, 23 | 212 |
+| | Now | 589, 683, 730 | 835, 990, 1,206 | 13.2, 11.8, 11.2 | 8.5, 7.3, 6.3 | 11, 10, 15 | 135 to 143 |
+| `Scan`, 50 million | Now | 800, 634, 1,012 | 911, 1,275, 1,176 | 13.6, 14.8, 10.7, with its cut | 8.2, 6.0, 6.1 | 6.9, 21, 5.1 | 108 to 130 |
+| `Pairs`, 16 million | Now | 474, 670, 389 | 687, 662, 545 | 15.3, 12.9, 18.6 | 9.9, 11.6, 12.1 | 11, 8.5, 14 | 112 to 116 |
+| `Chains`, 16 million | Now | 194, 264, 245 | 162, 231, 225 | 38, 28, 31 | 39, 28, 28 | 20, 14, 19 | 374 to 395 |
+
+The weekly cut after that scan took **19.9, 20.4 and 16.0 s.** The other workloads ran without cuts.
+
+I had allowed 235 s for all five workloads and their checks, which was too little for 0.2.1. It finished no run of the last three, so they were repeated with fewer links.
+The host grew quieter from run to run, which favours the version that ran second. It held back the cores for 40 s in all during the first run of 0.2.1.
+
+### Full speed, at `3d7ab2ad`
+
+| Workload | Version | 1,000 links/s | The same, late | CPU, µs a link | The same, late | p99, s | Forest, bytes an entity |
+|---|---|---|---|---|---|---|---|
+| `Scan`, 30 million | 0.2.1 | 490, 535, 642 | 868, 771, 949 | 15.3, 14.1, 12.2 | 8.1, 9.2, 7.4 | 21, 16, 14 | 224 to 234 |
+| | Now | 590, 824, 829 | 904, 1,262, 1,156 | 13.3, 10.0, 10.2 | 7.8, 6.0, 6.6 | 10, 8.2, 7.5 | 91 to 95 |
+| `Pairs`, 8 million | 0.2.1 | 340, 375, 316 | 445, 510, 550 | 24, 22, 26 | 16.3, 14.5, 13.5 | 16, 17, 19 | 185 to 239 |
+| | Now | 521, 576, 484 | 730, 573, 668 | 18, 16, 19 | 10.6, 13.6, 11.4 | 7.6, 7.6, 7.4 | 91 to 101 |
+| `Chains`, 8 million | 0.2.1 | 190, 233, 247 | 224, 279, 319 | 44, 37, 36 | 32, 26, 23 | 30, 28, 27 | 334 to 373 |
+| | Now | 161, 220, 210 | 179, 246, 182 | 50, 38, 40 | 35, 26, 35 | 22, 15, 17 | 277 to 342 |
+| `Scan`, 50 million, on 24 nodes | Now | 1,435, 1,389, 1,389 | 1,555, 1,845, 1,774 | 15.8, 15.9, 15.7 | 12.2, 10.6, 10.8 | 5.4, 6.2, 5.8 | 99 to 103 |
+
+**`Chains` is 6 to 15% slower than in 0.2.1, and 12 to 43% slower in its late part.** One run went 5.6 s without a fresh answer. It gains little from warming up, so a longer stream may be worse. It was not profiled.
+
+The 24 nodes had no second cluster beside them. Their median is **1.7 times** that of eight nodes on the scan of the same size, and 1.5 times late. The target is 2. Their stream lasted only 35 s, and each node compiles the same code.
+
+### At a fixed rate, at `3d7ab2ad`
+
+The first two rows ran side by side, for 80 s. The third ran for 60 s, and there was time for only two runs. Version 0.2.1 was not run again: [its figures](#cuts-at-c4ca562f-with-the-staged-forest) are above.
+
+| | Warm-up, s | Median, s | p99, s | p99 during the cut, s | The cut, s |
+|---|--:|---|---|---|---|
+| `Desk` at 900,000/s, with a cut at 40 s | 30 | 0.36, 0.34, 0.38 | 0.94, 0.86, **1.12** | 0.98, 0.92, **1.16** | 37, 30, 38 |
+| `Scan` at 600,000/s | 40 | 0.31, 0.30, 0.29 | 0.94, 1.93, 0.63 | | |
+| `Scan` at 900,000/s on 16 nodes, with a cut at 30 s and then a kill | 20 | 0.46, 0.40 | **2.6, 2.7** | 2.7, 2.5 | 41, 40 |
+
+In their first ten seconds, the three had a p99 of 6 to 9 s. `Desk` was within 2 s after 20 s, and the scan on eight nodes after 30 to 50 s.
+The 16 nodes went at most 2.0 s without a fresh answer. The ten seconds with the kill had a p99 of 2.6 s in both runs, and each run had another slow stretch, of 3.6 and 2.9 s.
+
+### Next
+
+Profile `Chains`, where every link joins two groups. No search was made for the highest rate that is held. Power cuts, overload and Neo4j were not measured again.
