@@ -27,7 +27,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [Sealed stages retire, instead of each entity having a home node](retire-or-homes.md) | In part | Rivals |
 | [Names get homes, and the ring joins only sets](homes.md) | Yes | Rivals |
 | [Rounds go over a grid, and a home keeps one table](homes-tuning.md) | Yes | Single runs |
-| [Sixty-four machines, for version 0.3](sixty-four-machines.md) | Open | Measured |
+| [Sixty-four machines, for version 0.3](sixty-four-machines.md) | Yes | Rivals |
 | [Retired stages form a directory of sorted runs](directory.md) | Yes | Before and after |
 | [Lookups read less, and the ring's thread goes first](directory-speed.md) | In part | Rivals |
 | [The threads that the ring waits for share one priority](busiest-node.md) | Yes | Rivals |

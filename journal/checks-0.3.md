@@ -197,3 +197,10 @@ These were not checked:
 - Stale answers in views, since the six runs got only one stale answer in all.
 - Fingerprints in the files of forests and views, since the disk search finds only text.
 - Partitions, power loss, full disks, TLS, backups, holds, webhooks, `max_alerts`, expiry, changes to watches, paths in order and the built-in mappings.
+
+## What the long tests found after homes and the new watches
+
+| Test | Fault | Fix |
+|---|---|---|
+| `SmallDiskIT` | A home wrote an era of a job's forest without reserving room, and a full disk stopped the node. | It reserves through its replica. A home without room moves, and the job fails only if no replica has any. No test covers that move yet. |
+| `StormIT` | A mute took effect before the watches without targets had been checked. The alert came, but with a watermark beyond the mute's. | A mute waits for them, as a cut does. |
