@@ -1,7 +1,7 @@
 # Shards are added empty, and a batch first asks its earlier shards
 
 - **Decision:** New shards begin empty. For eight days after the routing changes, a gateway saves a batch only once the shards that earlier routings chose have denied having it.
-- **Stands:** Yes. The rate of a cluster grown from 3 nodes to 24 has not been shown to reach its target.
+- **Stands:** Yes. With homes, a cluster grown from 3 nodes to 24 [reached its target rate in one run](performance-0.3.md#growth-and-views-at-cb25b0d3).
 - **Evidence:** A grown cluster was measured against a founded one. The rival designs were only reasoned about.
 - **Repeat:** `bin/simulate 8000001 8000100`, `GrowthTest`, `ShardsIT` and `ShardGrowthIT`. The measurements used `local add`, `shards grow` and a throwaway sender.
 
@@ -64,6 +64,6 @@ The time stops falling at about 25 nodes, when each of the twelve copies has two
 
 ## Next steps
 
-Repeat the comparison with homes, and with three minutes of load after the growth. If the dip matters, let the new forest catch up without slowing ingest unless it has waited for long.
+With homes the dip lasted about 40 s. If the dip matters, let the new forest catch up without slowing ingest unless it has waited for long.
 In `GrowthTest`, five of the nine added nodes count as slow for about half a minute, which delays their homes. The cause is not known.
 Replicas are balanced by their number and not by their size, and a shard that was already too large when the cluster grew shrinks only by cuts.

@@ -77,7 +77,7 @@ That is only 5 to 45 s, and it counts acknowledgements, so the ring may have lag
 | `Pairs`, 16 million | Now | 474, 670, 389 | 687, 662, 545 | 15.3, 12.9, 18.6 | 9.9, 11.6, 12.1 | 11, 8.5, 14 | 112 to 116 |
 | `Chains`, 16 million | Now | 194, 264, 245 | 162, 231, 225 | 38, 28, 31 | 39, 28, 28 | 20, 14, 19 | 374 to 395 |
 
-The weekly cut after that scan took **19.9, 20.4 and 16.0 s.** The other workloads ran without cuts.
+The weekly cut after that scan took **19.9, 20.4 and 16.0 s.** Its bytes an entity are for the 46.9 million entities before the cut, as counted in like runs. The other workloads ran without cuts.
 
 I had allowed 235 s for all five workloads and their checks, which was too little for 0.2.1. It finished no run of the last three, so they were repeated with fewer links.
 The host grew quieter from run to run, which favours the version that ran second. It held back the cores for 40 s in all during the first run of 0.2.1.
@@ -110,6 +110,21 @@ The first two rows ran side by side, for 80 s. The third ran for 60 s, and there
 
 In their first ten seconds, the three had a p99 of 6 to 9 s. `Desk` was within 2 s after 20 s, and the scan on eight nodes after 30 to 50 s.
 The 16 nodes went at most 2.0 s without a fresh answer. The ten seconds with the kill had a p99 of 2.6 s in both runs, and each run had another slow stretch, of 3.6 and 2.9 s.
+
+### Growth and views, at `cb25b0d3`
+
+There was time for only one run of each. The growth used [the earlier method](adding-shards.md#the-rate-after-growing): the links saved equalled those acknowledged, and no answers were checked.
+
+| 24 nodes | Million links/s, in steps of about ten seconds | In the last 30 s |
+|---|---|--:|
+| Grown from 3, for 180 s after `shards grow` | 0.5, 2.2, 1.8, 2.9, and then 4.2 to 4.9 | 4.7 |
+| Founded so, for 60 s | 0.8, 1.5, 3.5, 4.0, 4.4 | 4.2 |
+
+The grown cluster's new forest served after 38 s, and the dip ended with that. It meets the target of 80%, unless the founded one would have passed 5.9 million with more time. The sender may have limited both.
+
+`bin/bench` offered eight nodes 1.3 million links a second of `office` for 55 s, beside a second such cluster with eight views. **Without views the rate was not held:** in the last 20 s it was
+still draining the cold start's backlog, at 1.6 million a second and 4.6 µs a link, with a p99 of 5.0 s. Its answers were right.
+**The run with views gave no result** within the 115 s that I allowed for it and its checks. The cause is unknown, so the views' cost to the fresh rate is still unmeasured.
 
 ### Next
 
