@@ -208,6 +208,8 @@ final class WatchSwitchGuard {
           }
         });
     boolean cuts = jobs.stream().anyMatch(job -> job.kind() == Job.Kind.CUT);
+    boolean cutsOrMutes = jobs.stream().anyMatch(job -> job.kind() != Job.Kind.TAGGING);
+    Runnable checkLinks = () -> evaluators.links().expedite(watermark);
     if (cuts) {
       evaluators
           .links()
@@ -215,8 +217,10 @@ final class WatchSwitchGuard {
               pendingState.watches(),
               owner,
               freeze == null ? pendingState.positions() : freeze.positions())
-          .ifPresentOrElse(
-              ended::addAll, () -> openChecks.add(() -> evaluators.links().expedite(watermark)));
+          .ifPresentOrElse(ended::addAll, () -> openChecks.add(checkLinks));
+    } else if (cutsOrMutes
+        && !evaluators.links().hasCheckedAll(pendingState.watches(), watermark)) {
+      openChecks.add(checkLinks);
     }
     if (openChecks.isEmpty()) {
       switches.remove(owner);
@@ -228,7 +232,7 @@ final class WatchSwitchGuard {
                   .record(AuditEntryBuilder.CLUSTER, "watches.unchecked", view, UNCHECKED));
     } else if (freeze != null) {
       openChecks.forEach(Runnable::run);
-    } else if (!(cuts && evaluators.links().isReadingHistory())
+    } else if (!(cutsOrMutes && evaluators.links().isReadingHistory())
         && waiting.attempts.beginAttempt(
             millis ->
                 waiting.needed.stream()

@@ -85,6 +85,11 @@ public final class LinkWatchEvaluator implements WatchProgress {
         || (checkedWatermark >= watermark && watch.unreadNames().isEmpty());
   }
 
+  /** Whether every watch without targets has raised its alerts up to that watermark. */
+  public boolean hasCheckedAll(WatchState state, long watermark) {
+    return watches.in(state).all().stream().allMatch(watch -> hasChecked(watch, watermark));
+  }
+
   @Override
   public void expedite(long watermark) {
     nextPassMillis = Long.MIN_VALUE;
