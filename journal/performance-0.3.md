@@ -84,6 +84,8 @@ The host grew quieter from run to run, which favours the version that ran second
 
 ### Full speed, at `3d7ab2ad`
 
+A stray `.mvn/maven.config` made the builds of `3d7ab2ad` and `cb25b0d3` skip their training run by default. So in this section and the next two, nodes probably started without their cache. Repeat those runs.
+
 | Workload | Version | 1,000 links/s | The same, late | CPU, µs a link | The same, late | p99, s | Forest, bytes an entity |
 |---|---|---|---|---|---|---|---|
 | `Scan`, 30 million | 0.2.1 | 490, 535, 642 | 868, 771, 949 | 15.3, 14.1, 12.2 | 8.1, 9.2, 7.4 | 21, 16, 14 | 224 to 234 |
