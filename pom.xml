@@ -203,7 +203,7 @@
       <scope>test</scope>
     </dependency>
     <dependency>
-      <!-- For @ExpectedToFail, on the tests of the README's known issues. -->
+      <!-- For @ExpectedToFail, on the tests of docs/known-issues.md. -->
       <groupId>org.junit-pioneer</groupId>
       <artifactId>junit-pioneer</artifactId>
       <version>2.3.0</version>

@@ -11,7 +11,7 @@ info:
     and dry runs can be estimates, and they say when they are.
 
     Every node serves every request, never redirects, and answers or refuses within 5 seconds.
-    The README's known issues say when a node misses that. A node that reaches the active
+    docs/known-issues.md says when a node misses that. A node that reaches the active
     controller only through a relay gives 503 to jobs and changes: send those to another node.
     Refusals are RFC 9457 problems with a stable `code`. Send a request again after 429 or 503.
 
@@ -2211,7 +2211,7 @@ paths:
         and `GET /readyz` is 200 while the node is a member, hears from the controller, has caught up and is not slow.
       responses:
         "200":
-          description: The metrics that watching.md lists.
+          description: The metrics that monitoring.md lists.
           content:
             "text/plain; version=0.0.4; charset=utf-8":
               schema: {type: string}

@@ -212,3 +212,10 @@ Three more tests failed during the last changes, on a machine that was about thr
 | `ConsoleOverHttpTest` | Slow readers were not dropped. | **A bug.** The reply to a pipelined request began before the last one had ended, whose end then took the connection off the list of readers. A new test fails on the old code. A client that pipelines an API request behind a file now stays on that list, and may be closed early. |
 | `ConsoleCanvasIT` | A double click expanded nothing. | We infer that the driver's two clicks were too far apart. They now carry one timestamp. |
 | `CutStepsIT` | It kept every promise, but took 623 s, and the limit is 600. | [The machine was overloaded,](test-schedule.md#a-slow-machine) and the new priorities may have contributed. |
+
+## In short
+
+In [ten runs after the last fix](checks-0.2.md#the-runs-under-load), four of them on separate machines, version 0.2 kept all 25 of its promises over 159 million links.
+One of those runs failed at first, because the checker blamed 0.2 for a cut that 0.1 had failed before the upgrade.
+No earlier run lost or doubled a link, or gave a wrong answer. Three missed alerts, in ways that have since been [fixed](watches.md#the-switch-of-generations), and one gave no fresh answer for 142 s.
+[The journal](checks-0.1.md) has the independent checks of version 0.1, and its hour of faults. Version 0.2 [passed that hour](checks-0.2.md#the-hour-of-faults), with 388 faults, after a cache that had failed it was fixed.

@@ -1,4 +1,4 @@
-# Prometheus alert rules. docs/watching.md says what to do for each.
+# Prometheus alert rules. docs/monitoring.md says what to do for each.
 # Scrape every node of one cluster in one job, whose name starts with "ringstream".
 groups:
   - name: ringstream

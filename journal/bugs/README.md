@@ -1,7 +1,7 @@
 # Bugs
 
 Each file records one bug: who found it, how it showed, its cause, its fix and its test.
-The README lists [those that are still open](../../README.md#known-issues).
+The manual lists [those that are still open](../../docs/known-issues.md). [The fixes of 0.2.1](../fixes-0.2.1.md) are also summed up on one page.
 
 ## Saving
 

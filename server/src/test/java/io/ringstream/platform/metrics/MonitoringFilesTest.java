@@ -34,8 +34,8 @@ class MonitoringFilesTest {
 
   @Test
   void theGuidesExplainEveryAlertMetricAndSetting() throws IOException {
-    assertThat(find(ALERT, "docs/watching.md")).hasSameElementsAs(find(ALERT, ALERTS));
-    assertThat(find("ringstream_\\w+", "docs/watching.md"))
+    assertThat(find(ALERT, "docs/monitoring.md")).hasSameElementsAs(find(ALERT, ALERTS));
+    assertThat(find("ringstream_\\w+", "docs/monitoring.md"))
         .hasSameElementsAs(Stream.of(Metric.values()).map(Metric::fullName).toList());
     assertThat(find("(?m)(?<=^\\| `)[a-z0-9-]+(?=` )", "docs/operations.md"))
         .containsAll(Stream.of(ConfigKey.values()).map(ConfigKey::key).toList());
