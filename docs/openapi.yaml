@@ -32,7 +32,8 @@ info:
 
     Everything under `/v1` needs a bearer token: 401 without a valid one, and 403 if its role falls
     short. A *sensor* sends links. A *viewer* asks questions, and reads jobs, policies and status.
-    An *analyst* also tags, mutes, cuts, sets watches and makes dry runs. An *admin* does everything.
+    A *hunter* also tags, makes dry runs, and has watches and views of its own. An *analyst* also mutes,
+    cuts, and changes what others own. An *admin* does everything.
 security:
   - token: []
 servers:
@@ -2115,6 +2116,21 @@ paths:
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/whoami:
+    get:
+      operationId: whoami
+      tags: [access]
+      summary: Who the caller is, and what it may do
+      responses:
+        "200":
+          description: The caller.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Identity"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/tickets:
     post:
       operationId: issueTicket
@@ -2400,7 +2416,24 @@ components:
           schema: {$ref: "#/components/schemas/Problem"}
 
   schemas:
-    Role: {enum: [sensor, viewer, analyst, admin]}
+    Role: {enum: [sensor, viewer, hunter, analyst, admin]}
+    Identity:
+      type: object
+      required: [name, kind, role, may]
+      properties:
+        name:
+          type: string
+          description: A token's name, or `user:` and a person's. Owners and the audit go by this name.
+        kind: {enum: [token, person]}
+        role: {$ref: "#/components/schemas/Role"}
+        may:
+          type: array
+          items: {enum: [send, ask, tag, watch, create_views, mute, cut, change_others, administer]}
+          description: |
+            What the role allows. `tag` includes dry runs. Without `change_others`, the caller may change only the
+            watches and views whose `owner` is its `name`, and cancel only the jobs that it ordered.
+        tag_prefix: {type: string, description: Every tag that this hunter gives must begin with this.}
+        expires_at: {type: string, format: date-time, description: Absent if the credential never expires.}
     Sha256: {type: string, pattern: "^[0-9a-f]{64}$"}
     Token:
       type: object
@@ -2437,7 +2470,7 @@ components:
             A name is `reserved` while its first logon may or may not be saved, `claimed` once one
             is, and `set` if an admin or a restore gave it.
     TokenLimits:
-      description: What a sensor token may send. A field that is absent sets no limit.
+      description: What a sensor token may send, or how a hunter's may tag. A field that is absent sets no limit.
       type: object
       additionalProperties: false
       properties:
@@ -2455,6 +2488,9 @@ components:
           description: |
             The sustained rate over the whole cluster, beyond which batches get 429 `rate_limited`.
             Retries count too. A batch may hold a minute's worth or 150,000 links, whichever is more.
+        tag_prefix:
+          $ref: "#/components/schemas/Label"
+          description: The only limit of a hunter. The tag of each of its taggings must begin with this, or it gets 403.
     WatchNames: {type: array, minItems: 1, maxItems: 250000, items: {$ref: "#/components/schemas/Name"}}
     WatchLists:
       type: object

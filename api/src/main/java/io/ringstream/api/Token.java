@@ -31,24 +31,52 @@ public record Token(
     SENSOR,
     /** Asks questions. */
     VIEWER,
+    /** Asks, tags, and has watches and views of its own. */
+    HUNTER,
     /** Asks, tags, mutes and cuts. */
     ANALYST,
     /** Does everything. */
-    ADMIN
+    ADMIN;
+
+    public boolean may(Permission permission) {
+      return this == ADMIN
+          || switch (permission) {
+            case SEND -> this == SENSOR;
+            case ASK -> this != SENSOR;
+            case TAG, WATCH, CREATE_VIEWS -> this == HUNTER || this == ANALYST;
+            case MUTE, CUT, CHANGE_OTHERS -> this == ANALYST;
+            case ADMINISTER -> false;
+          };
+    }
   }
 
   /**
    * Bounds on what a sensor token may send, so that a stolen one can neither pose as another
-   * sensor, nor protect its links from cuts, nor flood the cluster.
+   * sensor, nor protect its links from cuts, nor flood the cluster. A hunter's token has only
+   * {@code tagPrefix}.
    *
    * @param sensorPrefix the sensor of each link must begin with this; null allows any
    * @param tags the only tags that links may have; null allows any, and an empty list none
    * @param linksPerSecond the sustained rate, over the whole cluster; null allows any
+   * @param tagPrefix the tag of each of a hunter's taggings must begin with this; null allows any
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Limits(
-      @Nullable String sensorPrefix, @Nullable List<String> tags, @Nullable Long linksPerSecond) {
+      @Nullable String sensorPrefix,
+      @Nullable List<String> tags,
+      @Nullable Long linksPerSecond,
+      @Nullable String tagPrefix) {
     public static final Limits NONE = new Limits(null, null, null);
+
+    /** The limits of a sensor token. */
+    public Limits(
+        @Nullable String sensorPrefix, @Nullable List<String> tags, @Nullable Long linksPerSecond) {
+      this(sensorPrefix, tags, linksPerSecond, null);
+    }
+
+    public static Limits ofHunter(String tagPrefix) {
+      return new Limits(null, null, null, tagPrefix);
+    }
   }
 
   public Token {

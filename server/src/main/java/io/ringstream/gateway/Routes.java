@@ -6,16 +6,22 @@ import static io.ringstream.gateway.admission.AdmissionControl.Cost.LIGHT;
 import static io.ringstream.gateway.admission.AdmissionControl.Cost.LISTING;
 import static io.ringstream.gateway.admission.AdmissionControl.Cost.PLAIN_PATH;
 import static io.ringstream.gateway.request.RoutePermission.ADMINISTER;
+import static io.ringstream.gateway.request.RoutePermission.ANY_ROLE;
 import static io.ringstream.gateway.request.RoutePermission.ASK;
+import static io.ringstream.gateway.request.RoutePermission.CREATE_VIEWS;
+import static io.ringstream.gateway.request.RoutePermission.CUT;
 import static io.ringstream.gateway.request.RoutePermission.MEASURE;
-import static io.ringstream.gateway.request.RoutePermission.OPERATE;
+import static io.ringstream.gateway.request.RoutePermission.MUTE;
 import static io.ringstream.gateway.request.RoutePermission.READ_MAPPINGS;
 import static io.ringstream.gateway.request.RoutePermission.SEND;
+import static io.ringstream.gateway.request.RoutePermission.SET_WATCHES;
+import static io.ringstream.gateway.request.RoutePermission.TAG;
 import static io.ringstream.gateway.request.RoutePermission.WATCH;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
 import static io.vertx.core.http.HttpMethod.PUT;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.ringstream.api.Code;
@@ -64,9 +70,9 @@ public final class Routes {
 
     ViewEndpoints views = new ViewEndpoints(cluster);
     add(GET, "/v1/views", ASK, 200, LISTING, NONE, _ -> cluster.views().list());
-    add(PUT, "/v1/views/{id}", OPERATE, 202, LISTING, NONE, views::create);
+    add(PUT, "/v1/views/{id}", CREATE_VIEWS, 202, LISTING, NONE, views::create);
     addSubject("/v1/views/{id}", ASK, LISTING, views::find);
-    add(DELETE, "/v1/views/{id}", OPERATE, 200, LISTING, NONE, views::delete);
+    add(DELETE, "/v1/views/{id}", CREATE_VIEWS, 200, LISTING, NONE, views::delete);
 
     add(
         GET,
@@ -163,20 +169,20 @@ public final class Routes {
 
     JobEndpoints jobs = new JobEndpoints(cluster);
     add(GET, "/v1/cuts", ASK, 200, LISTING, NONE, _ -> jobs.list(Kind.CUT, "cuts"));
-    add(PUT, "/v1/cuts/{id}", OPERATE, 202, LISTING, NONE, jobs::cut);
+    add(PUT, "/v1/cuts/{id}", CUT, 202, LISTING, NONE, jobs::cut);
     addSubject("/v1/cuts/{id}", ASK, LISTING, jobs.finding(Kind.CUT));
-    add(DELETE, "/v1/cuts/{id}", OPERATE, 200, LISTING, NONE, jobs.withdrawing(Kind.CUT));
-    add(POST, "/v1/dry-runs", OPERATE, 200, COSTLY, NONE, jobs::dryRun);
+    add(DELETE, "/v1/cuts/{id}", CUT, 200, LISTING, NONE, jobs.withdrawing(Kind.CUT));
+    add(POST, "/v1/dry-runs", TAG, 200, COSTLY, NONE, jobs::dryRun);
 
     add(GET, "/v1/mutes", ASK, 200, LISTING, NONE, _ -> jobs.list(Kind.MUTE, "mutes"));
-    add(PUT, "/v1/mutes/{id}", OPERATE, 202, LISTING, NONE, jobs::mute);
+    add(PUT, "/v1/mutes/{id}", MUTE, 202, LISTING, NONE, jobs::mute);
     addSubject("/v1/mutes/{id}", ASK, LISTING, jobs.finding(Kind.MUTE));
-    add(DELETE, "/v1/mutes/{id}", OPERATE, 202, LISTING, NONE, jobs.withdrawing(Kind.MUTE));
+    add(DELETE, "/v1/mutes/{id}", MUTE, 202, LISTING, NONE, jobs.withdrawing(Kind.MUTE));
 
     add(GET, "/v1/taggings", ASK, 200, LISTING, NONE, _ -> jobs.list(Kind.TAGGING, "taggings"));
-    add(PUT, "/v1/taggings/{id}", OPERATE, 202, LISTING, NONE, jobs::tag);
+    add(PUT, "/v1/taggings/{id}", TAG, 202, LISTING, NONE, jobs::tag);
     addSubject("/v1/taggings/{id}", ASK, LISTING, jobs.finding(Kind.TAGGING));
-    add(DELETE, "/v1/taggings/{id}", OPERATE, 200, LISTING, NONE, jobs.withdrawing(Kind.TAGGING));
+    add(DELETE, "/v1/taggings/{id}", TAG, 200, LISTING, NONE, jobs.withdrawing(Kind.TAGGING));
 
     add(GET, "/v1/holds", ASK, 200, LISTING, NONE, _ -> cluster.jobs().holds());
     addSubject("/v1/holds/{id}", ASK, LISTING, jobs::hold);
@@ -191,12 +197,12 @@ public final class Routes {
 
     WatchEndpoints watches = new WatchEndpoints(cluster);
     add(GET, "/v1/watches", ASK, 200, LISTING, NONE, _ -> watches.list());
-    add(PUT, "/v1/watches/{id}", OPERATE, 200, COSTLY, NONE, watches::put);
+    add(PUT, "/v1/watches/{id}", SET_WATCHES, 200, COSTLY, NONE, watches::put);
     addSubject("/v1/watches/{id}", ASK, COSTLY, watches::lists);
     add(
         DELETE,
         "/v1/watches/{id}",
-        OPERATE,
+        SET_WATCHES,
         200,
         LISTING,
         List.of("abandon_alerts"),
@@ -231,6 +237,7 @@ public final class Routes {
     add(GET, "/v1/upgrade", ADMINISTER, 200, LIGHT, NONE, _ -> cluster.upgrades().show());
     add(PUT, "/v1/upgrade", ADMINISTER, 200, LIGHT, NONE, nodes::finalizeUpgrade);
 
+    add(GET, "/v1/whoami", ANY_ROLE, 200, LIGHT, NONE, call -> completedFuture(call.identity()));
     TokenEndpoints tokens = new TokenEndpoints(cluster);
     add(GET, "/v1/tokens", ADMINISTER, 200, LIGHT, NONE, _ -> tokens.list());
     addSubject("/v1/tokens/{id}", ADMINISTER, LIGHT, tokens::find);

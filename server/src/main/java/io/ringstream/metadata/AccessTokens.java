@@ -65,14 +65,19 @@ public record AccessTokens(List<Token> tokens, List<String> configured, List<Str
         "There is a token named " + known.name() + " already: rotate it, or revoke it first.");
   }
 
-  /** Replaces the limits of a sensor token. They outlast its secrets. */
+  /** Replaces the limits of a sensor's or a hunter's token. They outlast its secrets. */
   public AccessTokens withLimits(String name, Token.Limits limits) {
     Token known =
         named(name)
             .orElseThrow(
                 () -> new Refusal(Code.NOT_FOUND, "There is no token named " + name + "."));
-    if (known.role() != Token.Role.SENSOR) {
-      throw conflict("Only a token with the role sensor can have limits.");
+    boolean limitsSending =
+        limits.sensorPrefix() != null || limits.tags() != null || limits.linksPerSecond() != null;
+    if (limitsSending && known.role() != Token.Role.SENSOR) {
+      throw conflict("Only a token with the role sensor can have limits on what it sends.");
+    }
+    if (limits.tagPrefix() != null && known.role() != Token.Role.HUNTER) {
+      throw conflict("Only a token with the role hunter can be limited to tags with a prefix.");
     }
     return put(known.withLimits(limits));
   }

@@ -1,5 +1,6 @@
 package io.ringstream.service;
 
+import io.ringstream.api.Token;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,17 +14,18 @@ import org.jspecify.annotations.Nullable;
  */
 public record Author(
     String name,
+    Token.Role role,
     @Nullable String secretSha256,
     @Nullable FencingToken fence,
     @Nullable Precondition precondition,
     @Nullable Long sentMillis) {
-  public Author(String name, @Nullable String secretSha256) {
-    this(name, secretSha256, null, null, null);
+  public Author(String name, Token.Role role, @Nullable String secretSha256) {
+    this(name, role, secretSha256, null, null, null);
   }
 
   /** A part of the cluster, such as a policy. It has no token that could be revoked. */
   public static Author cluster(String name) {
-    return new Author(name, null);
+    return new Author(name, Token.Role.ADMIN, null);
   }
 
   /** The hash stays out of logs. */

@@ -192,10 +192,10 @@ class ActiveControllerTest {
         cluster, state -> AccessTokenUpdater.revoke(state, new RevokeToken("thief", cluster)));
     var late =
         controller.tokens(
-            new Author("thief", "thief's"),
+            new Author("thief", Token.Role.ADMIN, "thief's"),
             state -> AccessTokenUpdater.set(state, admin("backdoor")));
-    var posing = controller.tokens(new Author("root", "thief's"), _ -> {});
-    var honest = controller.tokens(new Author("root", "root's"), _ -> {});
+    var posing = controller.tokens(new Author("root", Token.Role.ADMIN, "thief's"), _ -> {});
+    var honest = controller.tokens(new Author("root", Token.Role.ADMIN, "root's"), _ -> {});
     runRound();
     commit();
 

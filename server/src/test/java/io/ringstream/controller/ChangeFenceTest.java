@@ -72,7 +72,7 @@ class ChangeFenceTest {
   void aTokenOfAnotherTermChangesNothing() {
     var foreign = new FencingToken("case", 7, Long.MAX_VALUE);
 
-    assertThatThrownBy(() -> set(new Author("root", "root", foreign, null, null)))
+    assertThatThrownBy(() -> set(new Author("root", Token.Role.ADMIN, "root", foreign, null, null)))
         .hasMessageContaining(OVERTAKEN);
   }
 
@@ -91,12 +91,14 @@ class ChangeFenceTest {
   private void changeOthers(int count) {
     for (int i = 0; i < count; i++) {
       fence.decide(
-          state, new Author("root", "root", fence.issue("other-" + i), null, null), () -> {});
+          state,
+          new Author("root", Token.Role.ADMIN, "root", fence.issue("other-" + i), null, null),
+          () -> {});
     }
   }
 
   private Author request(String admin) {
-    return new Author(admin, admin, fence.issue("case"), null, null);
+    return new Author(admin, Token.Role.ADMIN, admin, fence.issue("case"), null, null);
   }
 
   private void set(Author author) {

@@ -128,7 +128,7 @@ class RevisionsTest {
   }
 
   private Author author(String subject, Precondition stated) {
-    return new Author("admin", null, fence.issue(subject), stated, null);
+    return new Author("admin", Token.Role.ADMIN, null, fence.issue(subject), stated, null);
   }
 
   private void set(Precondition stated) {

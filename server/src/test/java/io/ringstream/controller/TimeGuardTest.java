@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.api.Job;
 import io.ringstream.api.Policy;
+import io.ringstream.api.Token;
 import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.job.HoldUpdater;
 import io.ringstream.controller.job.PolicyUpdater;
@@ -173,7 +174,7 @@ class TimeGuardTest {
   }
 
   private static Author admin(Long sentMillis) {
-    return new Author("admin", null, null, null, sentMillis);
+    return new Author("admin", Token.Role.ADMIN, null, null, null, sentMillis);
   }
 
   private void commit(Consumer<NextControllerState> decision) {

@@ -34,8 +34,8 @@ import org.junit.jupiter.api.Test;
 
 /** Changes to watches, beside a forest that gives no answers. */
 class WatchCoordinatorTest implements CommitBatcher.Listener, GroupLookup {
-  private static final Author ANALYST = new Author("ann", "ann's");
-  private static final Author ADMIN = new Author("root", "root's");
+  private static final Author ANALYST = new Author("ann", Token.Role.ANALYST, "ann's");
+  private static final Author ADMIN = new Author("root", Token.Role.ADMIN, "root's");
 
   private final ManualEventLoop loop = new ManualEventLoop();
   private final ControllerStateMachine machine = CommitBatcherTest.founded(1);

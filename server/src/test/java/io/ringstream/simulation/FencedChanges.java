@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Refusal;
+import io.ringstream.api.Token;
 import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.simulation.EventCounts.Event;
@@ -51,7 +52,7 @@ final class FencedChanges {
         host,
         node -> node.fence(subject),
         token -> {
-          var author = new Author(name, null, token, null, null);
+          var author = new Author(name, Token.Role.ADMIN, null, token, null, null);
           if (fleet.isStormy() && world.chance(0.5)) {
             world.after(world.around(5 * SECOND), () -> deliverAgain(author, change));
           }

@@ -63,7 +63,7 @@ public final class TokenEndpoints {
   }
 
   public CompletableFuture<Listing> limit(AdmittedRequest call) {
-    JsonBody body = call.json().only("sensor_prefix", "tags", "links_per_second");
+    JsonBody body = call.json().only("sensor_prefix", "tags", "links_per_second", "tag_prefix");
     var limits =
         new Token.Limits(
             body.has("sensor_prefix")
@@ -73,6 +73,9 @@ public final class TokenEndpoints {
             body.has("tags") ? allowedTags(body) : null,
             body.has("links_per_second")
                 ? body.whole("links_per_second", 1, MAX_LINKS_PER_SECOND)
+                : null,
+            body.has("tag_prefix")
+                ? StrictDecoding.label("tag_prefix", body.text("tag_prefix"), 1, Link.MAX_TAG_BYTES)
                 : null);
     return cluster.tokens().limit(call.id(), limits, call.author()).thenApply(Listing::new);
   }
@@ -97,7 +100,8 @@ public final class TokenEndpoints {
         .filter(role -> role.name().toLowerCase(Locale.ROOT).equals(word))
         .findFirst()
         .orElseThrow(
-            () -> StrictDecoding.invalid("role", "must be sensor, viewer, analyst or admin"));
+            () ->
+                StrictDecoding.invalid("role", "must be sensor, viewer, hunter, analyst or admin"));
   }
 
   private static String sha256(JsonBody body, String field) {

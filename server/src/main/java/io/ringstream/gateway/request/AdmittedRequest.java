@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import io.ringstream.api.ConfirmedTime;
+import io.ringstream.api.Identity;
 import io.ringstream.api.Link;
 import io.ringstream.api.Revision;
 import io.ringstream.api.Token;
@@ -150,10 +151,14 @@ public final class AdmittedRequest {
   }
 
   public boolean isFromAdmin() {
-    return caller.isAdmin();
+    return caller.identity().role() == Token.Role.ADMIN;
   }
 
-  /** The name of the request's token. */
+  public Identity identity() {
+    return caller.identity();
+  }
+
+  /** The {@linkplain Identity#name name} of the token or the person. */
   public String caller() {
     return caller.name();
   }
@@ -163,6 +168,7 @@ public final class AdmittedRequest {
     String sent = header(ConfirmedTime.SENT_HEADER);
     return new Author(
         caller.name(),
+        caller.identity().role(),
         requireNonNull(caller.secretSha256()),
         requireNonNull(fence),
         RevisionHeaders.precondition(this).orElse(null),

@@ -3,6 +3,7 @@ package io.ringstream.gateway.request;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.api.Code;
+import io.ringstream.api.Identity;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Secrets;
 import io.ringstream.api.Token;
@@ -109,11 +110,11 @@ public final class Authenticator {
       forbidden.accept(token.name(), route);
       throw new Refusal(
           Code.FORBIDDEN,
-          "The token %s has the role %s, which may not do this."
-              .formatted(token.name(), token.role().name().toLowerCase(Locale.ROOT)));
+          "%s has the role %s, which may not do this."
+              .formatted(
+                  Identity.describe(token.name()), token.role().name().toLowerCase(Locale.ROOT)));
     }
-    return new Caller(
-        token.name(), sha256, token.limits(), token.role() == Token.Role.ADMIN, token.site());
+    return new Caller(Identity.of(token), sha256, token.limits(), token.site());
   }
 
   private static Refusal unknown() {

@@ -1,5 +1,6 @@
 package io.ringstream.gateway.request;
 
+import io.ringstream.api.Identity;
 import io.ringstream.api.Token;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param site that of its token, or empty
  */
 public record Caller(
-    String name, @Nullable String secretSha256, Token.Limits limits, boolean isAdmin, String site) {
-  /** The caller of a route that needs no token. No token can have this name. */
-  static final Caller ANYONE = new Caller("(anyone)", null, Token.Limits.NONE, false, "");
+    Identity identity, @Nullable String secretSha256, Token.Limits limits, String site) {
+  /**
+   * The caller of a route that needs no token, and so reads no role. No token can have this name.
+   */
+  static final Caller ANYONE =
+      new Caller(
+          new Identity("(anyone)", Token.Role.SENSOR, null, null), null, Token.Limits.NONE, "");
+
+  public String name() {
+    return identity.name();
+  }
 }

@@ -1,37 +1,39 @@
 package io.ringstream.gateway.request;
 
-import static io.ringstream.api.Token.Role.ADMIN;
-import static io.ringstream.api.Token.Role.ANALYST;
-import static io.ringstream.api.Token.Role.SENSOR;
-import static io.ringstream.api.Token.Role.VIEWER;
-
+import io.ringstream.api.Permission;
 import io.ringstream.api.Token;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The permission that a route requires of its caller. */
 public enum RoutePermission {
   /** The route needs no token. */
-  OPEN(Token.Role.values()),
+  OPEN(null),
+  /** What concerns only the caller itself. */
+  ANY_ROLE(null),
   /** A node's metrics. */
-  MEASURE(Token.Role.values()),
+  MEASURE(null),
   /** The cluster's status. */
-  WATCH(VIEWER, ANALYST, ADMIN),
+  WATCH(Permission.ASK),
   /** A sender reads a mapping to split its files, and an analyst to understand its links. */
-  READ_MAPPINGS(Token.Role.values()),
-  SEND(SENSOR, ADMIN),
-  ASK(VIEWER, ANALYST, ADMIN),
-  OPERATE(ANALYST, ADMIN),
-  ADMINISTER(ADMIN);
+  READ_MAPPINGS(null),
+  SEND(Permission.SEND),
+  ASK(Permission.ASK),
+  TAG(Permission.TAG),
+  SET_WATCHES(Permission.WATCH),
+  CREATE_VIEWS(Permission.CREATE_VIEWS),
+  MUTE(Permission.MUTE),
+  CUT(Permission.CUT),
+  ADMINISTER(Permission.ADMINISTER);
 
-  @SuppressWarnings("ImmutableEnumChecker") // Set.of is immutable.
-  private final Set<Token.Role> roles;
+  /** Null if every role has it. */
+  private final @Nullable Permission needed;
 
-  RoutePermission(Token.Role... roles) {
-    this.roles = Set.of(roles);
+  RoutePermission(@Nullable Permission needed) {
+    this.needed = needed;
   }
 
   boolean isHeldBy(Token.Role role) {
-    return roles.contains(role);
+    return needed == null || role.may(needed);
   }
 
   boolean isForHealth() {

@@ -30,15 +30,19 @@ class RolesTest extends GatewayFixture {
   /** Worked out from the documented rules, and not from the table that is under test. */
   private static Set<Role> entitled(Route route) {
     String path = route.path();
-    if (!path.startsWith("/v1/") || (path.startsWith("/v1/mappings") && route.onlyReads())) {
+    if (!path.startsWith("/v1/")
+        || path.equals("/v1/whoami")
+        || (path.startsWith("/v1/mappings") && route.onlyReads())) {
       return ALL;
     } else if (path.equals("/v1/links") && route.takesBody()) {
       return Set.of(Role.SENSOR, Role.ADMIN);
     } else if (path.matches("/v1/(tokens|audit|backup|restore|upgrade).*")) {
       return Set.of(Role.ADMIN);
     } else if (route.method().name().equals("GET") || path.matches("/v1/(lookup|tickets)")) {
-      return Set.of(Role.VIEWER, Role.ANALYST, Role.ADMIN);
-    } else if (path.matches("/v1/(cuts|dry-runs|mutes|taggings|watches|views).*")) {
+      return Set.of(Role.VIEWER, Role.HUNTER, Role.ANALYST, Role.ADMIN);
+    } else if (path.matches("/v1/(dry-runs|taggings|watches|views).*")) {
+      return Set.of(Role.HUNTER, Role.ANALYST, Role.ADMIN);
+    } else if (path.matches("/v1/(cuts|mutes).*")) {
       return Set.of(Role.ANALYST, Role.ADMIN);
     }
     return Set.of(Role.ADMIN);
