@@ -42,7 +42,16 @@ public final class ChecksummedFile {
     }
   }
 
-  private static byte[] framed(int magic, byte[] payload) {
+  /** The payload of a file that was read by other means. {@code file} is only for messages. */
+  public static byte[] unframed(Path file, byte[] bytes, int magic) throws CorruptFileException {
+    if (bytes.length < OVERHEAD_BYTES) {
+      throw new CorruptFileException(file, "its length is impossible");
+    }
+    return payloadOf(file, ByteBuffer.wrap(bytes), magic);
+  }
+
+  /** The bytes of a file that is written by other means. */
+  public static byte[] framed(int magic, byte[] payload) {
     ByteBuffer bytes = ByteBuffer.allocate(OVERHEAD_BYTES + payload.length);
     bytes.putInt(magic).putInt(VERSION).put(payload);
     bytes.putInt(FileIo.checksum(bytes, 0, bytes.position()));

@@ -1,0 +1,54 @@
+package io.ringstream.backup.format;
+
+import io.ringstream.model.Chunk;
+import io.ringstream.model.ChunkMerger;
+import io.ringstream.model.PackedChunk;
+import io.ringstream.platform.codec.StoredFormat;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * What all cuts and taggings have done to a page since it was written, like a deletion vector.
+ *
+ * @param kept the positions of the links that survive
+ * @param tags in the order in which they were added
+ */
+@StoredFormat
+public record PageEdits(PackedPositions kept, List<AddedTag> tags) {
+  public record AddedTag(String tag, PackedPositions positions) {}
+
+  List<PackedChunk> applyTo(BackupPage page) {
+    long[] positions = page.positions().unpack();
+    BitSet keptRows = rowsAt(kept, positions);
+    List<BitSet> taggedRows = tags.stream().map(it -> rowsAt(it.positions(), positions)).toList();
+    var edited = new ChunkMerger();
+    int first = 0;
+    for (PackedChunk packed : page.chunks()) {
+      int end = first + packed.links();
+      Chunk chunk = packed.unpack();
+      for (int i = 0; i < tags.size(); i++) {
+        BitSet rows = taggedRows.get(i).get(first, end);
+        chunk = rows.isEmpty() ? chunk : chunk.tagged(rows, tags.get(i).tag());
+      }
+      for (int row = first; row < end; row++) {
+        if (keptRows.get(row)) {
+          edited.add(chunk, row - first);
+        }
+      }
+      first = end;
+    }
+    return edited.finish();
+  }
+
+  private static BitSet rowsAt(PackedPositions some, long[] all) {
+    var rows = new BitSet();
+    long[] wanted = some.unpack();
+    for (int row = 0, next = 0; row < all.length && next < wanted.length; row++) {
+      if (all[row] == wanted[next]) {
+        rows.set(row);
+        next++;
+      }
+    }
+    return rows;
+  }
+}

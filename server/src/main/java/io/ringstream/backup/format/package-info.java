@@ -1,0 +1,2 @@
+/** The files of the backups that nodes write. {@code BackupRepository} draws their layout. */
+package io.ringstream.backup.format;
