@@ -70,8 +70,21 @@ public final class PredicateCompiler {
       return new CelTranslator(CHECKER.check(parsed).getAst()).formula(now);
     } catch (CelValidationException invalid) {
       CelIssue first = invalid.getErrors().getFirst();
-      throw refusal(first.getMessage(), first.getSourceLocation());
+      CelSourceLocation where = first.getSourceLocation();
+      throw refusal(SlipAdvice.explain(cel, indexOf(where, cel), first.getMessage()), where);
     }
+  }
+
+  /** Columns count code points. A fault of the whole expression is placed at its end. */
+  private static int indexOf(CelSourceLocation where, String cel) {
+    int lineStart = 0;
+    for (int line = 1; line < where.getLine(); line++) {
+      lineStart = cel.indexOf('\n', lineStart) + 1;
+    }
+    int column = where.getColumn();
+    return column < 0 || column > cel.codePointCount(lineStart, cel.length())
+        ? cel.length()
+        : cel.offsetByCodePoints(lineStart, column);
   }
 
   /** The formula of {@code text.matches(regex)}, for a pattern that has been accepted before. */

@@ -32,7 +32,7 @@ class PredicateCompilerTest {
           time <;                                      7;  Syntax error
           src;                                         1;  expected type 'bool'
           dyn(1);                                      4;  true or false
-          colour == 'red';                             1;  undeclared reference
+          colour == 'red';                             1;  no variable colour
           time < 5;                                    6;  no matching overload
           time < now - duration('30d');                22; duration("720h")
           time < timestamp('2026-01-01');              17; T00:00:00Z
