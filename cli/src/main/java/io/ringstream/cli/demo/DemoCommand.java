@@ -35,6 +35,9 @@ public final class DemoCommand implements Callable<Integer> {
   private static final int NODES = 3;
   private static final Duration READING_TIME = Duration.ofSeconds(2);
 
+  /** A reader may stop nodes to see what happens, and the traffic then waits for them. */
+  private static final Duration LONGEST_OUTAGE = Duration.ofDays(365);
+
   @Spec private CommandSpec spec;
 
   @Option(
@@ -65,10 +68,13 @@ public final class DemoCommand implements Callable<Integer> {
       String console = Location.of(manifest).console();
       terminal.print("The cluster is at " + manifest.urls().getFirst());
       terminal.print("Its console is at " + console);
-      try (Ringstream cluster = manifest.client(manifest.urls()).connect()) {
-        new Tour(cluster, terminal, this::run, exit ? Duration.ZERO : READING_TIME)
-            .give(exit ? _ -> {} : stream -> stayUp(stream, console, terminal));
-      }
+      Ringstream.Builder client = manifest.client(manifest.urls());
+      // It is never closed. That would wait for unsaved links, and delay Ctrl-C while nodes are
+      // down.
+      Ringstream cluster = (exit ? client : client.timeout(LONGEST_OUTAGE)).connect();
+      var commands = new TypedCommands(this::run, terminal::print, !exit);
+      new Tour(cluster, terminal, commands, exit ? Duration.ZERO : READING_TIME)
+          .give(exit ? _ -> {} : stream -> stayUp(stream, console, terminal));
     }
     return Exit.OK;
   }
@@ -90,6 +96,7 @@ public final class DemoCommand implements Callable<Integer> {
     terminal.print("  bin/ringstream status" + where);
     terminal.print("  bin/ringstream alerts --follow" + where);
     terminal.print("  bin/ringstream cut list" + where);
+    terminal.print("  bin/ringstream local restart --node 1 --dir " + dir);
     terminal.print("Ctrl-C stops the cluster and deletes its data.");
     try {
       stream.get();

@@ -9,7 +9,6 @@ import static io.ringstream.cli.demo.Traffic.LEGAL_SERVER;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Link;
-import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Formatting;
 import io.ringstream.cli.terminal.Terminal;
@@ -19,11 +18,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.function.ToIntFunction;
-import java.util.stream.Stream;
 
 /** What the demo shows. It goes through the same commands that the reader will type. */
 final class Tour {
@@ -37,7 +33,7 @@ final class Tour {
 
   private final Ringstream cluster;
   private final Terminal terminal;
-  private final ToIntFunction<List<String>> commands;
+  private final TypedCommands commands;
   private final Duration pause;
   private final Traffic traffic = new Traffic();
 
@@ -47,8 +43,7 @@ final class Tour {
   }
 
   /** {@code pause} is the time that a reader is given for each step. */
-  Tour(
-      Ringstream cluster, Terminal terminal, ToIntFunction<List<String>> commands, Duration pause) {
+  Tour(Ringstream cluster, Terminal terminal, TypedCommands commands, Duration pause) {
     this.cluster = cluster;
     this.terminal = terminal;
     this.commands = commands;
@@ -88,42 +83,43 @@ final class Tour {
     var intrusion = new Intrusion(Instant.now().truncatedTo(ChronoUnit.SECONDS));
     send(intrusion.routine());
     tell("Live traffic flows from now on. A threat feed lists a domain, so set two watches.");
-    run("watch", "add", "threat-feed", "--name", COMMAND_SERVER);
-    run("watch", "add", "crown-jewels", "--name", COMMAND_SERVER, "--to", BUILD_SERVER);
+    commands.change("watch", "add", "threat-feed", "--name", COMMAND_SERVER);
+    commands.change("watch", "add", "crown-jewels", "--name", COMMAND_SERVER, "--to", BUILD_SERVER);
 
     tell("The sales sensor catches up: a laptop has been calling that domain for three hours.");
     send(intrusion.foothold());
     awaitAlert(1);
-    run("alerts");
-    run("connected", COMMAND_SERVER, BUILD_SERVER);
+    commands.ask("alerts");
+    commands.ask("connected", COMMAND_SERVER, BUILD_SERVER);
 
     tell("Then the intruder moves on, with a stolen account.");
     send(intrusion.lateralMovement());
     awaitAlert(2);
-    run("alerts", "--after", "1");
+    commands.ask("alerts", "--after", "1");
     tell("How? Ask for the path, through the links of the last four hours.");
-    run("path", COMMAND_SERVER, BUILD_SERVER, "--where", "time > now - duration(\"4h\")");
+    commands.ask("path", COMMAND_SERVER, BUILD_SERVER, "--where", "time > now - duration(\"4h\")");
   }
 
   private void narrow() throws InterruptedException {
     tell("What else did the intruder enter? Three sites are now one group, far too large to tell.");
-    run("groups", "--limit", "1");
+    commands.ask("groups", "--limit", "1");
     tell("A view keeps the groups of some links only: here, a week of logons and remote desktops.");
-    run("view", "create", VIEW, "--where", "kind in [\"logon\", \"tcp/3389\"]", "--last", "7d");
-    run("members", BUILD_SERVER, "--view", VIEW);
+    commands.change(
+        "view", "create", VIEW, "--where", "kind in [\"logon\", \"tcp/3389\"]", "--last", "7d");
+    commands.ask("members", BUILD_SERVER, "--view", VIEW);
   }
 
   private void cut() throws InterruptedException {
     tell("Keep all that the account has ever done as evidence: tag it, and put the tag on hold.");
-    run("tag", TAG, "--entity", STOLEN_ACCOUNT);
-    run("hold", "set", TAG, "--tag", TAG);
+    commands.change("tag", TAG, "--entity", STOLEN_ACCOUNT);
+    commands.change("hold", "set", TAG, "--tag", TAG);
     send(Traffic.contractor(Instant.now()));
     tell("Old links mislead: a contractor's logons from 35 days ago join finance and legal.");
-    run("group", FINANCE_SERVER, LEGAL_SERVER);
+    commands.ask("group", FINANCE_SERVER, LEGAL_SERVER);
     tell("A cut drops what is over 30 days old, and spares the evidence. Nothing stops for it.");
-    run("cut", "--older-than", "30d", "--yes");
+    commands.change("cut", "--older-than", "30d", "--yes");
     tell("The contractor's logons are gone, so that group has split.");
-    run("group", FINANCE_SERVER, LEGAL_SERVER);
+    commands.ask("group", FINANCE_SERVER, LEGAL_SERVER);
   }
 
   private void send(List<Link> links) {
@@ -164,17 +160,5 @@ final class Tour {
     Thread.sleep(pause);
     terminal.print("");
     terminal.print(sentence);
-  }
-
-  private void run(String... words) {
-    var typed = Stream.of(words).map(word -> word.contains(" ") ? "'" + word + "'" : word);
-    terminal.print("$ ringstream " + String.join(" ", typed.toList()));
-    int exitCode = commands.applyAsInt(List.of(words));
-    if (exitCode == Exit.INTERRUPTED) {
-      throw new CancellationException();
-    }
-    if (exitCode > Exit.NO) {
-      throw new Failure("The demo cannot go on, because that command failed.");
-    }
   }
 }
