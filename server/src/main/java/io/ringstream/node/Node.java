@@ -346,7 +346,7 @@ public final class Node implements ClusterApi {
                     0,
                     0,
                     false,
-                    List.of(controller.whyControllerUnreachable()),
+                    controller.unreachableWarnings(),
                     List.of(),
                     List.of(),
                     List.of(),

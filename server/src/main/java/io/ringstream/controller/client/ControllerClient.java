@@ -21,7 +21,9 @@ import io.ringstream.platform.rpc.RpcRequest;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -47,6 +49,10 @@ public final class ControllerClient {
   private final Witness witness;
   private final OlderDisksWarning olderDisks;
   private final long sinceMillis;
+
+  /** The members that have failed to answer since the controller last did. */
+  private final Set<Integer> silentMembers = new ConcurrentSkipListSet<>();
+
   private long confirmedVersion = UNCONFIRMED;
   private boolean confirming;
   private boolean toldOfSearch;
@@ -105,7 +111,7 @@ public final class ControllerClient {
    * Tells an operator why this node cannot reach the controller, and what to do. Any thread may
    * call.
    */
-  public String whyControllerUnreachable() {
+  private String whyControllerUnreachable() {
     ClusterMetadata metadata = metadataCache.latest();
     if (isRemoved()) {
       return metadataCache.metadata().whyOutside(config.id());
@@ -120,6 +126,19 @@ public final class ControllerClient {
     return metadata == null
         ? "This node knows of no cluster yet: start all the nodes in its members setting, or, if the cluster exists, list a living member there and restart this one."
         : "This node cannot reach the controller, which needs most of its members up. After a restart it needs one more: four of five, three of four, or all three of three. If one too many is gone for good, or folders were copied, see the trust-disk setting.";
+  }
+
+  /** The status's warnings while the controller cannot be reached. Any thread may call. */
+  public List<String> unreachableWarnings() {
+    Stream<String> silent =
+        silentMembers.stream()
+            .filter(member -> member != config.id())
+            .map(
+                "Node %d does not answer this node: start it again, or repair the network."
+                    ::formatted);
+    return Stream.concat(
+            Stream.of(whyControllerUnreachable()), isRemoved() ? Stream.empty() : silent)
+        .toList();
   }
 
   /**
@@ -166,13 +185,20 @@ public final class ControllerClient {
         .when(
             reply,
             response -> {
+              silentMembers.remove(member);
               if (metadataCache.clusterId() != Rpc.NO_CLUSTER
                   || (member != config.id()
                       && offers.accepts(member, response, endpoint.loop().nowMillis()))) {
                 Optional.ofNullable(response.revision()).ifPresent(metadataCache::adopt);
               }
             },
-            _ -> {});
+            failure -> {
+              if (failure instanceof Refusal) {
+                silentMembers.remove(member);
+              } else {
+                silentMembers.add(member);
+              }
+            });
     return reply;
   }
 
@@ -210,6 +236,7 @@ public final class ControllerClient {
               }
               witness.saw(heartbeatResponse.mark());
               olderDisks.clear();
+              silentMembers.clear();
               metadataCache.noteReady(heartbeatResponse.ready());
               Optional.ofNullable(revision).ifPresent(metadataCache::adopt);
               if (revision == null || !revision.partial()) {
