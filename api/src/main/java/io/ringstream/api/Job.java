@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param kept about how many links were left, counted a moment before it took effect
  * @param step what it is doing while it runs, such as {@code reading}; releases may add steps
  * @param progress the share of its work that is done, while running
- * @param reason why it failed
+ * @param reason why it failed, or which hold cancelled it
  * @param earlierCuts for a tagging, the ids of the unfinished cuts that do not see its tag
  * @param warning what those cuts mean for the tagging's links, and what stops them
  */

@@ -52,9 +52,17 @@ final class JobDescriptions {
         progress == null ? null : progress.step().name().toLowerCase(Locale.ROOT),
         progress == null ? null : progress.share(),
         progress == null ? null : progress.secondsLeft(),
-        job.state() instanceof JobRecord.Failed failed ? failed.reason() : null,
+        reason(job.state()),
         earlierCuts,
         warning(earlierCuts));
+  }
+
+  private static @Nullable String reason(JobRecord.State state) {
+    if (state instanceof JobRecord.Cancelled cancelled && cancelled.byHold() != null) {
+      return "The hold %s was set before it took effect. Order the cut again, and it will spare the held links."
+          .formatted(cancelled.byHold());
+    }
+    return state instanceof JobRecord.Failed failed ? failed.reason() : null;
   }
 
   private static List<String> cutsBefore(JobRecord tagging, Jobs reply) {

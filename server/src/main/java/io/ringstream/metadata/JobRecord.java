@@ -35,7 +35,12 @@ public record JobRecord(
     }
   }
 
-  public record Cancelled() implements State {}
+  /** {@code byHold} is the id of the hold whose setting cancelled this cut, if one did. */
+  public record Cancelled(@Nullable String byHold) implements State {
+    public Cancelled() {
+      this(null);
+    }
+  }
 
   public record Failed(String reason) implements State {
     private static final String LACKS_TAGS = "It would have run without the tags of the tagging ";

@@ -25,7 +25,9 @@ final class JobText {
           case QUEUED -> " is queued.";
           case RUNNING -> " is running: " + progress(job);
           case DONE -> " took effect at watermark " + effect(job) + ".";
-          case CANCELLED -> " was cancelled, and changed nothing.";
+          case CANCELLED ->
+              " was cancelled, and changed nothing."
+                  + (job.reason() == null ? "" : " " + job.reason());
           case FAILED -> " failed, and changed nothing. " + requireNonNullElse(job.reason(), "");
         };
   }

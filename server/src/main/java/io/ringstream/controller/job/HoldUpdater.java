@@ -44,7 +44,7 @@ public final class HoldUpdater {
     // Holds have space of their own in the metadata, so that queued jobs cannot prevent setting
     // one.
     pendingState.reviseUrgently(metadata.withHolds(holds));
-    cuts.forEach(cut -> JobScheduler.end(pendingState, cut, new JobRecord.Cancelled()));
+    cuts.forEach(cut -> JobScheduler.end(pendingState, cut, new JobRecord.Cancelled(request.id())));
   }
 
   public static void lift(NextControllerState pendingState, String id) {
