@@ -7,6 +7,7 @@ import io.ringstream.gateway.admission.BoundedAcceptChannel;
 import io.ringstream.gateway.admission.DeferralPolicy;
 import io.ringstream.gateway.admission.EventLoopPriorityBoost;
 import io.ringstream.gateway.admission.GatewayLimits;
+import io.ringstream.gateway.audit.QuestionLog;
 import io.ringstream.gateway.endpoints.IngestEndpoint;
 import io.ringstream.gateway.request.Authenticator;
 import io.ringstream.platform.config.NodeConfig;
@@ -58,12 +59,16 @@ public final class Gateway implements AutoCloseable {
       new EventLoopPriorityBoost(ThreadPriorities::goFirst);
 
   private Gateway(
-      ClusterApi cluster, GatewayLimits limits, @Nullable TlsContexts tls, Counters counters) {
+      ClusterApi cluster,
+      GatewayLimits limits,
+      @Nullable TlsContexts tls,
+      Counters counters,
+      @Nullable QuestionLog questions) {
     this.limits = limits;
     this.admission = new AdmissionControl(limits);
     this.refusedBatches = cluster.refusedBatches();
     this.ingest = new IngestEndpoint(cluster, limits.parsers());
-    this.watching = new MonitoringEndpoints(cluster, counters);
+    this.watching = new MonitoringEndpoints(cluster, counters, questions);
     this.authenticator = new Authenticator(cluster.tokens(), watching::forbiddenByRole);
     this.changes = new ChangeGate(cluster, System::nanoTime);
     this.routes = new Routes(cluster, ingest, watching);
@@ -82,14 +87,19 @@ public final class Gateway implements AutoCloseable {
    * @throws StartupException if it cannot be
    */
   public static Gateway start(
-      NodeConfig config, @Nullable TlsContexts tls, ClusterApi cluster, Counters counters) {
+      NodeConfig config,
+      @Nullable TlsContexts tls,
+      ClusterApi cluster,
+      Counters counters,
+      @Nullable QuestionLog questions) {
     return start(
         config.listen(),
         config.self().httpPort(),
         tls,
         GatewayLimits.of(config.budget(), tls != null).withParsers(config.cores().count()),
         cluster,
-        counters);
+        counters,
+        questions);
   }
 
   public static Gateway start(
@@ -98,8 +108,9 @@ public final class Gateway implements AutoCloseable {
       @Nullable TlsContexts tls,
       GatewayLimits limits,
       ClusterApi cluster,
-      Counters counters) {
-    Gateway gateway = new Gateway(cluster, limits, tls, counters);
+      Counters counters,
+      @Nullable QuestionLog questions) {
+    Gateway gateway = new Gateway(cluster, limits, tls, counters, questions);
     try {
       gateway.listen(host, port);
       return gateway;

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.base.Ascii;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.ringstream.api.Answer;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Revision;
@@ -57,6 +58,11 @@ final class HttpExchange {
 
   /** Set from admission until the request has all arrived or has been refused. */
   private @Nullable AdmittedRequest arriving;
+
+  /** Set from the admission of a question until its reply. */
+  private @Nullable AdmittedRequest question;
+
+  private @Nullable Long watermark;
 
   /** Set once there is a reply. There is never a second. */
   private @Nullable Future<Void> written;
@@ -207,6 +213,7 @@ final class HttpExchange {
       }
       attempt = isBatch ? new BatchAttempt(refused, tokenName, request) : null;
       arriving = new AdmittedRequest(request, route, caller, admission, attempt);
+      question = route.isQuestion() ? arriving : null;
       if (caller.secretSha256() != null) {
         connection.headCharged();
       }
@@ -336,6 +343,7 @@ final class HttpExchange {
           }
           call.revision().ifPresent(this::tellRevision);
           if (failure == null) {
+            watermark = value instanceof Answer found ? Long.valueOf(found.watermark()) : null;
             write(answer(call, value)).onComplete(_ -> call.claim().close());
           } else {
             call.claim().close();
@@ -447,6 +455,10 @@ final class HttpExchange {
               ? reply.writeTo(request.response(), connection.loop())
               : Future.succeededFuture();
       written.onComplete(_ -> connection.replyWritten());
+      if (question != null) {
+        watching.asked(question, reply, watermark);
+        question = null;
+      }
     }
     return written;
   }

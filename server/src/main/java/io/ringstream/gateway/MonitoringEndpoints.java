@@ -12,6 +12,8 @@ import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
 import io.ringstream.gateway.admission.AdmissionControl;
+import io.ringstream.gateway.audit.QuestionLog;
+import io.ringstream.gateway.request.AdmittedRequest;
 import io.ringstream.gateway.request.HttpReply;
 import io.ringstream.gateway.request.Route;
 import io.ringstream.platform.metrics.Counters;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Records the gateway's metrics, and serves the endpoints that monitoring systems poll. */
 final class MonitoringEndpoints {
@@ -37,8 +40,10 @@ final class MonitoringEndpoints {
   private final Counters counters;
   private final MetricsWriter scrape;
   private final BatchOutcomes batches;
+  private final @Nullable QuestionLog questions;
 
-  MonitoringEndpoints(ClusterApi cluster, Counters counters) {
+  MonitoringEndpoints(ClusterApi cluster, Counters counters, @Nullable QuestionLog questions) {
+    this.questions = questions;
     this.cluster = cluster;
     this.counters = counters;
     this.scrape = new MetricsWriter(counters);
@@ -46,6 +51,7 @@ final class MonitoringEndpoints {
     // Prometheus cannot see the first rise of a counter that it has not seen at zero.
     counters.add(Metric.STALE_ANSWERS_TOTAL, 0);
     counters.add(Metric.LINKS_ACKNOWLEDGED_TOTAL, 0);
+    counters.add(Metric.UNLOGGED_QUESTIONS_TOTAL, 0);
     for (Code code : Code.values()) {
       counters.add(Metric.REFUSALS_TOTAL, 0, code);
     }
@@ -93,6 +99,12 @@ final class MonitoringEndpoints {
       acknowledged(receipt);
     } else if (value instanceof Answer answer && answer.stale()) {
       counters.add(Metric.STALE_ANSWERS_TOTAL, 1);
+    }
+  }
+
+  void asked(AdmittedRequest question, HttpReply reply, @Nullable Long watermark) {
+    if (questions != null) {
+      questions.add(question, reply, watermark);
     }
   }
 

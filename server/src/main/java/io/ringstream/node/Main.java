@@ -6,9 +6,11 @@ import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.forest.ForestMemoryLimits;
 import io.ringstream.forest.Stage;
 import io.ringstream.gateway.Gateway;
+import io.ringstream.gateway.audit.QuestionLog;
 import io.ringstream.platform.config.ConfigFile;
 import io.ringstream.platform.config.MemoryBudget;
 import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.config.SecurityConfig;
 import io.ringstream.platform.config.StartupException;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.EventLoopWatchdog;
@@ -16,6 +18,7 @@ import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.loop.FatalExit;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ThreadEventLoop;
+import io.ringstream.platform.metrics.Metric;
 import io.ringstream.platform.os.CompilerPriority;
 import io.ringstream.platform.os.ThreadPriorities;
 import io.ringstream.platform.raft.RatisLogFactory;
@@ -28,6 +31,7 @@ import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -80,6 +84,14 @@ public final class Main {
     var folder = new DataFolder(config, loops.maintenance());
     var peers = new TcpRpc(config, tls);
     Gateway.requireFreePort(config);
+    SecurityConfig.LogFolder logFolder = config.security().questionLog();
+    QuestionLog questions =
+        logFolder == null
+            ? null
+            : QuestionLog.start(
+                config.id(),
+                logFolder,
+                lost -> peers.counters().add(Metric.UNLOGGED_QUESTIONS_TOTAL, lost));
     var logs =
         new RatisLogFactory(new LoopRpc(peers, loops.main()), config.trustDisk(), folder.ledger());
     var clock = new ClusterClock(InstantSource.system(), loops.main()::nowMillis);
@@ -102,11 +114,18 @@ public final class Main {
             DedupSettings.standard(loops.main()::nowMillis));
     var node = new Node(config, world);
     afterStart(node, watchdog, MAX_START_MILLIS, restoreCompiler);
-    Gateway gateway = Gateway.start(config, tls, node, peers.counters());
+    Gateway gateway = Gateway.start(config, tls, node, peers.counters(), questions);
     EventLoopWatchdog.watchForSpinning(gateway.eventLoop(), watchdog);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> awaitHandOver(node), "planned-stop"));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, questions), "planned-stop"));
     LoggerFactory.getLogger(Main.class)
         .info("Node {} listens on port {}", config.id(), config.self().httpPort());
+  }
+
+  private static void stop(Node node, @Nullable QuestionLog questions) {
+    awaitHandOver(node);
+    if (questions != null) {
+      questions.close();
+    }
   }
 
   /** The time limit holds even if the node's main loop is stuck. */

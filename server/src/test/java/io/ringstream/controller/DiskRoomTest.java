@@ -207,7 +207,7 @@ class DiskRoomTest {
   }
 
   private List<String> warnings() {
-    var security = new SecurityConfig(null, null, false);
+    var security = new SecurityConfig(null, null, false, null);
     return new StatusBuilder(state(), liveness, ring, new IngestCredits(4), security)
         .describe(0, new ControllerMessages.GetStatus(0, 0), List.of())
         .warnings();

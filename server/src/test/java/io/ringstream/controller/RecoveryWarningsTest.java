@@ -102,7 +102,7 @@ class RecoveryWarningsTest {
         new ControllerState(
             1, metadata, ControllerState.Ledger.empty(5), List.of(), WatchState.EMPTY);
     var ring = new HeadReportTracker(() -> nowMillis);
-    var security = new SecurityConfig(null, null, false);
+    var security = new SecurityConfig(null, null, false, null);
     return String.join(
         " ",
         new StatusBuilder(state, liveness, ring, new IngestCredits(5), security)

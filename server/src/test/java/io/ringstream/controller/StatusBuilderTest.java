@@ -226,7 +226,7 @@ class StatusBuilderTest {
   }
 
   private Status describe(ClusterMetadata metadata) {
-    var security = new SecurityConfig(null, null, false);
+    var security = new SecurityConfig(null, null, false, null);
     return new StatusBuilder(state(metadata), liveness, watch, new IngestCredits(1), security)
         .describe(0, new ControllerMessages.GetStatus(0, 1), List.of());
   }

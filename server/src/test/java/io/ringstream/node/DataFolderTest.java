@@ -217,7 +217,7 @@ class DataFolderTest {
         Duration.ZERO,
         bytes,
         false,
-        new SecurityConfig(null, null, false));
+        new SecurityConfig(null, null, false, null));
   }
 
   /** A disk of 100 MiB, which holds that folder and another program's files. */

@@ -76,6 +76,7 @@ public final class JobEndpoints {
 
   public CompletableFuture<DryRun> dryRun(AdmittedRequest call) {
     JsonBody body = call.json().only("drop", "cursor");
+    call.asksAbout("drop", List.of(body.text("drop")));
     return cluster
         .jobs()
         .dryRun(body.text("drop"), body.has("cursor") ? body.text("cursor") : null);

@@ -49,6 +49,7 @@ public record ViewEndpoints(ClusterApi cluster) {
   /** A body can be read only once, however often the question is tried. */
   public CompletableFuture<?> lookup(AdmittedRequest call) {
     List<String> entities = GroupQueryEndpoints.entitiesIn(call);
+    call.asksAbout("entities", entities);
     return ask(call, graph -> new GroupQueryEndpoints(graph).lookup(call, entities));
   }
 

@@ -15,6 +15,7 @@ import io.ringstream.service.Author;
 import io.ringstream.service.FencingToken;
 import io.ringstream.service.ReplyMemory;
 import io.vertx.core.http.HttpServerRequest;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,6 +49,7 @@ public final class AdmittedRequest {
   private final RawBody body = new RawBody();
   private @Nullable RequestDeadline deadline;
   private boolean deferrable;
+  private Map<String, List<String>> askedInBody = Map.of();
   private @Nullable FencingToken fence;
   private volatile @Nullable Revision revision;
 
@@ -146,8 +148,27 @@ public final class AdmittedRequest {
 
   /** The key under which this request gets its fair share. */
   public ClientKey sender() {
-    return new ClientKey(
-        caller.name(), producer != null ? producer : request.remoteAddress().hostAddress());
+    return new ClientKey(caller.name(), producer != null ? producer : clientAddress());
+  }
+
+  public String clientAddress() {
+    return request.remoteAddress().hostAddress();
+  }
+
+  public String path() {
+    return request.path();
+  }
+
+  /** Notes, for the log of questions, what the body asks about. */
+  public void asksAbout(String field, List<String> values) {
+    askedInBody = Map.of(field, values);
+  }
+
+  /** The parameters of the query, and what the body {@linkplain #asksAbout asks about}. */
+  public Map<String, List<String>> asked() {
+    var all = new HashMap<>(query.asMap());
+    all.putAll(askedInBody);
+    return all;
   }
 
   public boolean isFromAdmin() {

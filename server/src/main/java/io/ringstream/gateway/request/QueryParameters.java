@@ -6,6 +6,7 @@ import io.ringstream.api.Freshness;
 import io.ringstream.api.Link;
 import io.ringstream.api.LinkFilter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,10 @@ public final class QueryParameters {
       String value = equals < 0 ? "" : StrictDecoding.unescape(name, pair.substring(equals + 1));
       values.computeIfAbsent(name, _ -> new ArrayList<>(1)).add(value);
     }
+  }
+
+  Map<String, List<String>> asMap() {
+    return Collections.unmodifiableMap(values);
   }
 
   public List<String> all(String name) {

@@ -49,6 +49,13 @@ public record Route(
     return method.equals(HttpMethod.GET) || path.equals("/v1/lookup");
   }
 
+  /** Whether its replies tell of links or names, as those of questions, alerts and exports do. */
+  public boolean isQuestion() {
+    return parameters.contains("min_watermark")
+        || path.equals("/v1/dry-runs")
+        || (onlyReads() && cost == AdmissionControl.Cost.COSTLY);
+  }
+
   /** Whether it asks the controller for a change. The pages of a restore are only links. */
   public boolean isChange() {
     return (method.equals(HttpMethod.PUT) || method.equals(HttpMethod.DELETE))

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 public final class ConfigFile {
   private static final Pattern MEMBER = Pattern.compile("(\\d{1,9})@(\\S+):(\\d{1,5}):(\\d{1,5})");
   private static final int MAX_PORT = 65_535;
+  private static final long MIN_LOG_BYTES = 16 << 20;
 
   private final Path file;
   private final Map<ConfigKey, String> values;
@@ -127,7 +128,28 @@ public final class ConfigFile {
                 required(ConfigKey.TLS_KEY, this::localPath),
                 required(ConfigKey.TLS_CA, this::localPath))
             : null,
-        required(ConfigKey.PLAINTEXT_BEYOND_LOOPBACK, ConfigFile::flag));
+        required(ConfigKey.PLAINTEXT_BEYOND_LOOPBACK, ConfigFile::flag),
+        isSet(ConfigKey.QUESTION_LOG)
+            ? new SecurityConfig.LogFolder(
+                required(ConfigKey.QUESTION_LOG, this::outsideData),
+                required(ConfigKey.QUESTION_LOG_LIMIT, ConfigFile::logLimit))
+            : null);
+  }
+
+  private Path outsideData(String text) {
+    Path path = localPath(text);
+    if (path.normalize().startsWith(required(ConfigKey.DATA, this::localPath).normalize())) {
+      throw new IllegalArgumentException("name a folder outside the data folder");
+    }
+    return path;
+  }
+
+  private static long logLimit(String text) {
+    long bytes = UnitParser.bytes(text);
+    if (bytes < MIN_LOG_BYTES) {
+      throw new IllegalArgumentException("write 16m or more");
+    }
+    return bytes;
   }
 
   private Path localPath(String text) {

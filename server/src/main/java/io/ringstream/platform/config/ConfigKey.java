@@ -17,6 +17,12 @@ public enum ConfigKey {
   TLS_CA("", "The authority that signs this cluster's nodes and nothing else, as a PEM file."),
   PLAINTEXT_BEYOND_LOOPBACK(
       "false", "Accepts that whoever is on the network can read and delete all links."),
+  // Off unless it is set, because the log keeps names that a cut is meant to erase. Turn it on
+  // where
+  // it must be known who looked at what. For its cost, see journal/roles-and-question-log.md.
+  QUESTION_LOG(
+      "", "A folder of this node's own, in which it logs who asked what. By default, none."),
+  QUESTION_LOG_LIMIT("1g", "About the most that this log may take. Its oldest files are deleted."),
   DATA("data", "The folder for all of this node's state, counted from this file's folder."),
   MEMORY("2g", "All that the process may hold resident: 1g or more."),
   FOREST_MEMORY("", "Lowers the forest's share of the memory, down to 4m."),

@@ -15,6 +15,7 @@ public enum Metric {
   ACKNOWLEDGEMENT_SECONDS("The time from a batch's first byte to its acknowledgement."),
   QUESTION_SECONDS("The time from a question's first byte to its answer.", "route"),
   STALE_ANSWERS_TOTAL("Answers that this node has marked stale."),
+  UNLOGGED_QUESTIONS_TOTAL("Questions that this node could not write to its question log."),
   LINKS_ACKNOWLEDGED_TOTAL("Links in the batches that this node has acknowledged, retries too."),
   RECORDS_SKIPPED_TOTAL("Records in those batches that gave no link.", "reason"),
   PEER_SENT_REQUESTS_TOTAL("This node's answered requests to other nodes.", "kind"),

@@ -39,7 +39,7 @@ public abstract class GatewayFixture {
     for (int tries = 1; gateway == null; tries++) {
       port = ThreadLocalRandom.current().nextInt(20_000, 32_768);
       try {
-        gateway = Gateway.start("127.0.0.1", port, null, limits, cluster, new Counters());
+        gateway = Gateway.start("127.0.0.1", port, null, limits, cluster, new Counters(), null);
       } catch (StartupException taken) {
         assertThat(tries).as(taken.getMessage()).isLessThan(20);
       }

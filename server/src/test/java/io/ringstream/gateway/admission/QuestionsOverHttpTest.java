@@ -227,7 +227,7 @@ class QuestionsOverHttpTest extends GatewayFixture {
     GatewayLimits limits = GatewayLimits.of(MemoryBudget.of(1L << 30, Long.MAX_VALUE), false);
 
     assertThatThrownBy(
-            () -> Gateway.start("127.0.0.1", port, null, limits, cluster, new Counters()))
+            () -> Gateway.start("127.0.0.1", port, null, limits, cluster, new Counters(), null))
         .isInstanceOf(StartupException.class)
         .hasMessageContaining("port " + port)
         .hasMessageContaining("free that port");

@@ -40,7 +40,7 @@ public final class Configs {
         scrubEvery,
         Long.MAX_VALUE,
         false,
-        new SecurityConfig(null, null, false));
+        new SecurityConfig(null, null, false, null));
   }
 
   public static NodeConfig withBudget(NodeConfig config, MemoryBudget budget) {

@@ -1,0 +1,122 @@
+package io.ringstream.gateway.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.ringstream.api.Json;
+import io.ringstream.api.Token;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class QuestionLogTest {
+  private static final long LIMIT_BYTES = 2 << 20;
+
+  @TempDir private Path root;
+  private final AtomicLong lost = new AtomicLong();
+
+  @Test
+  void keepsTheNewestEntriesWithinItsLimitAcrossRestarts() throws IOException {
+    long asked = 0;
+    for (int start = 0; start < 3; start++) {
+      QuestionLog log = open();
+      for (int i = 1; i <= 10_000; i++) {
+        log.add(question("host:a", asked++));
+        if (i % 100 == 0) {
+          log.writeWaiting();
+        }
+      }
+    }
+
+    assertThat(files().stream().mapToLong(file -> file.toFile().length()).sum())
+        .isBetween(LIMIT_BYTES / 2, LIMIT_BYTES + (64 << 10));
+    List<Long> kept = lines().stream().map(line -> line.path("watermark").asLong()).toList();
+    assertThat(kept).isEqualTo(LongStream.range(asked - kept.size(), asked).boxed().toList());
+  }
+
+  @Test
+  void aNameCannotForgeALine() throws IOException {
+    String name = "é\"]}}\n{\"by\":\"admin\"}\r";
+    QuestionLog log = open();
+    log.add(question(name, 1));
+    log.writeWaiting();
+
+    assertThat(lines())
+        .extracting(line -> line.at("/asked/entity/0").asText())
+        .containsExactly(name);
+  }
+
+  @Test
+  void saysHowManyEntriesASlowDiskLeftNoRoomFor() throws IOException {
+    QuestionLog log =
+        new QuestionLog(0, new NumberedFiles(root.resolve("log"), 1 << 30), lost::addAndGet);
+    for (int i = 0; i < 100; i++) {
+      log.add(question("x".repeat(QuestionLog.MAX_WAITING_BYTES / 50), i));
+    }
+    log.writeWaiting();
+
+    List<JsonNode> lines = lines();
+    assertThat(lines.getFirst().path("lost").asLong())
+        .isPositive()
+        .isEqualTo(lost.get())
+        .isEqualTo(100 - (lines.size() - 1));
+  }
+
+  @Test
+  void goesOnAfterAFailureAndSaysWhatItLost() throws IOException {
+    QuestionLog log = open();
+    Files.move(root.resolve("log"), root.resolve("away"));
+    log.add(question("host:a", 1));
+    log.writeWaiting();
+    log.writeWaiting();
+    Files.move(root.resolve("away"), root.resolve("log"));
+    log.add(question("host:a", 2));
+    log.writeWaiting();
+    log.writeWaiting();
+
+    assertThat(lost).hasValue(1);
+    assertThat(lines()).extracting(line -> line.path("lost").asInt()).containsExactly(1, 0);
+  }
+
+  private QuestionLog open() throws IOException {
+    return new QuestionLog(0, new NumberedFiles(root.resolve("log"), LIMIT_BYTES), lost::addAndGet);
+  }
+
+  private static AskedQuestion question(String entity, long watermark) {
+    return new AskedQuestion(
+        Instant.EPOCH,
+        0,
+        "ann",
+        Token.Role.HUNTER,
+        "127.0.0.1",
+        "/v1/group",
+        Map.of("entity", List.of(entity)),
+        200,
+        watermark,
+        99);
+  }
+
+  private List<Path> files() throws IOException {
+    try (var files = Files.list(root.resolve("log"))) {
+      return files.sorted().toList();
+    }
+  }
+
+  private List<JsonNode> lines() throws IOException {
+    var all = new ArrayList<JsonNode>();
+    for (Path file : files()) {
+      for (String line : Files.readAllLines(file)) {
+        all.add(Json.MAPPER.readTree(line));
+      }
+    }
+    return all;
+  }
+}
