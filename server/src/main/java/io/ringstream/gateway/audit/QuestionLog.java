@@ -96,7 +96,9 @@ public final class QuestionLog implements AutoCloseable {
   public void close() {
     writer.execute(this::writeWaiting);
     writer.shutdown();
-    Uninterruptibles.awaitTerminationUninterruptibly(writer, LAST_WRITE);
+    if (!Uninterruptibles.awaitTerminationUninterruptibly(writer, LAST_WRITE)) {
+      LOG.warn("The last questions go unrecorded, because their log takes too long to write");
+    }
   }
 
   void writeWaiting() {
