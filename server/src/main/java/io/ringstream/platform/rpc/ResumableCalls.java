@@ -24,10 +24,13 @@ final class ResumableCalls {
   /** The replies for a caller that has been quiet for this long are dropped. */
   static final int KEEP_TICKS = 40;
 
+  /** Every restart of another node adds a caller. This is far more than a cluster has members. */
+  static final int MAX_CALLERS = 4_096;
+
   private static final CompletableFuture<EncodedMessage> FORGOTTEN =
       failedFuture(RpcException.unknown("the reply is no longer kept"));
 
-  private final long process = new SecureRandom().nextLong();
+  private long process = new SecureRandom().nextLong();
   private final Function<RequestEnvelope, CompletableFuture<EncodedMessage>> post;
   private final Function<RequestEnvelope, CompletableFuture<?>> handler;
   private final Map<Integer, Callee> callees = new HashMap<>();
@@ -77,6 +80,12 @@ final class ResumableCalls {
   }
 
   void tick() {
+    // A forgotten caller may only be paused. As after a restart, a new number refuses its late
+    // copies.
+    if (callers.size() > MAX_CALLERS) {
+      callers.clear();
+      process++;
+    }
     callers.values().forEach(Caller::tick);
   }
 

@@ -68,6 +68,20 @@ class ResumableCallsTest {
   }
 
   @Test
+  void aNodeThatForgetsItsCallersServesNoneOfTheirCallsAgain() {
+    loseReplyAnd(
+        () -> {
+          for (int i = 0; i < ResumableCalls.MAX_CALLERS; i++) {
+            newProcess().send(RequestEnvelope.of(0, new Count(0), 1_000));
+          }
+          served -= ResumableCalls.MAX_CALLERS;
+          server.tick();
+        });
+    assertInDoubtAndServedOnce(call());
+    assertThat(replyOf(call())).isEqualTo(3);
+  }
+
+  @Test
   void aCallStaysInDoubtWhenItsNodeIsThenOutOfReach() {
     loseReplyAnd(() -> {});
     fates.add(_ -> failedFuture(RpcException.declined("out of reach")));
