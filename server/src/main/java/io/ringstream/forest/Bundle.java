@@ -4,13 +4,11 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Objects;
 
 /**
- * A set of links that passes through the ring. Each distinct label stands once in a table, and
- * links point into it, so a stage looks up a hub once however many links it has. A stage changes it
- * in place.
+ * A set of links on its way from a shard to a window. Each distinct label stands once in a table,
+ * and links point into it, so a hub is looked up once however many links it has.
  *
  * <pre>
  * labels i32 | links i32 | first address i64 | sized u8
@@ -152,57 +150,6 @@ public final class Bundle {
       Objects.checkIndex(bundle.ends[end], labelCount);
     }
     return bundle;
-  }
-
-  /**
-   * Removes the links that are before {@code firstLink}, or whose ends are now one known set, and
-   * with them the labels that nothing needs any more.
-   *
-   * @param sameAs for each label, the first with the same value
-   */
-  void shed(int firstLink, int[] sameAs) {
-    var leaving = new BitSet(linkCount);
-    leaving.set(0, firstLink);
-    for (int link = firstLink; link < linkCount; link++) {
-      int src = sameAs[ends[2 * link]];
-      int dst = sameAs[ends[2 * link + 1]];
-      ends[2 * link] = (char) src;
-      ends[2 * link + 1] = (char) dst;
-      // A link from an unknown entity to itself still has to create it.
-      if (src == dst && sizes[src] != 0) {
-        leaving.set(link);
-      }
-    }
-    shed(leaving);
-  }
-
-  /** Removes those links, and the labels that no remaining link needs. */
-  void shed(BitSet leaving) {
-    int[] renumbered = new int[labelCount];
-    int kept = 0;
-    for (int link = leaving.nextClearBit(0);
-        link < linkCount;
-        link = leaving.nextClearBit(link + 1)) {
-      renumbered[ends[2 * link]] = 1;
-      renumbered[ends[2 * link + 1]] = 1;
-      ends[2 * kept] = ends[2 * link];
-      ends[2 * kept + 1] = ends[2 * link + 1];
-      offsets[kept++] = offsets[link];
-    }
-    linkCount = kept;
-    int needed = 0;
-    for (int label = 0; label < labelCount; label++) {
-      if (renumbered[label] != 0) {
-        labels[2 * needed] = labels[2 * label];
-        labels[2 * needed + 1] = labels[2 * label + 1];
-        sizes[needed] = sizes[label];
-        renumbered[label] = needed++;
-      }
-    }
-    labelCount = needed;
-    for (int end = 0; end < 2 * linkCount; end++) {
-      ends[end] = (char) renumbered[ends[end]];
-    }
   }
 
   private static ByteBuffer take(ByteBuffer buffer, int bytes) {

@@ -16,17 +16,11 @@ import java.util.stream.LongStream;
  * sealed, never changes again, and only relabels what passes through to the next. Then it is
  * {@linkplain #export exported} to disk, and leaves the ring.
  *
- * <p>A stage takes either {@link Bundle}s of links, or the {@link WindowBundle}s of a forest whose
- * names have homes. A growth is a block without a label, which is joined to its set at once.
+ * <p>A stage takes {@link WindowBundle}s. A growth is a block without a label, which is joined to
+ * its set at once.
  */
 public final class Stage implements AutoCloseable {
   private static final int MAX_CHANGES = 1 << 19;
-
-  /**
-   * A stage also seals when this many links per block have reached it. Links between its entities
-   * are then dropped by the shards, in parallel, and no longer pass through the head.
-   */
-  private static final int MAX_LINKS_PER_BLOCK = 2;
 
   private final int index;
   private final UnionFind blocks;
@@ -42,13 +36,12 @@ public final class Stage implements AutoCloseable {
   private final long[] groups = new long[GroupSizeHistogram.BUCKETS];
 
   private boolean sealed;
-  private long linksTaken;
   private long entities;
   private int joins;
   private long treeLinks;
   private long largest;
 
-  /** An empty stage. If the journal is not empty, {@link #replay} must be given all of it. */
+  /** An empty stage. The journal must be empty too. */
   public Stage(int index, int capacity, StageJournal journal) {
     this.index = index;
     this.blocks = new UnionFind(capacity);
@@ -68,58 +61,12 @@ public final class Stage implements AutoCloseable {
     return UnionFind.bytesOf(capacity);
   }
 
-  /** Replays the next frames of the journal. Returns false if the stage is too small. */
-  public boolean replay(StageJournal.Frames frames) {
-    int first = blocks.count();
-    for (ByteBuffer contents : StageJournal.contents(frames.bytes())) {
-      if (blocks.count() + JournalFrame.blocksIn(contents) > blocks.capacity()) {
-        return false;
-      }
-      replay(journalContents.replay(contents));
-    }
-    blocks.enterFrom(first);
-    return true;
-  }
-
-  /**
-   * Sets whether a stage that was loaded or rolled back is sealed, which it is if it has a
-   * successor.
-   */
-  public void setSealed(boolean hasSuccessor) {
-    sealed = hasSuccessor;
-    linksTaken = 0;
-  }
-
-  /** A stage that takes windows never seals by itself. */
   public void seal() {
     sealed = true;
   }
 
   public boolean isSealed() {
     return sealed;
-  }
-
-  /** Passes a bundle through this stage. The links that remain in it are for the next stage. */
-  public void pass(Bundle bundle) {
-    int[] found = blocks.findAll(bundle.labels, bundle.labelCount);
-    int firstNew = blocks.count();
-    int taken = 0;
-    while (!sealed && taken < bundle.linkCount) {
-      if (linksTaken < (long) MAX_LINKS_PER_BLOCK * blocks.capacity()
-          && take(bundle, taken, found)) {
-        taken++;
-        linksTaken++;
-      } else {
-        sealed = true;
-      }
-    }
-    blocks.enterFrom(firstNew);
-    if (taken == bundle.linkCount) {
-      bundle.linkCount = 0;
-      bundle.labelCount = 0;
-    } else {
-      bundle.shed(taken, relabel(bundle, found));
-    }
   }
 
   /**
@@ -260,45 +207,6 @@ public final class Stage implements AutoCloseable {
     treeLinks -= pieces;
   }
 
-  private void replay(JournalFrame records) {
-    for (int block = 0; block < records.blocks(); block++) {
-      blocks.append(records.high(block), records.low(block), count(records.origin(block)));
-    }
-    for (int join = 0; join < records.joins(); join++) {
-      blocks.warm(records.src(join));
-      blocks.warm(records.dst(join));
-      blocks.warm(records.root(join));
-    }
-    for (int join = 0; join < records.joins(); join++) {
-      int src = records.src(join);
-      int dst = records.dst(join);
-      joinSets(src, blocks.root(src), dst, blocks.root(dst));
-    }
-  }
-
-  /** Joins one link, unless it needs more room than is left. */
-  private boolean take(Bundle bundle, int link, int[] found) {
-    int srcLabel = bundle.ends[2 * link];
-    int dstLabel = bundle.ends[2 * link + 1];
-    long address = bundle.firstAddress + bundle.offsets[link];
-    if (found[srcLabel] == UnionFind.NONE || found[dstLabel] == UnionFind.NONE) {
-      if (blocks.count() + 2 > blocks.capacity()) {
-        return false;
-      }
-      admit(bundle, srcLabel, address, found);
-      admit(bundle, dstLabel, LinkAddress.dstOf(address), found);
-    }
-    join(found[srcLabel], found[dstLabel], address);
-    return true;
-  }
-
-  private void admit(Bundle bundle, int label, long address, int[] found) {
-    if (found[label] == UnionFind.NONE) {
-      long origin = bundle.sizes[label] == 0 ? address : -bundle.sizes[label];
-      found[label] = addBlock(bundle.labels[2 * label], bundle.labels[2 * label + 1], origin);
-    }
-  }
-
   /** Counts a new block, and returns its size. */
   private long count(long origin) {
     if (origin >= 0) {
@@ -337,40 +245,5 @@ public final class Stage implements AutoCloseable {
     groups[GroupSizeHistogram.bucket(size)]--;
     changes.beforeJoin(root, size);
     return size;
-  }
-
-  /**
-   * Gives each known label that of its set, and returns for each the first that is now the same.
-   */
-  private int[] relabel(Bundle bundle, int[] found) {
-    int[] sameAs = new int[bundle.labelCount];
-    int known = 0;
-    for (int block : found) {
-      known += block == UnionFind.NONE ? 0 : 1;
-    }
-    int[] slots = new int[Integer.highestOneBit(known | 1) * 4];
-    int mask = slots.length - 1;
-    for (int label = 0; label < bundle.labelCount; label++) {
-      sameAs[label] = label;
-      if (found[label] == UnionFind.NONE) {
-        continue;
-      }
-      int root = blocks.root(found[label]);
-      found[label] = root;
-      int slot = (int) blocks.low(root) & mask;
-      while (slots[slot] != 0 && found[slots[slot] - 1] != root) {
-        slot = (slot + 1) & mask;
-      }
-      if (slots[slot] != 0) {
-        sameAs[label] = slots[slot] - 1;
-      } else {
-        slots[slot] = label + 1;
-        bundle.labels[2 * label] = blocks.high(root);
-        bundle.labels[2 * label + 1] = blocks.low(root);
-        // The directory may already have given the size that a later stage made.
-        bundle.sizes[label] = Math.max(bundle.sizes[label], blocks.size(root));
-      }
-    }
-    return sameAs;
   }
 }

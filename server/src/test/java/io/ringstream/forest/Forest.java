@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import io.ringstream.api.Link;
-import io.ringstream.forest.journal.JournalOffset;
 import io.ringstream.forest.journal.StageJournal;
-import io.ringstream.model.Chunks;
 import io.ringstream.model.Label;
 import io.ringstream.model.LinkAddress;
 import io.ringstream.model.NameHasher;
@@ -16,11 +14,10 @@ import java.nio.file.FileSystem;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Map;
 import java.util.random.RandomGenerator;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** A whole ring on one thread: stages in a row, with a new one whenever the last is sealed. */
@@ -32,6 +29,9 @@ public final class Forest implements AutoCloseable {
   private final List<Stage> stages = new ArrayList<>();
   private final List<StageJournal> journals = new ArrayList<>();
   private final List<Link> stored = new ArrayList<>();
+  private final Map<Label, Long> addresses = new HashMap<>();
+  private final WindowBundleBuilder window = new WindowBundleBuilder();
+  private int builderBlocks;
 
   public Forest(int capacity) {
     this.capacity = capacity;
@@ -46,16 +46,6 @@ public final class Forest implements AutoCloseable {
     return Stream.generate(() -> link(random.nextInt(entities), random.nextInt(entities)))
         .limit(count)
         .toList();
-  }
-
-  /** Of links that are stored one after another. */
-  static Bundle bundle(long firstAddress, List<Link> links) {
-    var rows = new BitSet();
-    rows.set(0, links.size());
-    long first = LinkAddress.position(firstAddress);
-    BundleBuilder bundler = new BundleBuilder(links.size()).begin(KEY, firstAddress, links.size());
-    bundler.add(Chunks.of(links), rows, LongStream.range(first, first + links.size()).toArray());
-    return bundler.bundle();
   }
 
   public static String name(int entity) {
@@ -74,50 +64,37 @@ public final class Forest implements AutoCloseable {
     return journals.get(stage);
   }
 
-  /** Sends the links round as one bundle, encoded between stages as it is on the wire. */
   public void add(List<Link> links) {
-    add(links, 0, _ -> {});
+    links.forEach(this::add);
   }
 
-  /** The same, but {@code resolver} stands in for the stages before {@code firstStage}. */
-  void add(List<Link> links, int firstStage, Consumer<Bundle> resolver) {
-    Bundle bundle = bundle(LinkAddress.of(3, stored.size()), links);
-    stored.addAll(links);
-    resolver.accept(bundle);
-    for (int index = firstStage; bundle.links() > 0; index++) {
-      if (index == stages.size()) {
-        open();
-      }
-      bundle = Bundle.decode(bundle.encode());
-      stages.get(index).pass(bundle);
+  /** Sends a link round as a window of its own, in which each new name is a piece. */
+  private void add(Link link) {
+    if (builderBlocks + 2 > capacity) {
+      stages.getLast().seal();
+      open();
     }
+    long address = LinkAddress.of(3, stored.size());
+    stored.add(link);
+    window.join(setOf(link.src(), address), setOf(link.dst(), LinkAddress.dstOf(address)), address);
+    byte[] encoded = window.finish();
+    for (Stage stage : stages) {
+      encoded = stage.passWindow(encoded).orElse(encoded);
+    }
+    builderBlocks =
+        Math.max(builderBlocks, 1 + Math.max(sight(link.src()).block(), sight(link.dst()).block()));
+  }
+
+  private int setOf(String name, long address) {
+    Label label = new NameHasher(KEY).of(name);
+    if (addresses.putIfAbsent(label, address) == null) {
+      window.piece(label.high(), label.low(), new long[] {address}, 0, 1);
+    }
+    return window.set(label.high(), label.low(), 1, label.high(), label.low());
   }
 
   List<StageStats> allStats() {
     return stages.stream().map(Stage::stats).toList();
-  }
-
-  /** Forgets every stage, and makes it again from its journal, a few frames at a time. */
-  void reload() {
-    List<StageStats> before = allStats();
-    for (int index = 0; index < stages.size(); index++) {
-      journals.get(index).flush();
-      journals.get(index).close();
-      stages.get(index).close();
-      var journal = new StageJournal(file(index));
-      var stage = new Stage(index, capacity, journal);
-      JournalOffset end = before.get(index).extent();
-      for (JournalOffset at = JournalOffset.EMPTY; !at.equals(end); ) {
-        StageJournal.Frames frames = journal.read(at, end.bytes(), 100);
-        assertThat(frames.bytes()).isNotEmpty();
-        assertThat(stage.replay(frames)).isTrue();
-        at = frames.end();
-      }
-      journal.keep(end);
-      stage.setSealed(index + 1 < stages.size());
-      journals.set(index, journal);
-      stages.set(index, stage);
-    }
   }
 
   public EntityLookup sight(String entity) {
@@ -187,6 +164,8 @@ public final class Forest implements AutoCloseable {
         case GroupMemberRange.Run run when left > 0 ->
             expanded.addAll(
                 expand(stage(run.stage()).reader().listMembers(run, left, false), left));
+        case GroupMemberRange.Inherited set when left > 0 && set.size() == 1 ->
+            expanded.add(new GroupMemberRange.Entity(addresses.get(set.label())));
         case GroupMemberRange.Inherited set when left > 0 -> {
           EntityLookup made = EntityLookup.of(set.label());
           for (Stage stage : stages.subList(0, set.before())) {
@@ -214,6 +193,7 @@ public final class Forest implements AutoCloseable {
   }
 
   private void open() {
+    builderBlocks = 0;
     journals.add(new StageJournal(file(stages.size())));
     stages.add(new Stage(stages.size(), capacity, journals.getLast()));
   }

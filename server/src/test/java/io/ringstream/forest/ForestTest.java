@@ -11,7 +11,6 @@ import com.google.common.graph.MutableGraph;
 import io.ringstream.KnownBug;
 import io.ringstream.api.Link;
 import io.ringstream.forest.journal.JournalIndex;
-import io.ringstream.forest.journal.JournalOffset;
 import io.ringstream.model.Label;
 import io.ringstream.model.NameHasher;
 import java.io.IOException;
@@ -45,11 +44,6 @@ class ForestTest {
         List<Link> links = Forest.randomLinks(random, entities, random.nextInt(1, 20));
         links.forEach(link -> graph.putEdge(link.src(), link.dst()));
         forest.add(links);
-        if (random.nextInt(4) == 0) {
-          List<StageStats> before = forest.allStats();
-          forest.reload();
-          assertThat(forest.allStats()).isEqualTo(before);
-        }
         assertTotals(forest, graph);
         assertGroup(forest, graph, links.getFirst().src(), random.nextInt(1, 20));
       }
@@ -80,7 +74,6 @@ class ForestTest {
     Collections.shuffle(links, new Random(1));
     try (var forest = new Forest(2 * length)) {
       Lists.partition(links, 4_000).forEach(forest::add);
-      forest.reload();
       assertThat(forest.way(name(0), name(length))).isEqualTo(names(1, length + 1));
       assertThat(forest.hops(name(length), name(0), 5))
           .isEqualTo(forest.hops(name(length), name(length - 5), 100));
@@ -129,26 +122,6 @@ class ForestTest {
   private static Object field(Object owner, String name) throws Exception {
     return ReflectionSupport.tryToReadFieldValue(owner.getClass().getDeclaredField(name), owner)
         .get();
-  }
-
-  @Test
-  void aRedundantLinkLeavesWithoutTakingRoom() throws IOException {
-    try (var forest = new Forest(4)) {
-      forest.add(IntStream.range(0, 20).mapToObj(i -> link(i, i + 1)).toList());
-      List<StageStats> before = forest.allStats();
-      forest.add(List.of(link(0, 20), link(7, 7), link(3, 15)));
-      assertThat(forest.allStats()).hasSizeGreaterThan(5).isEqualTo(before);
-    }
-  }
-
-  @Test
-  void aJournalFromALargerStageIsRefused() throws IOException {
-    try (var forest = new Forest(10);
-        var small = new Stage(0, 3, forest.journal(0))) {
-      forest.add(List.of(link(0, 1), link(2, 3)));
-      long bytes = forest.allStats().getFirst().extent().bytes();
-      assertThat(small.replay(forest.journal(0).read(JournalOffset.EMPTY, bytes, 1_000))).isFalse();
-    }
   }
 
   @Test

@@ -3,7 +3,6 @@ package io.ringstream.forest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
-import io.ringstream.api.Link;
 import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.model.Label;
 import io.ringstream.model.NameHasher;
@@ -16,49 +15,11 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Holds what is read from a stage's files to what the same stage says in memory. */
 class RetiredStagesTest {
-  /**
-   * Labels are resolved through more stages than their ring message skips, as when a stage retires.
-   */
-  @Property(tries = 100)
-  void aForestThatResolvesLinksInTheDirectoryEqualsOneThatDoesNot(@ForAll long seed)
-      throws IOException {
-    var random = new SplittableRandom(seed);
-    int entities = random.nextInt(2, 150);
-    int capacity = random.nextInt(2, 30);
-    try (var plain = new Forest(capacity);
-        var retiring = new Forest(capacity);
-        var cache = new LabelCache(random.nextInt(1, 4_000))) {
-      int skipped = 0;
-      for (int round = 0; round < 25; round++) {
-        List<Link> links = Forest.randomLinks(random, entities, random.nextInt(1, 12));
-        int sealed = retiring.allStats().size() - 1;
-        skipped = random.nextInt(skipped, sealed + 1);
-        int retired = random.nextInt(skipped, sealed + 1);
-
-        plain.add(links);
-        retiring.add(links, skipped, bundle -> resolve(retiring, bundle, cache, retired));
-      }
-
-      for (int entity = 0; entity < entities; entity++) {
-        EntityLookup expected = plain.sight(Forest.name(entity));
-        EntityLookup seen = retiring.sight(Forest.name(entity));
-        assertThat(seen.label()).isEqualTo(expected.label());
-        assertThat(seen.size()).isEqualTo(expected.size());
-      }
-      assertThat(ForestTotals.EMPTY.plus(retiring.allStats()))
-          .usingRecursiveComparison()
-          .ignoringFields("stages", "blocks")
-          .isEqualTo(ForestTotals.EMPTY.plus(plain.allStats()));
-    }
-  }
-
   /** It is large enough for every part of the export to take several steps. */
   @Test
   void aLargeStageSaysTheSameOnDisk(@TempDir Path folder) throws IOException {
@@ -134,20 +95,6 @@ class RetiredStagesTest {
       }
     }
     return found;
-  }
-
-  private static void resolve(Forest forest, Bundle bundle, LabelCache cache, int retired) {
-    var resolver = new BundleLabelResolver(List.of(bundle), cache, retired);
-    for (long[] labels = resolver.nextLookup(); labels.length > 0; labels = resolver.nextLookup()) {
-      var found = new LabelLookupResults(labels.length / 2);
-      int[] places = IntStream.range(0, labels.length / 2).toArray();
-      for (int stage = 0; stage < retired; stage++) {
-        found.merge(
-            forest.stage(stage).lookUp(labels), places, StageLookupRange.newestBefore(retired));
-      }
-      resolver.accept(found);
-    }
-    resolver.finish();
   }
 
   private static List<Integer> allRoots(

@@ -6,16 +6,15 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The record of a stage's blocks and joins in its journal. It is enough to replay the stage, and to
- * look up any block or join by its number. Data that only members and paths need stays on disk, out
- * of the stage's memory.
+ * The record of a stage's blocks and joins in its journal. It is enough to look up any block or
+ * join by its number. Data that only members and paths need stays on disk, out of the stage's
+ * memory.
  */
 public final class JournalContents extends JournalIndex {
   private static final int LANDMARK_EVERY_BYTES = 2000;
 
   private final StageJournal journal;
   private final JournalFrame unframed = new JournalFrame();
-  private final JournalFrame replayed = new JournalFrame();
   private final byte[] scratch = new byte[StageJournal.MAX_CONTENTS_BYTES];
 
   private long[] landmarkOffsets = new long[16];
@@ -61,12 +60,6 @@ public final class JournalContents extends JournalIndex {
       count(contents);
       journal.append(contents);
     }
-  }
-
-  /** The records of the journal's next frame, which last until the next call. */
-  public JournalFrame replay(ByteBuffer contents) {
-    count(contents);
-    return replayed.read(contents);
   }
 
   public long offset(int landmark) {

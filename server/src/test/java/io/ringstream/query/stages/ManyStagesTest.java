@@ -9,15 +9,12 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.api.Test;
 
 class ManyStagesTest {
-  @ParameterizedTest
-  @EnumSource(names = {"STAGED", "ERAS"})
-  void aPageOfAGroupThatGrewInEveryStageTakesFewerVisitsThanThereAreStages(TinyRing.Kind kind)
-      throws IOException {
-    try (var ring = new TinyRing(kind, 2, links(_ -> "hub"), List.of())) {
+  @Test
+  void aPageOfAGroupThatGrewInEveryStageTakesFewerVisitsThanThereAreStages() throws IOException {
+    try (var ring = new TinyRing(2, links(_ -> "hub"), List.of())) {
       ring.retireUpTo(ring.stages() - 3);
       Answer.Tree page =
           ring.await(
@@ -29,12 +26,10 @@ class ManyStagesTest {
     }
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"STAGED", "ERAS"})
-  void aPathAlongAChainThatGrewInEveryStageTakesFewerVisitsThanThereAreStages(TinyRing.Kind kind)
-      throws IOException {
+  @Test
+  void aPathAlongAChainThatGrewInEveryStageTakesFewerVisitsThanThereAreStages() throws IOException {
     List<Link> chain = links(i -> "e" + (i - 1));
-    try (var ring = new TinyRing(kind, 2, chain, List.of())) {
+    try (var ring = new TinyRing(2, chain, List.of())) {
       ring.retireUpTo(ring.stages() - 3);
       Answer.Chain path =
           ring.await(

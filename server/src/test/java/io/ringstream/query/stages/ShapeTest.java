@@ -225,10 +225,9 @@ class ShapeTest {
             .boxed()
             .collect(
                 partitioningBy(i -> i % (i < 150 ? 3 : 150) == 2, mapping(chain::get, toList())));
-    var sent = new ArrayList<>(betweenPieces.get(false));
-    sent.add(link(-1, -2));
-    sent.addAll(betweenPieces.get(true));
-    try (var ring = new TinyRing(chain.size() + 1, sent, List.of())) {
+    try (var ring = new TinyRing(chain.size() + 1, betweenPieces.get(false), List.of())) {
+      ring.sealBuilder();
+      ring.build(betweenPieces.get(true));
       Answer.Chain path =
           ring.await(
               new PathFinder(ring.queryContext(), 1_000)
@@ -287,7 +286,10 @@ class ShapeTest {
       Answer.Tree second = ring.await(afterATagging.next(first.next(), Freshness.FRESH));
 
       assertThat(second.watermark()).isEqualTo(TinyRing.WATERMARK);
-      assertThat(second.links()).singleElement().extracting(Link::tags).isEqualTo(List.of());
+      assertThat(second.links())
+          .hasSize(2 - first.links().size())
+          .isNotEmpty()
+          .allMatch(link -> link.tags().isEmpty());
     }
   }
 
@@ -301,7 +303,7 @@ class ShapeTest {
       String ofTree =
           ring.await(new GroupMemberLister(at, "e1", 1, true).first(ring.sight("e1"))).next();
 
-      assertThat(ring.stages()).isEqualTo(5);
+      assertThat(ring.stages()).isEqualTo(3);
       assertThatThrownBy(
               () ->
                   new SmallGroupsQuery(at, 3, 1, () -> true).next(ofGroups, Freshness.FRESH).join())

@@ -5,12 +5,9 @@ import static io.ringstream.query.stages.TinyRing.PARTITIONING;
 
 import io.ringstream.api.Link;
 import io.ringstream.forest.BloomFilterCache;
-import io.ringstream.forest.Bundle;
-import io.ringstream.forest.BundleLabelResolver;
 import io.ringstream.forest.DirectoryRun;
 import io.ringstream.forest.EntityLookup;
 import io.ringstream.forest.ForestTotals;
-import io.ringstream.forest.LabelCache;
 import io.ringstream.forest.LabelLookupResults;
 import io.ringstream.forest.NameLookupResults;
 import io.ringstream.forest.NameRecord;
@@ -117,16 +114,6 @@ final class TinyDirectory {
       }
     }
     return found;
-  }
-
-  void resolveThroughBase(Bundle bundle) {
-    try (var cache = new LabelCache(1)) {
-      var resolver = new BundleLabelResolver(List.of(bundle), cache, 1);
-      for (long[] labels; (labels = resolver.nextLookup()).length > 0; ) {
-        resolver.accept(lookUp(labels, StageLookupRange.newestBefore(1)));
-      }
-      resolver.finish();
-    }
   }
 
   EntityLookup throughRetired(EntityLookup seen) {

@@ -7,8 +7,6 @@ import com.google.common.jimfs.Jimfs;
 import io.ringstream.api.Link;
 import io.ringstream.directory.DirectoryMessages.LookUp;
 import io.ringstream.directory.DirectoryMessages.LookedUp;
-import io.ringstream.forest.Bundle;
-import io.ringstream.forest.BundleBuilder;
 import io.ringstream.forest.DirectoryPartitioner;
 import io.ringstream.forest.EntityLookup;
 import io.ringstream.forest.ForestTotals;
@@ -34,10 +32,8 @@ import io.ringstream.metadata.RingAssignment;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.metadata.StageAssignment;
 import io.ringstream.metadata.TestMetadata;
-import io.ringstream.model.Chunks;
 import io.ringstream.model.HeapSize;
 import io.ringstream.model.Label;
-import io.ringstream.model.LinkAddress;
 import io.ringstream.model.NameHasher;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.loop.EventLoop;
@@ -63,7 +59,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.FileSystem;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
@@ -110,22 +105,16 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
 
   /** A base has the first half of the links. */
   enum Kind {
-    STAGED,
-    STAGED_OVER_BASE,
-    ERAS,
-    ERAS_OVER_BASE;
+    WITHOUT_BASE,
+    OVER_BASE;
 
     boolean hasBase() {
-      return this == STAGED_OVER_BASE || this == ERAS_OVER_BASE;
-    }
-
-    boolean hasEras() {
-      return this == ERAS || this == ERAS_OVER_BASE;
+      return this == OVER_BASE;
     }
   }
 
   TinyRing(int capacity, List<Link> now, List<Link> later) {
-    this(Kind.STAGED, capacity, now, later);
+    this(Kind.WITHOUT_BASE, capacity, now, later);
   }
 
   TinyRing(Kind kind, int capacity, List<Link> now, List<Link> later) {
@@ -136,8 +125,7 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
     if (kind.hasBase()) {
       buildBase(now.subList(0, now.size() / 2));
     }
-    Lists.partition(now.subList(stored.size(), now.size()), kind.hasEras() ? 1 + capacity / 3 : 1)
-        .forEach(this::build);
+    Lists.partition(now.subList(stored.size(), now.size()), 1 + capacity / 3).forEach(this::build);
     sealedAtStart = stages.size() - 1;
     retireUpTo(Math.ceilDiv(sealedAtStart, 2));
   }
@@ -177,11 +165,7 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
   /** As the head would: through the directory, and then through the stages in memory. */
   EntityLookup sight(String entity) {
     Label name = new NameHasher(KEY).of(entity);
-    EntityLookup seen =
-        files.throughRetired(
-            kind.hasEras()
-                ? EntityLookup.ofFirstSet(homes.names.get(name).set())
-                : EntityLookup.of(name));
+    EntityLookup seen = files.throughRetired(EntityLookup.ofFirstSet(homes.names.get(name).set()));
     for (Stage stage : stages.subList(files.retired(), stages.size())) {
       seen = stage.pass(seen);
     }
@@ -282,7 +266,7 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
     int end = files.retired();
     var directory = new DirectoryAssignment(List.of(List.of(0), List.of(0)), 0, 0);
     directory = kind.hasBase() ? directory.withBase(ForestBase.unbuilt(new long[1])) : directory;
-    directory = kind.hasEras() ? directory.withEras() : directory;
+    directory = directory.withEras();
     var hosts =
         new HomeAssignment(
             Collections.nCopies(2, new HomeAssignment.Host(0, 0)), List.of(), capacity, capacity);
@@ -310,11 +294,7 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
     open();
   }
 
-  private void build(List<Link> links) {
-    if (!kind.hasEras()) {
-      links.forEach(this::build);
-      return;
-    }
+  void build(List<Link> links) {
     byte[] window = homes.window(links, stored.size(), stages.size() - 1);
     stored.addAll(links);
     // The newest retired stage is still in the ring.
@@ -323,35 +303,20 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
       window = stage.passWindow(window).orElse(window);
     }
     if (stages.getLast().stats().blocks() >= capacity) {
-      stages.getLast().seal();
-      open();
-      export(stages.size() / 2);
+      sealBuilder();
     }
   }
 
-  private void build(Link link) {
-    var bundler = new BundleBuilder(1).begin(KEY, LinkAddress.of(0, stored.size()), 1);
-    bundler.add(
-        Chunks.of(List.of(link)), BitSet.valueOf(new long[] {1}), new long[] {stored.size()});
-    stored.add(link);
-    Bundle bundle = bundler.bundle();
-    if (kind.hasBase()) {
-      files.resolveThroughBase(bundle);
-    }
-    for (int stage = baseTotals.stages(); bundle.links() > 0; stage++) {
-      if (stage == stages.size()) {
-        open();
-      }
-      stages.get(stage).pass(bundle);
-    }
+  void sealBuilder() {
+    stages.getLast().seal();
+    open();
+    export(stages.size() / 2);
   }
 
   private void open() {
     stages.add(
         new Stage(
-            stages.size(),
-            kind.hasEras() ? 2 * capacity + 2 : capacity,
-            new StageJournal(disk.getPath("j" + stages.size()))));
+            stages.size(), 2 * capacity + 2, new StageJournal(disk.getPath("j" + stages.size()))));
   }
 
   @Override
