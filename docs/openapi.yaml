@@ -1918,6 +1918,7 @@ paths:
                 role: {$ref: "#/components/schemas/Role"}
                 sha256: {$ref: "#/components/schemas/Sha256"}
                 previous_sha256: {$ref: "#/components/schemas/Sha256"}
+                expires_at: {type: string, format: date-time, description: "Counts only for a new token. `/v1/token-expiry` changes it."}
                 site:
                   description: The site of every log that the token sends. If this is left out, the token keeps its site. An empty one removes it.
                   oneOf: [{$ref: "#/components/schemas/Site"}, {const: ""}]
@@ -2127,6 +2128,262 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Identity"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/token-expiry/{id}:
+    put:
+      operationId: setTokenExpiry
+      tags: [access]
+      summary: Set when a token expires
+      description: |
+        The time outlasts a rotation. A token that has expired can be given more time. One admin token must never expire.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [expires_at]
+              properties:
+                expires_at: {type: string, description: "A time as in RFC 3339, or `never`."}
+            example: {"expires_at": "2027-06-30T00:00:00Z"}
+      responses:
+        "200":
+          description: All the tokens.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Tokens"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /sign-on:
+    get:
+      operationId: offerSignOn
+      tags: [access]
+      summary: Whether people can sign in by OpenID Connect
+      security: []
+      responses:
+        "200":
+          description: As this node last heard it.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/SignOnOffer"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /sign-on/start:
+    post:
+      operationId: startSignIn
+      tags: [access]
+      summary: Begin to sign in
+      description: |
+        The caller makes a new secret, which is `rs_` and 64 random lower-case hexadecimal digits, and sends it as its bearer token.
+        No node remembers the attempt.
+      parameters:
+        - {name: redirect_uri, in: query, required: true, description: "Where the provider sends the browser back. It must be registered there.", schema: {type: string, maxLength: 4096}, example: "http://127.0.0.1:7399/"}
+        - {name: reauthenticate, in: query, description: "Makes the provider ask who it is, even if it remembers the browser.", schema: {type: boolean, default: false}}
+      responses:
+        "200":
+          description: Send the browser to `url`, and check that it comes back with `state`.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/SignInStart"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /sign-on/finish:
+    post:
+      operationId: finishSignIn
+      tags: [access]
+      summary: Exchange the provider's code for a session
+      description: |
+        Send it to any node, with the bearer token and the `redirect_uri` of the start. From then on that secret works as a token
+        does, until the session ends. A repeat succeeds, and changes nothing.
+      parameters:
+        - {name: redirect_uri, in: query, required: true, description: "Where the provider sends the browser back. It must be registered there.", schema: {type: string, maxLength: 4096}, example: "http://127.0.0.1:7399/"}
+        - {name: code, in: query, required: true, schema: {type: string, maxLength: 4096}, example: 7Hq2xLw9}
+      responses:
+        "200":
+          description: The person is signed in.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/SessionState"}
+        "401": {$ref: "#/components/responses/SignInFailed"}
+        "403": {$ref: "#/components/responses/SignInRefused"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/sign-out:
+    post:
+      operationId: signOut
+      tags: [access]
+      summary: End the caller's session
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, maxProperties: 0}
+            example: {}
+      responses:
+        "200":
+          description: The session has ended. A token is left as it is, and `active` is then true.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/SessionState"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/sign-on:
+    get:
+      operationId: findSignOn
+      tags: [access]
+      summary: The settings of single sign-on
+      parameters:
+        - $ref: "#/components/parameters/RevisionOnly"
+      responses:
+        "200":
+          description: The settings. They never include the client secret.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - {$ref: "#/components/schemas/SignOnSettings"}
+                  - {$ref: "#/components/schemas/Revision"}
+        "404": {$ref: "#/components/responses/NoSuchSubject"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    put:
+      operationId: setSignOn
+      tags: [access]
+      summary: Replace the settings of single sign-on
+      description: |
+        A new issuer, client or authority is tried first, needs `client_secret`, and ends every session. A change of the claims also ends
+        every session. Otherwise a session ends only if its group's entry changes.
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/SignOnSettings"}
+            example: {"issuer": "https://id.example", "client_id": "ringstream", "client_secret": "from-the-provider", "groups": [{"group": "soc", "role": "hunter", "tag_prefix": "hunt-"}]}
+      responses:
+        "200":
+          description: The settings.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/SignOnSettings"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    delete:
+      operationId: turnOffSignOn
+      tags: [access]
+      summary: End every session and forget the settings
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "200":
+          description: Single sign-on is off. Whoever is shut out stays so.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/SignOnOffer"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/people:
+    get:
+      operationId: listPeople
+      tags: [access]
+      summary: Everybody who is signed in or shut out
+      responses:
+        "200":
+          description: The people, by name.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/People"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/people/{id}:
+    get:
+      operationId: findPerson
+      tags: [access]
+      summary: One person
+      parameters:
+        - {name: id, in: path, required: true, description: "The name, with or without `user:`, and escaped as in a form.", schema: {type: string}}
+        - $ref: "#/components/parameters/RevisionOnly"
+      responses:
+        "200":
+          description: The person. An unknown name has no sessions.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - {$ref: "#/components/schemas/Person"}
+                  - {$ref: "#/components/schemas/Revision"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    put:
+      operationId: setShutOut
+      tags: [access]
+      summary: Shut a person out, or let one in again
+      description: |
+        Shutting out ends the person's sessions on every node, and refuses new ones.
+      parameters:
+        - {name: id, in: path, required: true, description: "The name, with or without `user:`, and escaped as in a form.", schema: {type: string}}
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [shut_out]
+              properties:
+                shut_out: {type: boolean}
+            example: {"shut_out": true}
+      responses:
+        "200":
+          description: The person.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Person"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -2375,6 +2632,16 @@ components:
       content:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
+    SignInFailed:
+      description: The provider refused the code or the client, or its ID token is not valid.
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    SignInRefused:
+      description: The person has no usable name, has no group with a role, or is shut out.
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
     PreconditionFailed:
       description: The subject was changed after the revision in `If-Match`. This try changed nothing.
       content:
@@ -2447,6 +2714,63 @@ components:
         created_at: {type: string, format: date-time}
         limits: {$ref: "#/components/schemas/TokenLimits"}
         site: {type: string, description: Empty if the token has no site.}
+        expires_at: {type: string, format: date-time, description: Absent if the token never expires.}
+    SignOnOffer:
+      type: object
+      required: [enabled]
+      properties:
+        enabled: {type: boolean}
+    SignInStart:
+      type: object
+      required: [url, state]
+      properties:
+        url: {type: string}
+        state: {type: string}
+    SessionState:
+      type: object
+      required: [active]
+      properties:
+        active: {type: boolean, description: Whether the request's bearer token works now.}
+    SignOnSettings:
+      type: object
+      required: [issuer, client_id, groups]
+      properties:
+        issuer: {type: string, maxLength: 256, description: "An https URL, spelled as in the provider's discovery document."}
+        client_id: {type: string, maxLength: 256}
+        client_secret: {type: string, maxLength: 1024, writeOnly: true, description: "Empty for a public client. If it is left out, the stored one stays."}
+        groups:
+          type: array
+          minItems: 1
+          maxItems: 64
+          description: A person gets the highest role of their groups, and among equal roles the first entry.
+          items:
+            type: object
+            required: [group, role]
+            properties:
+              group: {type: string, maxLength: 256}
+              role: {enum: [viewer, hunter, analyst, admin]}
+              tag_prefix: {type: string, description: Only for hunters. Their tags must begin with it.}
+        scopes: {type: array, maxItems: 16, items: {type: string}, default: [email, profile], description: Asked for besides `openid`.}
+        name_claim: {type: string, maxLength: 256, default: email}
+        groups_claim: {type: string, maxLength: 256, default: groups}
+        session_seconds: {type: integer, minimum: 1, maximum: 604800, default: 43200}
+        provider_ca: {type: string, maxLength: 16384, description: "PEM certificates to trust for the provider, in place of Java's list."}
+    People:
+      type: object
+      required: [people]
+      properties:
+        people: {type: array, items: {$ref: "#/components/schemas/Person"}}
+    Person:
+      type: object
+      description: The role and the times are those of the newest session, and absent without one.
+      required: [name, shut_out, sessions]
+      properties:
+        name: {type: string, examples: ["user:ann@corp.example"]}
+        shut_out: {type: boolean}
+        sessions: {type: integer}
+        role: {$ref: "#/components/schemas/Role"}
+        signed_in_at: {type: string, format: date-time}
+        expires_at: {type: string, format: date-time}
     Site:
       description: The name of a site. It is stored in lower case.
       type: string
@@ -3347,6 +3671,7 @@ components:
             - unavailable
             - ring_behind
         detail: {type: string, description: "What is wrong and what to do, for people."}
+        expired_at: {type: string, format: date-time, description: When the token or the session expired.}
         field: {type: string, description: "The parameter, header or body field at fault."}
         line: {type: integer, description: "In the body or the predicate, from 1."}
         column: {type: integer}

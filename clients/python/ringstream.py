@@ -3,6 +3,7 @@
 import collections.abc
 import contextlib
 import datetime
+import hashlib
 import http.client
 import ipaddress
 import itertools
@@ -160,16 +161,16 @@ class Client:
     older than an earlier answer, or than a batch that it has seen saved.
 
     urls: a list, or one string with commas. Default: $RINGSTREAM_URL.
-    token: default $RINGSTREAM_TOKEN.
+    token: default $RINGSTREAM_TOKEN, or else what `ringstream login` has saved for these URLs.
     ca_file: the authority to trust for https, in place of the system's. Default: $RINGSTREAM_CA.
     timeout: for how many seconds a request goes from node to node.
     """
 
     def __init__(self, urls=None, *, token=None, ca_file=None, timeout=60):
         urls = urls or os.environ.get("RINGSTREAM_URL", "")
-        urls = urls.split(",") if isinstance(urls, str) else urls
+        urls = urls.split(",") if isinstance(urls, str) else list(urls)
         # A file's last line break would otherwise put the token in an exception's message.
-        token = (token or os.environ.get("RINGSTREAM_TOKEN", "")).strip()
+        token = (token or os.environ.get("RINGSTREAM_TOKEN") or _saved_sign_in(urls)).strip()
         ca_file = ca_file or os.environ.get("RINGSTREAM_CA") or None
         self._nodes = _Nodes(urls, token, ca_file, timeout)
         self._become_producer()
@@ -614,6 +615,17 @@ def _after_fork():
 _CLIENTS = weakref.WeakSet()
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_after_fork)
+
+
+def _saved_sign_in(urls: list[str]) -> str:
+    """The secret that `ringstream login` has saved for the first of these URLs that has one."""
+    folder = os.environ.get("RINGSTREAM_SIGN_INS") or os.path.expanduser("~/.ringstream/sign-ins")
+    for url in urls:
+        path = os.path.join(folder, hashlib.sha256(url.strip().rstrip("/").encode()).hexdigest())
+        if os.path.exists(path):
+            with open(path, encoding="ascii") as file:
+                return file.read()
+    return ""
 
 
 class _Nodes:

@@ -32,7 +32,7 @@ public record Identity(
   }
 
   public static Identity of(Token token) {
-    return new Identity(token.name(), token.role(), token.limits().tagPrefix(), null);
+    return new Identity(token.name(), token.role(), token.limits().tagPrefix(), token.expiresAt());
   }
 
   public static Identity ofPerson(

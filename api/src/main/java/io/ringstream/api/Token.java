@@ -2,6 +2,7 @@ package io.ringstream.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param previousSha256 of the secret before it, which works too until it is retired
  * @param limits what a sensor token may send
  * @param site scopes the private addresses in the logs that it sends; empty if it has none
+ * @param expiresAt from then on it is refused; null if it never expires
  */
 public record Token(
     String name,
@@ -22,7 +24,8 @@ public record Token(
     String createdBy,
     Instant createdAt,
     Limits limits,
-    String site) {
+    String site,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant expiresAt) {
   /** A token's name is part of each of its producers' names, which shards keep in memory. */
   public static final int MAX_NAME_CHARS = 32;
 
@@ -93,15 +96,25 @@ public record Token(
       @Nullable String previousSha256,
       String createdBy,
       Instant createdAt) {
-    this(name, role, sha256, previousSha256, createdBy, createdAt, Limits.NONE, "");
+    this(name, role, sha256, previousSha256, createdBy, createdAt, Limits.NONE, "", null);
   }
 
   public Token withLimits(Limits next) {
-    return new Token(name, role, sha256, previousSha256, createdBy, createdAt, next, site);
+    return new Token(
+        name, role, sha256, previousSha256, createdBy, createdAt, next, site, expiresAt);
   }
 
   public Token withSite(String next) {
-    return new Token(name, role, sha256, previousSha256, createdBy, createdAt, limits, next);
+    return new Token(
+        name, role, sha256, previousSha256, createdBy, createdAt, limits, next, expiresAt);
+  }
+
+  public Token withExpiry(@Nullable Instant next) {
+    return new Token(name, role, sha256, previousSha256, createdBy, createdAt, limits, site, next);
+  }
+
+  public boolean hasExpired(InstantSource clock) {
+    return expiresAt != null && !clock.instant().isBefore(expiresAt);
   }
 
   public boolean accepts(String secretSha256) {
@@ -109,7 +122,7 @@ public record Token(
   }
 
   public Token withoutPrevious() {
-    return new Token(name, role, sha256, null, createdBy, createdAt, limits, site);
+    return new Token(name, role, sha256, null, createdBy, createdAt, limits, site, expiresAt);
   }
 
   /** Another rotation would end the old secret, which clients may still use. */

@@ -18,6 +18,13 @@ public final class Trust {
   /** {@code authority} is a PEM file of one or more certificates. */
   public static SSLContext in(Path authority) throws IOException {
     try (InputStream pem = Files.newInputStream(authority)) {
+      return in(pem, authority.toString());
+    }
+  }
+
+  /** The same for PEM from elsewhere, which a failure calls {@code authority}. */
+  public static SSLContext in(InputStream pem, String authority) throws IOException {
+    try {
       KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
       anchors.load(null, null);
       for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {

@@ -42,6 +42,11 @@ import io.ringstream.cli.query.StatusCommand;
 import io.ringstream.cli.query.SummaryCommand;
 import io.ringstream.cli.remote.ConsoleCommand;
 import io.ringstream.cli.send.SendCommand;
+import io.ringstream.cli.signon.LoginCommand;
+import io.ringstream.cli.signon.LogoutCommand;
+import io.ringstream.cli.signon.PeopleCommand;
+import io.ringstream.cli.signon.SignOnCommand;
+import io.ringstream.cli.signon.WhoamiCommand;
 import io.ringstream.cli.terminal.CompletionCommand;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
@@ -121,6 +126,11 @@ import picocli.CommandLine.UnmatchedArgumentException;
       UpgradeCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      LoginCommand.class,
+      LogoutCommand.class,
+      WhoamiCommand.class,
+      SignOnCommand.class,
+      PeopleCommand.class,
       TokenCommand.class,
       RealmCommand.class,
       MappingCommand.class,

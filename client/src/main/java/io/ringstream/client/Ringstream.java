@@ -2,9 +2,11 @@ package io.ringstream.client;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.AuditEntry;
+import io.ringstream.api.Code;
 import io.ringstream.api.ConfirmedTime;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Holds;
+import io.ringstream.api.Identity;
 import io.ringstream.api.Job;
 import io.ringstream.api.LinkFilter;
 import io.ringstream.api.Policy;
@@ -63,6 +65,18 @@ public final class Ringstream implements AutoCloseable {
       // A file's last line break would otherwise put the token in an exception's message.
       this.token = token == null ? null : token.strip();
       return this;
+    }
+
+    /** Acts as the person whom {@code ringstream login} has signed in at one of these URLs. */
+    public Builder savedSignIn() throws IOException {
+      return token(
+          SavedSignIns.ofThisUser()
+              .secretFor(urls)
+              .orElseThrow(
+                  () ->
+                      new Refusal(
+                          Code.UNAUTHENTICATED,
+                          "No sign-in is saved for " + urls + ". Run \"ringstream login\".")));
     }
 
     /** Trusts only nodes signed by the authority in that PEM file. Without one, Java's own list. */
@@ -424,6 +438,15 @@ public final class Ringstream implements AutoCloseable {
   /** The views, each of which has groups of its own. */
   public Views views() {
     return new Views(transport, timeout);
+  }
+
+  public SingleSignOn signOn() {
+    return new SingleSignOn(transport, timeout);
+  }
+
+  /** Whom the cluster takes this client for, and what it may do. */
+  public Identity whoami() {
+    return call(get("/v1/whoami"), Identity.class);
   }
 
   public Tokens tokens() {

@@ -6,11 +6,14 @@ import io.ringstream.api.Secrets;
 import io.ringstream.api.SiteNames;
 import io.ringstream.api.Token;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster's tokens, for an admin. Secrets are made here, and only their hashes are sent. */
 public final class Tokens {
@@ -51,6 +54,18 @@ public final class Tokens {
 
   /** The same, for a token whose logs are all from one site. An empty site is none. */
   public String create(String name, Token.Role role, String site, Consumer<String> keep) {
+    return create(name, role, site, null, keep);
+  }
+
+  /**
+   * The same, for a token that is refused from {@code expiresAt} on. With null it never expires.
+   */
+  public String create(
+      String name,
+      Token.Role role,
+      String site,
+      @Nullable Instant expiresAt,
+      Consumer<String> keep) {
     String normalized = site.isEmpty() ? site : SiteNames.normalize(site);
     if (!NAME.matcher(name).matches() || name.length() > Token.MAX_NAME_CHARS) {
       throw new Refusal(
@@ -60,7 +75,13 @@ public final class Tokens {
     }
     String secret = Secrets.generate();
     keep.accept(secret);
-    set(name, Map.of("role", role, "sha256", Secrets.sha256(secret), "site", normalized));
+    var body =
+        new HashMap<String, Object>(
+            Map.of("role", role, "sha256", Secrets.sha256(secret), "site", normalized));
+    if (expiresAt != null) {
+      body.put("expires_at", expiresAt);
+    }
+    set(name, body);
     return secret;
   }
 
@@ -108,6 +129,12 @@ public final class Tokens {
   /** Replaces the limits of a sensor token. {@link Token.Limits#NONE} lifts them. */
   public void limit(String name, Token.Limits limits) {
     call(new Request("PUT", "/v1/token-limits", name).about(PATH, name).json(limits));
+  }
+
+  /** Sets when a token ends, also one that has expired. With null it never does. */
+  public void setExpiry(String name, @Nullable Instant expiresAt) {
+    Map<String, String> body = Map.of("expires_at", Objects.toString(expiresAt, "never"));
+    call(new Request("PUT", "/v1/token-expiry", name).about(PATH, name).json(body));
   }
 
   public void revoke(String name) {

@@ -2,6 +2,9 @@ package io.ringstream.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.ringstream.api.Code;
+import io.ringstream.api.Identity;
+import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ControllerMessages.CheckSecret;
@@ -11,6 +14,7 @@ import io.ringstream.controller.protocol.ControllerMessages.ListTokens;
 import io.ringstream.controller.protocol.ControllerMessages.OfferToken;
 import io.ringstream.controller.protocol.ControllerMessages.RevokeToken;
 import io.ringstream.controller.protocol.ControllerMessages.SetToken;
+import io.ringstream.controller.protocol.ControllerMessages.SetTokenExpiry;
 import io.ringstream.metadata.AccessTokens;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
@@ -19,8 +23,10 @@ import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -77,7 +83,11 @@ public final class TokenService implements ClusterApi.Tokens {
     if (!trusted || controller.isRemoved()) {
       return Optional.empty();
     }
-    Optional<Token> committed = accessTokens().accepting(sha256);
+    // An expired one goes to the controller, since its end may just have been put off.
+    Optional<Token> committed =
+        Optional.ofNullable(metadataCache.latest())
+            .flatMap(metadata -> metadata.bearerOf(sha256))
+            .filter(token -> !token.hasExpired(calendar));
     return forHealth ? committed.or(() -> yetToOffer(sha256)) : committed;
   }
 
@@ -94,7 +104,8 @@ public final class TokenService implements ClusterApi.Tokens {
             _ ->
                 controller.call(
                     new CheckSecret(sha256), Math.max(1, deadlineMillis - loop.nowMillis())))
-        .thenCompose(checked -> onceServing(checked, deadlineMillis));
+        .thenCompose(checked -> onceServing(checked, deadlineMillis))
+        .thenApply(found -> found.map(this::requireUnexpired));
   }
 
   @Override
@@ -109,10 +120,12 @@ public final class TokenService implements ClusterApi.Tokens {
       String sha256,
       @Nullable String previousSha256,
       @Nullable String site,
+      @Nullable Instant expiresAt,
       Author author) {
     return ask(
         new SetToken(
-            new Token(name, role, sha256, previousSha256, author.name(), calendar.instant()),
+            new Token(name, role, sha256, previousSha256, author.name(), calendar.instant())
+                .withExpiry(expiresAt),
             site,
             author));
   }
@@ -125,6 +138,25 @@ public final class TokenService implements ClusterApi.Tokens {
   @Override
   public CompletableFuture<List<Token>> revoke(String name, Author author) {
     return ask(new RevokeToken(name, author));
+  }
+
+  @Override
+  public CompletableFuture<List<Token>> setExpiry(
+      String name, @Nullable Instant expiresAt, Author author) {
+    return ask(new SetTokenExpiry(name, expiresAt, author));
+  }
+
+  private Token requireUnexpired(Token token) {
+    if (!token.hasExpired(calendar)) {
+      return token;
+    }
+    String end = String.valueOf(token.expiresAt());
+    throw new Refusal(
+        Code.UNAUTHENTICATED,
+        Identity.of(token).isPerson()
+            ? "Your session expired at %s. Sign in again.".formatted(end)
+            : "The token %s expired at %s.".formatted(token.name(), end),
+        Map.of("expired_at", end));
   }
 
   private Optional<Token> yetToOffer(String sha256) {

@@ -31,6 +31,12 @@ public final class AccessTokenUpdater {
     }
   }
 
+  static void expire(NextControllerState pendingState, ControllerMessages.SetTokenExpiry request) {
+    revise(
+        pendingState,
+        pendingState.metadata().accessTokens().withExpiry(request.name(), request.expiresAt()));
+  }
+
   static void offer(NextControllerState pendingState, ControllerMessages.OfferToken offer) {
     if (pendingState.metadata().member(offer.node()).isEmpty()) {
       throw Refusal.unavailable(pendingState.metadata().whyOutside(offer.node()));

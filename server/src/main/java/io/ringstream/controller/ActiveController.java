@@ -487,6 +487,10 @@ final class ActiveController implements CommitBatcher.Listener {
     return rounds.read(state -> new CurrentRevision(state.revisions().of(request.subject())));
   }
 
+  <T> CompletableFuture<T> readMetadata(Function<ClusterMetadata, T> part) {
+    return rounds.read(state -> part.apply(state.metadata()));
+  }
+
   CompletableFuture<CheckedSecret> check(CheckSecret request) {
     return rounds.read(state -> AuthorCheck.check(state.metadata(), request.sha256()));
   }

@@ -17,8 +17,7 @@ final class AuthorCheck {
       throw Refusal.unavailable(
           "The cluster has no token yet. If this lasts, set admin-token-sha256 on a member.");
     }
-    return new CheckedSecret(
-        metadata.accessTokens().accepting(sha256).orElse(null), metadata.version());
+    return new CheckedSecret(metadata.bearerOf(sha256).orElse(null), metadata.version());
   }
 
   /**
@@ -30,9 +29,8 @@ final class AuthorCheck {
     if (sha256 != null
         && pendingState
             .metadata()
-            .accessTokens()
-            .named(author.name())
-            .filter(token -> token.accepts(sha256))
+            .bearerOf(sha256)
+            .filter(token -> token.name().equals(author.name()))
             .isEmpty()) {
       throw new Refusal(Code.UNAUTHENTICATED, "That token has been revoked.");
     }

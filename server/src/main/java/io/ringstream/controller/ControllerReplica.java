@@ -45,6 +45,7 @@ import io.ringstream.controller.protocol.ControllerMessages.RevokeToken;
 import io.ringstream.controller.protocol.ControllerMessages.SetHold;
 import io.ringstream.controller.protocol.ControllerMessages.SetPolicy;
 import io.ringstream.controller.protocol.ControllerMessages.SetToken;
+import io.ringstream.controller.protocol.ControllerMessages.SetTokenExpiry;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.protocol.ShardCountMessages.CountShards;
@@ -225,6 +226,7 @@ public final class ControllerReplica {
     endpoint.serve(ListNodes.class, _ -> activeController().changeMembers(READER, (_, _) -> {}));
     new IngestFileUpdater(this::activeController).serve(endpoint);
     new RealmUpdater(this::activeController).serve(endpoint);
+    new SignOnUpdater(this::activeController).serve(endpoint);
     new ViewRequests(this::activeController).serve(endpoint);
     endpoint.serve(
         SetToken.class,
@@ -244,6 +246,12 @@ public final class ControllerReplica {
                 .tokens(
                     Author.cluster(offer.token().createdBy()),
                     pendingState -> AccessTokenUpdater.offer(pendingState, offer)));
+    endpoint.serve(
+        SetTokenExpiry.class,
+        ask ->
+            activeController()
+                .tokens(
+                    ask.author(), pendingState -> AccessTokenUpdater.expire(pendingState, ask)));
     endpoint.serve(RevokeToken.class, revoke -> activeController().revoke(revoke));
     endpoint.serve(CheckSecret.class, request -> activeController().check(request));
     endpoint.serve(ListTokens.class, _ -> activeController().tokens(READER, _ -> {}));

@@ -21,6 +21,7 @@ import io.ringstream.gateway.request.Dialect;
 import io.ringstream.gateway.request.HttpReply;
 import io.ringstream.gateway.request.RequestDeadline;
 import io.ringstream.gateway.request.Route;
+import io.ringstream.gateway.request.RoutePermission;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.ClusterApi.RefusedBatches;
 import io.vertx.core.Future;
@@ -338,7 +339,8 @@ final class HttpExchange {
           deadline.cancel(false);
           if (failure != null
               && RpcException.cause(failure) instanceof Refusal refusal
-              && refusal.code() == Code.FORBIDDEN) {
+              && refusal.code() == Code.FORBIDDEN
+              && call.route().permission() != RoutePermission.OPEN) {
             watching.forbidden(call.caller(), call.route());
           }
           call.revision().ifPresent(this::tellRevision);

@@ -45,6 +45,8 @@ import io.ringstream.gateway.endpoints.WatchEndpoints;
 import io.ringstream.gateway.request.HttpReply;
 import io.ringstream.gateway.request.Route;
 import io.ringstream.gateway.request.RoutePermission;
+import io.ringstream.gateway.signon.SignInEndpoints;
+import io.ringstream.gateway.signon.SignOnEndpoints;
 import io.ringstream.service.ClusterApi;
 import io.vertx.core.http.HttpMethod;
 import java.util.ArrayList;
@@ -243,7 +245,9 @@ public final class Routes {
     addSubject("/v1/tokens/{id}", ADMINISTER, LIGHT, tokens::find);
     add(PUT, "/v1/tokens/{id}", ADMINISTER, 200, LIGHT, NONE, tokens::set);
     add(PUT, "/v1/token-limits/{id}", ADMINISTER, 200, LIGHT, NONE, tokens::limit);
+    add(PUT, "/v1/token-expiry/{id}", ADMINISTER, 200, LIGHT, NONE, tokens::setExpiry);
     add(DELETE, "/v1/tokens/{id}", ADMINISTER, 200, LIGHT, NONE, tokens::revoke);
+    addSignOn();
     LoginTicketEndpoints tickets = new LoginTicketEndpoints();
     add(POST, "/v1/tickets", ASK, 200, LIGHT, NONE, tickets::issue);
     add(DELETE, "/tickets/{id}", RoutePermission.OPEN, 200, LIGHT, NONE, tickets::redeem);
@@ -302,6 +306,23 @@ public final class Routes {
         Code.METHOD_NOT_ALLOWED,
         path + " takes " + allowed + ".",
         Map.of(HttpReply.ALLOW, allowed));
+  }
+
+  private void addSignOn() {
+    SignInEndpoints signIn = new SignInEndpoints(cluster);
+    RoutePermission open = RoutePermission.OPEN;
+    add(GET, "/sign-on", open, 200, LIGHT, NONE, _ -> signIn.offer());
+    add(POST, "/sign-on/start", open, 200, LIGHT, SignInEndpoints.TO_START, signIn::start);
+    add(POST, "/sign-on/finish", open, 200, LIGHT, SignInEndpoints.TO_FINISH, signIn::finish);
+    add(POST, "/v1/sign-out", ANY_ROLE, 200, LIGHT, NONE, signIn::signOut);
+
+    SignOnEndpoints signOn = new SignOnEndpoints(cluster);
+    addSubject("/v1/sign-on", ADMINISTER, LIGHT, _ -> signOn.settings());
+    add(PUT, "/v1/sign-on", ADMINISTER, 200, LIGHT, NONE, signOn::set);
+    add(DELETE, "/v1/sign-on", ADMINISTER, 200, LIGHT, NONE, signOn::turnOff);
+    add(GET, "/v1/people", ADMINISTER, 200, LIGHT, NONE, _ -> cluster.signOn().people());
+    addSubject("/v1/people/{id}", ADMINISTER, LIGHT, signOn::person);
+    add(PUT, "/v1/people/{id}", ADMINISTER, 200, LIGHT, NONE, signOn::setShutOut);
   }
 
   /** Adds the GET of something that has a revision. Its changes need nothing of their own. */

@@ -3,11 +3,13 @@ package io.ringstream.metadata;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every token that is in force.
@@ -59,7 +61,8 @@ public record AccessTokens(List<Token> tokens, List<String> configured, List<Str
     if (known.role() == wanted.role() && known.sha256().equals(wanted.previousSha256())) {
       requireNotRevoked(wanted);
       known.requireNoRotationUnderWay();
-      return put(wanted.withLimits(known.limits()).withSite(known.site()));
+      return put(
+          wanted.withLimits(known.limits()).withSite(known.site()).withExpiry(known.expiresAt()));
     }
     throw conflict(
         "There is a token named " + known.name() + " already: rotate it, or revoke it first.");
@@ -87,13 +90,19 @@ public record AccessTokens(List<Token> tokens, List<String> configured, List<Str
     return put(named(name).orElseThrow().withSite(site));
   }
 
+  /** Replaces the end of a token, also of one that has expired. It outlasts the token's secrets. */
+  public AccessTokens withExpiry(String name, @Nullable Instant expiresAt) {
+    Token known = named(name).orElseThrow(() -> Refusal.notFound("token named " + name));
+    return put(known.withExpiry(expiresAt)).requireLastingAdmin();
+  }
+
   /** A name that is not there changes nothing, so that a retry succeeds. */
   public AccessTokens without(String name) {
     List<Token> left = others(name).toList();
     if (left.stream().noneMatch(token -> token.role() == Token.Role.ADMIN)) {
       throw conflict("That is the last admin token: create another first, or rotate it.");
     }
-    return holding(left);
+    return holding(left).requireLastingAdmin();
   }
 
   /**
@@ -111,6 +120,13 @@ public record AccessTokens(List<Token> tokens, List<String> configured, List<Str
 
   public Optional<Token> named(String name) {
     return tokens.stream().filter(token -> token.name().equals(name)).findFirst();
+  }
+
+  private AccessTokens requireLastingAdmin() {
+    if (tokens.stream().noneMatch(it -> it.role() == Token.Role.ADMIN && it.expiresAt() == null)) {
+      throw conflict("That is the last admin token that never expires: create another first.");
+    }
+    return this;
   }
 
   private void requireNotRevoked(Token wanted) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.ringstream.api.Job;
+import io.ringstream.api.Token;
 import io.ringstream.model.Label;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.codec.MovedFields;
@@ -82,6 +83,7 @@ public record ClusterMetadata(
     Map<String, StoredRealm> realms,
     Map<String, IngestFile> ingestFiles,
     @JsonProperty("keyring") AccessTokens accessTokens,
+    SignOnState signOn,
     List<SlowNode> slow,
     List<Integer> stopping,
     Zones zones,
@@ -109,6 +111,7 @@ public record ClusterMetadata(
     // Metadata versions saved by version 0.1 lack this field.
     slow = slow == null ? List.of() : slow;
     zones = Objects.requireNonNullElse(zones, Zones.NONE);
+    signOn = Objects.requireNonNullElse(signOn, SignOnState.OFF);
     featureLevel = Math.max(featureLevel, FeatureLevels.FIRST);
     FeatureLevels.SUPPORTED.require(featureLevel);
     migration = Objects.requireNonNullElse(migration, Migration.NOT_BEGUN);
@@ -153,6 +156,7 @@ public record ClusterMetadata(
         Map.of(),
         Map.of(),
         AccessTokens.EMPTY,
+        SignOnState.OFF,
         List.of(),
         List.of(),
         zones,
@@ -482,6 +486,7 @@ public record ClusterMetadata(
     return edit(
         copy -> {
           copy.accessTokens = AccessTokens.EMPTY;
+          copy.signOn = SignOnState.OFF;
           copy.jobs = List.of();
           copy.failedTaggings = List.of();
           copy.retiredFailures = List.of();
@@ -650,6 +655,15 @@ public record ClusterMetadata(
 
   public ClusterMetadata withAccessTokens(AccessTokens tokens) {
     return edit(copy -> copy.accessTokens = tokens);
+  }
+
+  public ClusterMetadata withSignOn(SignOnState next) {
+    return edit(copy -> copy.signOn = next);
+  }
+
+  /** The token or the session that has the secret with that hash. It may have expired. */
+  public Optional<Token> bearerOf(String sha256) {
+    return accessTokens.accepting(sha256).or(() -> signOn.accepting(sha256));
   }
 
   public ClusterMetadata withHolds(Map<String, StoredHold> all) {

@@ -30,6 +30,7 @@ final class MetadataBuilder {
   Map<String, StoredRealm> realms;
   Map<String, IngestFile> ingestFiles;
   AccessTokens accessTokens;
+  SignOnState signOn;
   List<SlowNode> slow;
   List<Integer> stopping;
   Zones zones;
@@ -60,6 +61,7 @@ final class MetadataBuilder {
     realms = from.realms();
     ingestFiles = from.ingestFiles();
     accessTokens = from.accessTokens();
+    signOn = from.signOn();
     slow = from.slow();
     stopping = from.stopping();
     zones = from.zones();
@@ -114,6 +116,7 @@ final class MetadataBuilder {
         realms,
         ingestFiles,
         accessTokens,
+        signOn,
         slow,
         stopping,
         zones,

@@ -2,6 +2,7 @@ package io.ringstream.metadata;
 
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.predicate.ZoneOffsets;
+import io.ringstream.service.SignOnApi.Registration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,13 @@ public sealed interface MetadataChange {
   record IngestFileOfKey(String key, @Nullable IngestFile file) implements MetadataChange {}
 
   record Tokens(AccessTokens tokens) implements MetadataChange {}
+
+  record SignOnRegistration(@Nullable Registration registration) implements MetadataChange {}
+
+  record SessionOfSecret(String sha256, SignOnState.@Nullable Session session)
+      implements MetadataChange {}
+
+  record ShutOutPeople(Map<String, List<String>> people) implements MetadataChange {}
 
   record UpgradeTime(long millis) implements MetadataChange {}
 

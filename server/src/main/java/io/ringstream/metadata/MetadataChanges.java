@@ -53,6 +53,7 @@ public final class MetadataChanges {
   }
 
   private static void apply(MetadataChange change, MetadataBuilder next) {
+    SignOnState signOn = next.signOn;
     switch (change) {
       case MetadataChange.FeatureLevel it -> next.featureLevel = it.level();
       case MetadataChange.Members it -> {
@@ -87,6 +88,16 @@ public final class MetadataChanges {
       case MetadataChange.IngestFileOfKey it ->
           next.ingestFiles = with(next.ingestFiles, it.key(), it.file());
       case MetadataChange.Tokens it -> next.accessTokens = it.tokens();
+      case MetadataChange.SignOnRegistration it ->
+          next.signOn = new SignOnState(it.registration(), signOn.sessions(), signOn.shutOut());
+      case MetadataChange.SessionOfSecret it ->
+          next.signOn =
+              new SignOnState(
+                  signOn.registration(),
+                  with(signOn.sessions(), it.sha256(), it.session()),
+                  signOn.shutOut());
+      case MetadataChange.ShutOutPeople it ->
+          next.signOn = new SignOnState(signOn.registration(), signOn.sessions(), it.people());
       case MetadataChange.UpgradeTime it -> next.upgradedMillis = it.millis();
       case MetadataChange.MigrationState it -> next.migration = it.migration();
       case MetadataChange.InheritedJobs it -> {
@@ -120,6 +131,9 @@ public final class MetadataChanges {
     compareById(ClusterMetadata::realms, MetadataChange.RealmName::new);
     compareById(ClusterMetadata::ingestFiles, MetadataChange.IngestFileOfKey::new);
     compareWhole(it -> new MetadataChange.Tokens(it.accessTokens()));
+    compareWhole(it -> new MetadataChange.SignOnRegistration(it.signOn().registration()));
+    compareById(it -> it.signOn().sessions(), MetadataChange.SessionOfSecret::new);
+    compareWhole(it -> new MetadataChange.ShutOutPeople(it.signOn().shutOut()));
     compareWhole(it -> new MetadataChange.UpgradeTime(it.upgradedMillis()));
     compareWhole(it -> new MetadataChange.InheritedJobs(it.inheritedZones(), it.inheritedJobs()));
     compareWhole(it -> new MetadataChange.MigrationState(it.migration()));

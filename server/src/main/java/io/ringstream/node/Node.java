@@ -4,6 +4,7 @@ import io.ringstream.admin.AuditService;
 import io.ringstream.admin.IngestFileService;
 import io.ringstream.admin.MembershipService;
 import io.ringstream.admin.RealmService;
+import io.ringstream.admin.SignOnService;
 import io.ringstream.admin.TokenService;
 import io.ringstream.admin.UpgradeService;
 import io.ringstream.admin.backup.BackupRestoreService;
@@ -51,6 +52,7 @@ import io.ringstream.ring.protocol.RingMessages.LookupRequest;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ClusterApi.LinkQueries;
 import io.ringstream.service.FencingToken;
+import io.ringstream.service.SignOnApi;
 import io.ringstream.shard.LocalShardReplicas;
 import io.ringstream.view.ViewRefresher;
 import io.ringstream.view.ViewService;
@@ -91,6 +93,7 @@ public final class Node implements ClusterApi {
   private final ViewService views;
   private final JobService service;
   private final TokenService tokens;
+  private final SignOnService signOn;
   private final RealmService realms;
   private final IngestFileService ingestFiles;
   private final AuditService audit;
@@ -227,6 +230,7 @@ public final class Node implements ClusterApi {
     metadataCache.watch(loops.main(), this::advise);
     this.ingestFiles = new IngestFileService(main, metadataCache, controller);
     this.realms = new RealmService(metadataCache, controller);
+    this.signOn = new SignOnService(config.id(), metadataCache, controller, clock);
     this.tokens = new TokenService(config, loops.main(), metadataCache, controller, clock);
     var inbound =
         new InboundProbe(
@@ -307,6 +311,11 @@ public final class Node implements ClusterApi {
   @Override
   public Tokens tokens() {
     return tokens;
+  }
+
+  @Override
+  public SignOnApi signOn() {
+    return signOn;
   }
 
   @Override

@@ -24,6 +24,7 @@ import io.ringstream.api.View;
 import io.ringstream.api.Watch;
 import io.ringstream.model.Batch;
 import io.ringstream.platform.fair.ClientKey;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -53,6 +54,8 @@ public interface ClusterApi extends GraphQueries {
   Backups backups();
 
   Tokens tokens();
+
+  SignOnApi signOn();
 
   Realms realms();
 
@@ -317,16 +320,24 @@ public interface ClusterApi extends GraphQueries {
 
     CompletableFuture<List<Token>> list();
 
-    /** Without {@code site}, a token keeps the one that it has. An empty one removes it. */
+    /**
+     * Without {@code site}, a token keeps the one that it has. An empty one removes it. {@code
+     * expiresAt} counts only for a new token.
+     */
     CompletableFuture<List<Token>> set(
         String name,
         Token.Role role,
         String sha256,
         @Nullable String previousSha256,
         @Nullable String site,
+        @Nullable Instant expiresAt,
         Author author);
 
     CompletableFuture<List<Token>> limit(String name, Token.Limits limits, Author author);
+
+    /** With null, the token never expires. */
+    CompletableFuture<List<Token>> setExpiry(
+        String name, @Nullable Instant expiresAt, Author author);
 
     CompletableFuture<List<Token>> revoke(String name, Author author);
   }

@@ -36,6 +36,7 @@ import io.ringstream.service.ClusterApi.LinkQueries;
 import io.ringstream.service.ClusterApi.LinkQueries.Options;
 import io.ringstream.service.FencingToken;
 import io.ringstream.service.ReplyMemory;
+import io.ringstream.service.SignOnApi;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
@@ -76,6 +77,7 @@ public final class FakeCluster
           .collect(Collectors.toMap(role -> role, _ -> Secrets.generate()));
 
   public final List<String> forbidden = new CopyOnWriteArrayList<>();
+  private final SignOnApi signOn = new FakeSignOn(() -> answer(true, "signOn"));
 
   /** If set, the node knows no token by itself, and the controller answers once this completes. */
   public volatile CompletableFuture<Void> confirmation;
@@ -494,6 +496,7 @@ public final class FakeCluster
       String sha256,
       String previousSha256,
       String site,
+      Instant expiresAt,
       Author author) {
     return answer(
         List.of(new Token(name, role, sha256, previousSha256, author.name(), TIME)),
@@ -511,6 +514,16 @@ public final class FakeCluster
   @Override
   public Views views() {
     return new FakeViews(this, view -> answer(view, "views"));
+  }
+
+  @Override
+  public CompletableFuture<List<Token>> setExpiry(String name, Instant expiresAt, Author author) {
+    return answer(List.of(token(Token.Role.SENSOR).withExpiry(expiresAt)), "setExpiry", name);
+  }
+
+  @Override
+  public SignOnApi signOn() {
+    return signOn;
   }
 
   @Override

@@ -18,6 +18,22 @@ class AccessTokensTest {
   }
 
   @Test
+  void oneAdminTokenNeverExpiresAndAnExpiryOutlastsARotation() {
+    Instant end = Instant.EPOCH.plusSeconds(60);
+    AccessTokens tokens =
+        AccessTokens.EMPTY
+            .with(new Token("root", Token.Role.ADMIN, "r", null, "me", Instant.EPOCH))
+            .with(new Token("temp", Token.Role.ADMIN, "t", null, "me", Instant.EPOCH))
+            .withExpiry("temp", end)
+            .with(new Token("temp", Token.Role.ADMIN, "u", "t", "me", Instant.EPOCH))
+            .with(new Token("temp", Token.Role.ADMIN, "u", null, "me", Instant.EPOCH));
+
+    assertThat(tokens.accepting("u").orElseThrow().expiresAt()).isEqualTo(end);
+    assertThatThrownBy(() -> tokens.withExpiry("root", end)).hasMessageContaining("never expires");
+    assertThatThrownBy(() -> tokens.without("root")).hasMessageContaining("never expires");
+  }
+
+  @Test
   void aLateRetryOfARotationDoesNotBringTheRetiredSecretBack() {
     Token rotation = admin("admin", "second", "first");
     AccessTokens rotated = FOUNDED.with(rotation);

@@ -8,10 +8,16 @@ import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Formatting;
 import io.ringstream.client.Ringstream;
+import io.ringstream.platform.config.UnitParser;
 import java.io.IOException;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
@@ -33,6 +39,10 @@ import picocli.CommandLine.Parameters;
       "  ringstream token limit branch-sensors --sensor-prefix branch- --no-tags --rate 5000%n"
     })
 public final class TokenCommand implements Callable<Integer> {
+  private static final String NEVER = "never";
+  private static final String EXPIRY =
+      "When it ends: in a period such as 90d, at a time such as 2027-06-30T00:00:00Z, or never.";
+
   @Mixin private Remote remote;
 
   static final class LimitOptions {
@@ -95,15 +105,18 @@ public final class TokenCommand implements Callable<Integer> {
               paramLabel = "SITE",
               defaultValue = "",
               description = "The site of every log that it sends, as in host:SITE/10.0.0.5.")
-          String site)
+          String site,
+      @Option(names = "--expires", paramLabel = "TIME", defaultValue = NEVER, description = EXPIRY)
+          String expires)
       throws IOException {
+    Instant end = expiry(expires);
     try (Ringstream cluster = remote.connect()) {
       if (cluster.tokens().list().stream().anyMatch(token -> token.name().equals(name))) {
         throw new Refusal(
             Code.CONFLICT,
             "There is a token named " + name + " already: rotate it, or revoke it first.");
       }
-      issue(name, keep -> cluster.tokens().create(name, role, site, keep));
+      issue(name, keep -> cluster.tokens().create(name, role, site, end, keep));
     }
   }
 
@@ -131,6 +144,22 @@ public final class TokenCommand implements Callable<Integer> {
           terminal ->
               terminal.print(
                   name + (site.isEmpty() ? " has no site." : " has the site " + site + ".")));
+    }
+  }
+
+  @Command(description = "Set when a token ends. One that has expired can be given more time.")
+  void expire(
+      @Parameters(paramLabel = "NAME") String name,
+      @Parameters(paramLabel = "TIME", description = EXPIRY) String expires)
+      throws IOException {
+    Instant end = expiry(expires);
+    try (Ringstream cluster = remote.connect()) {
+      cluster.tokens().setExpiry(name, end);
+      String outcome =
+          end == null ? " never expires." : " expires at " + Formatting.time(end) + ".";
+      remote.show(
+          Map.of("name", name, "expires_at", Objects.toString(end, NEVER)),
+          terminal -> terminal.print(name + outcome));
     }
   }
 
@@ -190,6 +219,29 @@ public final class TokenCommand implements Callable<Integer> {
     }
   }
 
+  private static @Nullable Instant expiry(String text) {
+    if (text.equals(NEVER)) {
+      return null;
+    }
+    Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+    try {
+      Instant end = text.contains(":") ? Instant.parse(text) : now.plus(UnitParser.duration(text));
+      if (end.isBefore(now)) {
+        throw new Failure(text + " has passed already.");
+      }
+      return end;
+    } catch (IllegalArgumentException | DateTimeException | ArithmeticException _) {
+      throw new Failure(text + " is no expiry: write 90d, 2027-06-30T00:00:00Z or never.");
+    }
+  }
+
+  private static String describeExpiry(Token token) {
+    return token.expiresAt() == null
+        ? NEVER
+        : Formatting.time(token.expiresAt())
+            + (token.hasExpired(InstantSource.system()) ? " (expired)" : "");
+  }
+
   private static String describe(Token.Limits limits) {
     var parts = new StringJoiner("; ").setEmptyValue("no limits");
     if (limits.sensorPrefix() != null) {
@@ -206,7 +258,7 @@ public final class TokenCommand implements Callable<Integer> {
 
   private static List<List<String>> rows(List<Token> tokens) {
     return Stream.concat(
-            Stream.of(List.of("NAME", "ROLE", "ISSUED", "BY", "SITE", "LIMITS", "")),
+            Stream.of(List.of("NAME", "ROLE", "ISSUED", "BY", "EXPIRES", "SITE", "LIMITS", "")),
             tokens.stream()
                 .map(
                     token ->
@@ -215,6 +267,7 @@ public final class TokenCommand implements Callable<Integer> {
                             Formatting.word(token.role()),
                             Formatting.time(token.createdAt()),
                             token.createdBy(),
+                            describeExpiry(token),
                             token.site(),
                             describe(token.limits()),
                             token.previousSha256() == null ? "" : "its old secret still works")))

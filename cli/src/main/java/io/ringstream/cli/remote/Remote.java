@@ -7,6 +7,7 @@ import io.ringstream.cli.local.Manifest;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.client.Ringstream;
+import io.ringstream.client.SavedSignIns;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -34,7 +35,7 @@ public final class Remote {
       scope = INHERIT,
       description =
           "Nodes of the cluster. Default: $RINGSTREAM_URL, or else the running demo."
-              + " A token is taken from $RINGSTREAM_TOKEN.")
+              + " A token is taken from $RINGSTREAM_TOKEN, or else from your sign-in.")
   private List<String> urls = new ArrayList<>();
 
   @Option(
@@ -68,6 +69,23 @@ public final class Remote {
 
   public Ringstream connect() throws IOException {
     return locate(USUAL_TIMEOUT).connect();
+  }
+
+  /** Connects with that secret, whatever token there may be. */
+  public Ringstream connectWith(String secret) throws IOException {
+    return locate(USUAL_TIMEOUT).token(secret).connect();
+  }
+
+  /** A sign-in is kept by URL. A cluster's folder has an admin token of its own. */
+  public List<URI> urlsForSignIn() {
+    if (dir != null || namedUrls().isEmpty()) {
+      throw new Failure("A sign-in goes by the cluster's URL: give --url, or set RINGSTREAM_URL.");
+    }
+    return namedUrls();
+  }
+
+  public static boolean hasTokenInEnvironment() {
+    return environment("RINGSTREAM_TOKEN") != null;
   }
 
   public Ringstream.Builder locate(Duration usualTimeout) throws IOException {
@@ -107,17 +125,25 @@ public final class Remote {
     if (dir != null) {
       return Location.of(Manifest.read(dir));
     }
-    String inEnvironment = environment("RINGSTREAM_URL");
-    List<String> named =
-        urls.isEmpty() && inEnvironment != null ? List.of(inEnvironment.split(",")) : urls;
+    List<URI> named = namedUrls();
     if (!named.isEmpty()) {
-      return new Location(
-          named.stream().map(Remote::url).toList(), environment("RINGSTREAM_TOKEN"), authority());
+      String token =
+          hasTokenInEnvironment()
+              ? environment("RINGSTREAM_TOKEN")
+              : SavedSignIns.ofThisUser().secretFor(named).orElse(null);
+      return new Location(named, token, authority());
     }
     if (!Manifest.isIn(demoDir())) {
       throw new Failure("Say which cluster: give --url or --dir, or set RINGSTREAM_URL.");
     }
     return Location.of(Manifest.read(demoDir()));
+  }
+
+  private List<URI> namedUrls() {
+    String inEnvironment = environment("RINGSTREAM_URL");
+    List<String> named =
+        urls.isEmpty() && inEnvironment != null ? List.of(inEnvironment.split(",")) : urls;
+    return named.stream().map(Remote::url).toList();
   }
 
   private @Nullable Path authority() {

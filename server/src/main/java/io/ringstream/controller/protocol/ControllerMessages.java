@@ -27,6 +27,7 @@ import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.platform.rpc.RpcRequest.Done;
 import io.ringstream.service.Author;
 import io.ringstream.service.FencingToken;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -393,6 +394,10 @@ public final class ControllerMessages {
   public record RevokeToken(String name, Author author) implements Change<AccessTokens> {}
 
   public record LimitToken(String name, Token.Limits limits, Author author)
+      implements Change<AccessTokens> {}
+
+  /** With null, the token never expires. */
+  public record SetTokenExpiry(String name, @Nullable Instant expiresAt, Author author)
       implements Change<AccessTokens> {}
 
   public record ListTokens() implements RpcRequest<AccessTokens> {}

@@ -21,6 +21,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -212,7 +213,7 @@ public final class AuditEntryBuilder {
         add("token.created", token.name(), word(token.role()));
       } else if (!token.limits().equals(known.limits())) {
         add("token.limited", token.name(), Json.MAPPER.valueToTree(token.limits()).toString());
-      } else if (!token.withSite(known.site()).equals(known)) {
+      } else if (!token.withSite(known.site()).withExpiry(known.expiresAt()).equals(known)) {
         add(
             token.sha256().equals(known.sha256()) ? "token.retired" : "token.rotated",
             token.name(),
@@ -220,6 +221,9 @@ public final class AuditEntryBuilder {
       }
       if (!token.site().equals(known == null ? "" : known.site())) {
         add("token.site-set", token.name(), token.site());
+      }
+      if (!Objects.equals(token.expiresAt(), known == null ? null : known.expiresAt())) {
+        add("token.expiry-set", token.name(), Objects.toString(token.expiresAt(), "never"));
       }
     }
     before.tokens().stream()

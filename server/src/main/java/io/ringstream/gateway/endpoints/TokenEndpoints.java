@@ -9,6 +9,8 @@ import io.ringstream.gateway.request.AdmittedRequest;
 import io.ringstream.gateway.request.JsonBody;
 import io.ringstream.gateway.request.StrictDecoding;
 import io.ringstream.service.ClusterApi;
+import java.time.DateTimeException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +50,7 @@ public final class TokenEndpoints {
 
   public CompletableFuture<Listing> set(AdmittedRequest call) {
     String name = StrictDecoding.label("id", call.id(), 1, Token.MAX_NAME_CHARS);
-    JsonBody body = call.json().only("role", "sha256", "previous_sha256", "site");
+    JsonBody body = call.json().only("role", "sha256", "previous_sha256", "site", "expires_at");
     String previous = body.has("previous_sha256") ? sha256(body, "previous_sha256") : null;
     return cluster
         .tokens()
@@ -58,6 +60,7 @@ public final class TokenEndpoints {
             sha256(body, "sha256"),
             previous,
             site(body),
+            body.has("expires_at") ? expiry(body) : null,
             call.author())
         .thenApply(Listing::new);
   }
@@ -80,8 +83,23 @@ public final class TokenEndpoints {
     return cluster.tokens().limit(call.id(), limits, call.author()).thenApply(Listing::new);
   }
 
+  public CompletableFuture<Listing> setExpiry(AdmittedRequest call) {
+    Instant end = expiry(call.json().only("expires_at"));
+    return cluster.tokens().setExpiry(call.id(), end, call.author()).thenApply(Listing::new);
+  }
+
   public CompletableFuture<Listing> revoke(AdmittedRequest call) {
     return cluster.tokens().revoke(call.id(), call.author()).thenApply(Listing::new);
+  }
+
+  private static @Nullable Instant expiry(JsonBody body) {
+    String text = body.text("expires_at");
+    try {
+      return text.equals("never") ? null : Instant.ofEpochMilli(Instant.parse(text).toEpochMilli());
+    } catch (DateTimeException | ArithmeticException _) {
+      throw StrictDecoding.invalid(
+          "expires_at", "must be never, or a time such as 2027-01-31T00:00:00Z");
+    }
   }
 
   private static @Nullable String site(JsonBody body) {

@@ -200,7 +200,8 @@ public final class AdmittedRequest {
 
   /** What a change is about. Two routes that change the same thing have the same subject. */
   public String subject() {
-    String path = route.path().replace("/token-limits/", "/tokens/").replace("/restore/", "/");
+    String path =
+        route.path().replaceFirst("/token-(limits|expiry)/", "/tokens/").replace("/restore/", "/");
     return path.endsWith("{id}")
         ? path.replace("{id}", Ascii.truncate(lastSegment(), MAX_SUBJECT_CHARS, ""))
         : path;
@@ -250,7 +251,8 @@ public final class AdmittedRequest {
     return id;
   }
 
-  private String lastSegment() {
+  /** Decoded, but not checked. */
+  public String lastSegment() {
     String path = request.path();
     return StrictDecoding.unescape("id", path.substring(path.lastIndexOf('/') + 1));
   }

@@ -118,6 +118,8 @@ public final class Authenticator {
   }
 
   private static Refusal unknown() {
-    return new Refusal(Code.UNAUTHENTICATED, "That token is unknown, or has been revoked.");
+    return new Refusal(
+        Code.UNAUTHENTICATED,
+        "That token is unknown, or has been revoked. If you had signed in, sign in again.");
   }
 }

@@ -111,6 +111,16 @@ public final class JsonBody {
     return list.valueStream().map(JsonNode::textValue).toList();
   }
 
+  public List<JsonBody> objects(String field, int maxCount) {
+    JsonNode list = object.path(field);
+    if (!list.isArray()
+        || list.size() > maxCount
+        || !list.valueStream().allMatch(JsonNode::isObject)) {
+      throw StrictDecoding.invalid(field, "must be a list of at most " + maxCount + " objects");
+    }
+    return list.valueStream().map(JsonBody::new).toList();
+  }
+
   public boolean isOn(String field) {
     if (has(field) && !object.path(field).isBoolean()) {
       throw StrictDecoding.invalid(field, "must be true or false");

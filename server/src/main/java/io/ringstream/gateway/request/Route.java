@@ -63,7 +63,9 @@ public record Route(
         && !path.startsWith("/v1/restore/streams/");
   }
 
+  /** No body is kept for a caller without a token. */
   public boolean takesBody() {
-    return method.equals(HttpMethod.POST) || method.equals(HttpMethod.PUT);
+    return (method.equals(HttpMethod.POST) || method.equals(HttpMethod.PUT))
+        && permission != RoutePermission.OPEN;
   }
 }

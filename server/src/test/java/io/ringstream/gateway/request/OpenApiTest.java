@@ -11,9 +11,11 @@ import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
+import io.ringstream.gateway.FakeProvider;
 import io.ringstream.gateway.RawHttpClient;
 import io.ringstream.gateway.RawHttpClient.Response;
 import io.ringstream.gateway.admission.GatewayFixture;
+import io.ringstream.service.Author;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,6 +53,7 @@ class OpenApiTest extends GatewayFixture {
 
   private static JsonNode file;
   private RawHttpClient wire;
+  @AutoClose private FakeProvider provider;
 
   private record Operation(String method, String path, JsonNode spec) {
     Stream<JsonNode> parameters(String place) {
@@ -90,6 +94,8 @@ class OpenApiTest extends GatewayFixture {
   void open() throws IOException {
     start();
     wire = connect();
+    provider = new FakeProvider();
+    cluster.signOn().set(provider.settings(), "hush", Author.cluster("test")).join();
   }
 
   @Test
@@ -186,8 +192,9 @@ class OpenApiTest extends GatewayFixture {
             .map(header -> header.path("name").asText() + ": " + header.path("example").asText())
             .toArray(String[]::new);
     JsonNode body = operation.body().path("example");
+    String text = body.isTextual() ? body.asText() : body.toString();
     return wire.call(
-        operation.example(), body.isTextual() ? body.asText() : body.toString(), headers);
+        operation.example(), text.replace("https://id.example", provider.issuer()), headers);
   }
 
   private static void assertDescribed(Operation operation, Response reply) {

@@ -31,12 +31,12 @@ class RolesTest extends GatewayFixture {
   private static Set<Role> entitled(Route route) {
     String path = route.path();
     if (!path.startsWith("/v1/")
-        || path.equals("/v1/whoami")
+        || path.matches("/v1/(whoami|sign-out)")
         || (path.startsWith("/v1/mappings") && route.onlyReads())) {
       return ALL;
     } else if (path.equals("/v1/links") && route.takesBody()) {
       return Set.of(Role.SENSOR, Role.ADMIN);
-    } else if (path.matches("/v1/(tokens|audit|backup|restore|upgrade).*")) {
+    } else if (path.matches("/v1/(tokens|sign-on|people|audit|backup|restore|upgrade).*")) {
       return Set.of(Role.ADMIN);
     } else if (route.method().name().equals("GET") || path.matches("/v1/(lookup|tickets)")) {
       return Set.of(Role.VIEWER, Role.HUNTER, Role.ANALYST, Role.ADMIN);

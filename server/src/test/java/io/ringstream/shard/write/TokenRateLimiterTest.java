@@ -32,7 +32,8 @@ class TokenRateLimiterTest {
           "test",
           Instant.EPOCH,
           new Token.Limits(null, null, 400L),
-          "");
+          "",
+          null);
   private static final ClusterMetadata METADATA =
       TestMetadata.founding(4).withAccessTokens(AccessTokens.EMPTY.with(TOKEN));
 

@@ -1,5 +1,5 @@
 // Requests to the node that served this page. Every failure is thrown as a Refusal.
-import { askForToken, signedIn, token } from "./token.js";
+import { askForToken, signedIn, token, whyRefused } from "./token.js";
 
 /** A node answers or refuses within five seconds. */
 const TIMEOUT_MILLIS = 8000;
@@ -104,8 +104,7 @@ async function request(method, path, body, tries, change = `${method} ${path()}`
       return json;
     }
     if (status === 401) {
-      const reason = used ? "The cluster does not know the token that this tab has." : "";
-      if (used === token()) await askForToken(reason);
+      if (used === token()) await askForToken(whyRefused(json));
     } else if (PASSING.includes(json.code) && --tries > 0) {
       await pause(RETRY_MILLIS);
     } else {

@@ -1,4 +1,5 @@
 // Keeps the age of the graph and the cluster's health in sight in every view.
+import { followAccount } from "./account.js";
 import { address } from "./address.js";
 import { ask, call, poll } from "./api.js";
 import { el, patch } from "./dom.js";
@@ -36,6 +37,7 @@ export function startMasthead() {
   const forever = new AbortController().signal;
   const [graph, health] = [el("span"), el("a", { href: address("ring") })];
   document.getElementById("pulse").append(graph, health);
+  followAccount(heartbeat);
 
   let last = null;
   poll(PERIOD_MILLIS, forever, async () => {

@@ -1,0 +1,113 @@
+package io.ringstream.controller;
+
+import io.ringstream.api.Json;
+import io.ringstream.api.Refusal;
+import io.ringstream.controller.protocol.SignOnMessages.CloseSession;
+import io.ringstream.controller.protocol.SignOnMessages.OpenSession;
+import io.ringstream.controller.protocol.SignOnMessages.ReadSignOn;
+import io.ringstream.controller.protocol.SignOnMessages.SetShutOut;
+import io.ringstream.controller.protocol.SignOnMessages.SetSignOn;
+import io.ringstream.controller.protocol.SignOnMessages.TurnOffSignOn;
+import io.ringstream.controller.state.AuditEntryBuilder;
+import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.SignOnState;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.rpc.RpcRequest.Done;
+import io.ringstream.service.Author;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/** Commits and audits the changes of the {@link SignOnState}. */
+record SignOnUpdater(Supplier<ActiveController> controller) {
+  private static final Author GATEWAY = Author.cluster(AuditEntryBuilder.CLUSTER);
+
+  void serve(LoopRpc endpoint) {
+    endpoint.serve(ReadSignOn.class, ask -> controller.get().readMetadata(it -> read(it, ask)));
+    endpoint.serve(
+        SetSignOn.class,
+        ask ->
+            commit(
+                ask.author(),
+                state -> state.withSettings(ask.settings(), ask.clientSecret()),
+                "sign-on.set",
+                ask.settings().issuer(),
+                Json.MAPPER.valueToTree(ask.settings()).toString()));
+    endpoint.serve(
+        TurnOffSignOn.class,
+        ask -> commit(ask.author(), SignOnState::turnedOff, "sign-on.turned-off", "", ""));
+    endpoint.serve(
+        SetShutOut.class,
+        ask ->
+            commit(
+                ask.author(),
+                state ->
+                    ask.shutOut() ? state.shuttingOut(ask.name()) : state.lettingIn(ask.name()),
+                ask.shutOut() ? "person.shut-out" : "person.let-in",
+                ask.name(),
+                ""));
+    endpoint.serve(OpenSession.class, ask -> controller.get().decide(GATEWAY, it -> open(it, ask)));
+    endpoint.serve(
+        CloseSession.class, ask -> controller.get().decide(GATEWAY, it -> close(it, ask)));
+  }
+
+  private static SignOnState read(ClusterMetadata metadata, ReadSignOn ask) {
+    if (metadata.member(ask.node()).isEmpty()) {
+      throw Refusal.unavailable(metadata.whyOutside(ask.node()));
+    }
+    return metadata.signOn();
+  }
+
+  private static void open(NextControllerState pendingState, OpenSession ask) {
+    SignOnState before = pendingState.metadata().signOn();
+    SignOnState after = before.signIn(ask.sha256(), ask.person(), ask.settings(), ask.now());
+    if (revise(pendingState, after)) {
+      SignOnState.Session session = Objects.requireNonNull(after.sessions().get(ask.sha256()));
+      String detail =
+          "as %s, by the group %s, until %s"
+              .formatted(
+                  session.grant().role().name().toLowerCase(Locale.ROOT),
+                  session.grant().group(),
+                  session.expiresAt());
+      pendingState.audit().record(session.name(), "person.signed-in", session.name(), detail);
+    }
+  }
+
+  private static void close(NextControllerState pendingState, CloseSession ask) {
+    SignOnState before = pendingState.metadata().signOn();
+    SignOnState.Session session = before.sessions().get(ask.sha256());
+    if (session != null) {
+      revise(pendingState, before.signOut(ask.sha256()));
+      pendingState.audit().record(session.name(), "person.signed-out", session.name(), "");
+    }
+  }
+
+  private CompletableFuture<Done> commit(
+      Author author,
+      UnaryOperator<SignOnState> change,
+      String action,
+      String subject,
+      String detail) {
+    return controller
+        .get()
+        .decide(
+            author,
+            pendingState -> {
+              if (revise(pendingState, change.apply(pendingState.metadata().signOn()))) {
+                pendingState.audit().record(author.name(), action, subject, detail);
+              }
+            });
+  }
+
+  /** Returns whether anything has changed. */
+  private static boolean revise(NextControllerState pendingState, SignOnState next) {
+    boolean isNew = !next.equals(pendingState.metadata().signOn());
+    if (isNew) {
+      pendingState.revise(pendingState.metadata().withSignOn(next));
+    }
+    return isNew;
+  }
+}

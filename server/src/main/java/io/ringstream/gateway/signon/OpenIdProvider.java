@@ -1,0 +1,198 @@
+package io.ringstream.gateway.signon;
+
+import static com.nimbusds.oauth2.sdk.auth.ClientAuthenticationMethod.CLIENT_SECRET_BASIC;
+import static com.nimbusds.oauth2.sdk.auth.ClientAuthenticationMethod.CLIENT_SECRET_POST;
+
+import com.google.common.base.Ascii;
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
+import com.nimbusds.jose.proc.BadJOSEException;
+import com.nimbusds.jose.proc.JWSVerificationKeySelector;
+import com.nimbusds.jwt.JWT;
+import com.nimbusds.oauth2.sdk.AuthorizationCode;
+import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
+import com.nimbusds.oauth2.sdk.ParseException;
+import com.nimbusds.oauth2.sdk.ResponseType;
+import com.nimbusds.oauth2.sdk.Scope;
+import com.nimbusds.oauth2.sdk.TokenRequest;
+import com.nimbusds.oauth2.sdk.TokenResponse;
+import com.nimbusds.oauth2.sdk.auth.ClientAuthenticationMethod;
+import com.nimbusds.oauth2.sdk.auth.ClientSecretBasic;
+import com.nimbusds.oauth2.sdk.auth.ClientSecretPost;
+import com.nimbusds.oauth2.sdk.auth.Secret;
+import com.nimbusds.oauth2.sdk.id.ClientID;
+import com.nimbusds.oauth2.sdk.pkce.CodeChallengeMethod;
+import com.nimbusds.openid.connect.sdk.AuthenticationRequest;
+import com.nimbusds.openid.connect.sdk.OIDCTokenResponse;
+import com.nimbusds.openid.connect.sdk.OIDCTokenResponseParser;
+import com.nimbusds.openid.connect.sdk.Prompt;
+import com.nimbusds.openid.connect.sdk.UserInfoRequest;
+import com.nimbusds.openid.connect.sdk.UserInfoResponse;
+import com.nimbusds.openid.connect.sdk.claims.IDTokenClaimsSet;
+import com.nimbusds.openid.connect.sdk.claims.UserInfo;
+import com.nimbusds.openid.connect.sdk.op.OIDCProviderMetadata;
+import com.nimbusds.openid.connect.sdk.token.OIDCTokens;
+import com.nimbusds.openid.connect.sdk.validators.IDTokenValidator;
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.SignOn;
+import io.ringstream.service.SignOnApi.Registration;
+import java.net.URI;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The authorization code flow with PKCE, against one provider. Nothing is cached, so the provider's
+ * new keys and addresses count at once. Every call blocks.
+ */
+final class OpenIdProvider {
+  private static final int MAX_QUOTED_CHARS = 200;
+
+  private final ProviderConnection connection;
+  private final SignOn.Settings settings;
+  private final String clientSecret;
+  private final ClientID client;
+  private final OIDCProviderMetadata metadata;
+
+  /** Reads the provider's discovery document. */
+  OpenIdProvider(ProviderConnection connection, Registration registration) {
+    this.connection = connection;
+    this.settings = registration.settings();
+    this.clientSecret = registration.clientSecret();
+    this.client = new ClientID(settings.clientId());
+    this.metadata = discover(connection, settings.issuer());
+  }
+
+  SignOn.Start start(SignInAttempt attempt, boolean reauthenticate) {
+    var scope = new Scope("openid");
+    settings.scopes().forEach(scope::add);
+    URI url =
+        new AuthenticationRequest.Builder(ResponseType.CODE, scope, client, attempt.redirect())
+            .endpointURI(metadata.getAuthorizationEndpointURI())
+            .state(attempt.state())
+            .nonce(attempt.nonce())
+            .prompt(reauthenticate ? new Prompt(Prompt.Type.LOGIN) : null)
+            .codeChallenge(attempt.verifier(), CodeChallengeMethod.S256)
+            .build()
+            .toURI();
+    return new SignOn.Start(url.toString(), attempt.state().getValue());
+  }
+
+  /** Spends the code, and returns the claims for which the provider vouches. */
+  Map<String, Object> finish(SignInAttempt attempt, String code) {
+    try {
+      OIDCTokens tokens = redeem(attempt, code);
+      IDTokenClaimsSet verified = verify(tokens.getIDToken(), attempt);
+      var claims = new HashMap<String, Object>(verified.toJSONObject());
+      if (metadata.getUserInfoEndpointURI() != null
+          && (claims.get(settings.nameClaim()) == null
+              || claims.get(settings.groupsClaim()) == null)) {
+        userInfo(tokens, verified).forEach(claims::putIfAbsent);
+      }
+      return claims;
+    } catch (ParseException _) {
+      // The parser's message could quote a token.
+      throw refused("The provider's reply is not valid OpenID Connect.");
+    }
+  }
+
+  static OIDCProviderMetadata discover(ProviderConnection connection, String issuer) {
+    URI url = URI.create(issuer.replaceFirst("/$", "") + "/.well-known/openid-configuration");
+    OIDCProviderMetadata found;
+    try {
+      found = OIDCProviderMetadata.parse(connection.get(url));
+    } catch (ParseException _) {
+      throw Refusal.unavailable(url + " is no discovery document of OpenID Connect.");
+    }
+    if (!found.getIssuer().getValue().equals(issuer)) {
+      throw Refusal.unavailable(
+          "The provider calls itself %s, and the issuer must be spelled just so."
+              .formatted(quote(found.getIssuer().getValue())));
+    }
+    URI userInfo = found.getUserInfoEndpointURI();
+    if (!ProviderConnection.isSafe(found.getAuthorizationEndpointURI())
+        || !ProviderConnection.isSafe(found.getTokenEndpointURI())
+        || !ProviderConnection.isSafe(found.getJWKSetURI())
+        || (userInfo != null && !ProviderConnection.isSafe(userInfo))) {
+      throw Refusal.unavailable(url + " lacks an endpoint, or names one without https.");
+    }
+    return found;
+  }
+
+  private OIDCTokens redeem(SignInAttempt attempt, String code) throws ParseException {
+    var grant =
+        new AuthorizationCodeGrant(
+            new AuthorizationCode(code), attempt.redirect(), attempt.verifier());
+    TokenResponse reply =
+        OIDCTokenResponseParser.parse(connection.send(tokenRequest(grant).build().toHTTPRequest()));
+    if (reply instanceof OIDCTokenResponse success) {
+      if (success.getOIDCTokens().getIDToken() == null) {
+        throw refused("The provider sent no ID token.");
+      }
+      return success.getOIDCTokens();
+    }
+    // Anybody may be reading this, and the provider's description could quote the client secret.
+    String error = quote(reply.toErrorResponse().getErrorObject().getCode());
+    throw refused(
+        error.endsWith("_client")
+            ? "The provider does not accept the cluster's client id or secret (%s). An admin must set them again."
+                .formatted(error)
+            : "The provider refused the code (%s). Sign in again.".formatted(error));
+  }
+
+  private TokenRequest.Builder tokenRequest(AuthorizationCodeGrant grant) {
+    URI url = metadata.getTokenEndpointURI();
+    if (clientSecret.isEmpty()) {
+      return new TokenRequest.Builder(url, client, grant);
+    }
+    var secret = new Secret(clientSecret);
+    List<ClientAuthenticationMethod> offered = metadata.getTokenEndpointAuthMethods();
+    boolean needsPost =
+        offered != null
+            && offered.contains(CLIENT_SECRET_POST)
+            && !offered.contains(CLIENT_SECRET_BASIC);
+    return new TokenRequest.Builder(
+        url,
+        needsPost ? new ClientSecretPost(client, secret) : new ClientSecretBasic(client, secret),
+        grant);
+  }
+
+  /** Only a signature by one of the provider's published keys counts. */
+  private IDTokenClaimsSet verify(JWT idToken, SignInAttempt attempt) {
+    try {
+      JWKSet keys = JWKSet.parse(connection.get(metadata.getJWKSetURI()));
+      var selector =
+          new JWSVerificationKeySelector<>(
+              JWSAlgorithm.Family.SIGNATURE, new ImmutableJWKSet<>(keys));
+      return new IDTokenValidator(metadata.getIssuer(), client, selector, null)
+          .validate(idToken, attempt.nonce());
+    } catch (java.text.ParseException _) {
+      throw refused("The provider's keys cannot be read.");
+    } catch (BadJOSEException | JOSEException bad) {
+      throw refused("The provider's ID token is not valid: " + quote(bad.getMessage()) + ".");
+    }
+  }
+
+  private Map<String, Object> userInfo(OIDCTokens tokens, IDTokenClaimsSet verified)
+      throws ParseException {
+    var request = new UserInfoRequest(metadata.getUserInfoEndpointURI(), tokens.getAccessToken());
+    UserInfoResponse reply = UserInfoResponse.parse(connection.send(request.toHTTPRequest()));
+    UserInfo info = reply.indicatesSuccess() ? reply.toSuccessResponse().getUserInfo() : null;
+    // The claim that is then missing says more to an admin than this failure would.
+    return info != null && info.getSubject().equals(verified.getSubject())
+        ? info.toJSONObject()
+        : Map.of();
+  }
+
+  private static String quote(@Nullable String text) {
+    return Ascii.truncate(text == null ? "no cause given" : text, MAX_QUOTED_CHARS, "...");
+  }
+
+  private static Refusal refused(String why) {
+    return new Refusal(Code.UNAUTHENTICATED, why);
+  }
+}

@@ -1,0 +1,205 @@
+package io.ringstream.metadata;
+
+import static java.util.Comparator.comparing;
+
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.SignOn;
+import io.ringstream.api.Token;
+import io.ringstream.service.SignOnApi.Registration;
+import io.ringstream.service.SignOnApi.VerifiedPerson;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How people sign in, who is signed in, and who is shut out. Every member has it, so any node
+ * checks a session as it checks a token, and none asks the provider.
+ *
+ * @param registration null while single sign-on is off
+ * @param sessions by the SHA-256 of their secrets
+ * @param shutOut by name, the accounts that were signed in under it. They are refused under any
+ *     name, because some providers let people rename themselves.
+ */
+public record SignOnState(
+    @Nullable Registration registration,
+    Map<String, Session> sessions,
+    Map<String, List<String>> shutOut) {
+  public static final SignOnState OFF = new SignOnState(null, Map.of(), Map.of());
+
+  /** The roles that people can have, each with more rights than the one before. */
+  public static final List<Token.Role> ROLES =
+      List.of(Token.Role.VIEWER, Token.Role.HUNTER, Token.Role.ANALYST, Token.Role.ADMIN);
+
+  /** Every node is sent all of this with every metadata version. */
+  static final int MAX_SESSIONS = 1_000;
+
+  static final int MAX_SESSIONS_OF_A_PERSON = 8;
+  static final int MAX_SHUT_OUT = 500;
+
+  /** One sign-in, in a browser or on the command line. */
+  public record Session(
+      String name, String account, SignOn.Grant grant, Instant signedInAt, Instant expiresAt) {}
+
+  public SignOnState {
+    sessions = ImmutableSortedMap.copyOf(sessions);
+    shutOut = ImmutableSortedMap.copyOf(shutOut);
+  }
+
+  /** A session acts as a token that has the person's name. It may have expired. */
+  public Optional<Token> accepting(String sha256) {
+    return Optional.ofNullable(sessions.get(sha256))
+        .map(
+            session ->
+                new Token(
+                    session.name(),
+                    session.grant().role(),
+                    sha256,
+                    null,
+                    session.name(),
+                    session.signedInAt(),
+                    new Token.Limits(null, null, null, session.grant().tagPrefix()),
+                    "",
+                    session.expiresAt()));
+  }
+
+  /** Ends the sessions that the new settings would not have given. */
+  public SignOnState withSettings(SignOn.Settings next, @Nullable String clientSecret) {
+    if (registration == null || !registration.isSameClient(next)) {
+      if (clientSecret == null) {
+        throw new Refusal(
+            Code.INVALID_REQUEST,
+            "A new issuer, client or authority needs the client secret: give --client-secret-file or --no-client-secret, or over HTTP 'client_secret'.");
+      }
+      return new SignOnState(new Registration(next, clientSecret), Map.of(), shutOut);
+    }
+    SignOn.Settings known = registration.settings();
+    boolean hasSameClaims =
+        known.nameClaim().equals(next.nameClaim())
+            && known.groupsClaim().equals(next.groupsClaim());
+    String secret = clientSecret == null ? registration.clientSecret() : clientSecret;
+    return new SignOnState(new Registration(next, secret), sessions, shutOut)
+        .keeping(session -> hasSameClaims && next.groups().contains(session.grant()));
+  }
+
+  public SignOnState turnedOff() {
+    return new SignOnState(null, Map.of(), shutOut);
+  }
+
+  /** Adds a session. It drops those that have expired, and the person's oldest beyond the limit. */
+  public SignOnState signIn(
+      String sha256, VerifiedPerson person, SignOn.Settings settings, Instant now) {
+    if (registration == null || !registration.settings().equals(settings)) {
+      throw new Refusal(Code.CONFLICT, "The sign-on settings have just changed. Sign in again.");
+    }
+    if (shutOut.containsKey(person.name())
+        || shutOut.values().stream().anyMatch(accounts -> accounts.contains(person.account()))) {
+      throw new Refusal(Code.FORBIDDEN, person.name() + " has been shut out by an admin.");
+    }
+    if (sessions.containsKey(sha256)) {
+      return this;
+    }
+    SignOn.Grant grant = grantFor(person, settings);
+    SignOnState current = unexpired(now);
+    var next = new TreeMap<>(current.sessions());
+    List<Session> own = current.sessionsOf(person.name());
+    if (own.size() >= MAX_SESSIONS_OF_A_PERSON) {
+      next.values().remove(own.getFirst());
+    }
+    if (next.size() >= MAX_SESSIONS) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "There are %d sessions already. Wait until one ends, or ask an admin for shorter ones."
+              .formatted(MAX_SESSIONS));
+    }
+    Instant end = Instant.ofEpochSecond(now.getEpochSecond() + settings.sessionSeconds());
+    next.put(sha256, new Session(person.name(), person.account(), grant, now, end));
+    return new SignOnState(registration, next, shutOut);
+  }
+
+  public SignOnState signOut(String sha256) {
+    return new SignOnState(
+        registration, Maps.filterKeys(sessions, key -> !key.equals(sha256)), shutOut);
+  }
+
+  /** Ends a person's sessions, and refuses new ones. The person need never have signed in. */
+  public SignOnState shuttingOut(String name) {
+    if (shutOut.containsKey(name)) {
+      return this;
+    }
+    if (shutOut.size() >= MAX_SHUT_OUT) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "%d people are shut out already. Let in some whose accounts the provider has closed."
+              .formatted(MAX_SHUT_OUT));
+    }
+    var next = new TreeMap<>(shutOut);
+    next.put(name, sessionsOf(name).stream().map(Session::account).distinct().toList());
+    return new SignOnState(registration, sessions, next).keeping(it -> !it.name().equals(name));
+  }
+
+  public SignOnState lettingIn(String name) {
+    return new SignOnState(
+        registration, sessions, Maps.filterKeys(shutOut, key -> !key.equals(name)));
+  }
+
+  public SignOn.People people(Instant now) {
+    SignOnState current = unexpired(now);
+    return new SignOn.People(
+        Stream.concat(
+                current.sessions().values().stream().map(Session::name), shutOut.keySet().stream())
+            .distinct()
+            .sorted()
+            .map(current::person)
+            .toList());
+  }
+
+  private SignOn.Person person(String name) {
+    List<Session> own = sessionsOf(name);
+    if (own.isEmpty()) {
+      return new SignOn.Person(name, true, 0, null, null, null);
+    }
+    Session newest = own.getLast();
+    return new SignOn.Person(
+        name, false, own.size(), newest.grant().role(), newest.signedInAt(), newest.expiresAt());
+  }
+
+  /** The highest role wins, and among equal roles the group that the settings list first. */
+  private static SignOn.Grant grantFor(VerifiedPerson person, SignOn.Settings settings) {
+    return settings.groups().stream()
+        .filter(grant -> person.groups().contains(grant.group()))
+        .reduce((best, it) -> ROLES.indexOf(it.role()) > ROLES.indexOf(best.role()) ? it : best)
+        .orElseThrow(() -> new Refusal(Code.FORBIDDEN, whyNoRole(person, settings)));
+  }
+
+  private static String whyNoRole(VerifiedPerson person, SignOn.Settings settings) {
+    return person.groups().isEmpty()
+        ? "%s has no role here: the provider named no group in the claim \"%s\". An admin may need to ask for another scope, or name another claim."
+            .formatted(person.name(), settings.groupsClaim())
+        : "%s has no role here: no role is mapped to any of the person's groups, such as %s."
+            .formatted(person.name(), String.join(", ", person.groups()));
+  }
+
+  /** Oldest first. */
+  private List<Session> sessionsOf(String name) {
+    return sessions.values().stream()
+        .filter(session -> session.name().equals(name))
+        .sorted(comparing(Session::signedInAt))
+        .toList();
+  }
+
+  private SignOnState unexpired(Instant now) {
+    return keeping(session -> now.isBefore(session.expiresAt()));
+  }
+
+  private SignOnState keeping(Predicate<Session> stays) {
+    return new SignOnState(registration, Maps.filterValues(sessions, stays::test), shutOut);
+  }
+}

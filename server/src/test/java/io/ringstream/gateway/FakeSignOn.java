@@ -1,0 +1,68 @@
+package io.ringstream.gateway;
+
+import io.ringstream.api.SignOn;
+import io.ringstream.metadata.SignOnState;
+import io.ringstream.service.Author;
+import io.ringstream.service.SignOnApi;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/** The real state of single sign-on, without a controller. Each call waits for {@code gate}. */
+final class FakeSignOn implements SignOnApi {
+  private final AtomicReference<SignOnState> state = new AtomicReference<>(SignOnState.OFF);
+  private final Supplier<CompletableFuture<?>> gate;
+
+  FakeSignOn(Supplier<CompletableFuture<?>> gate) {
+    this.gate = gate;
+  }
+
+  @Override
+  public Optional<Registration> knownRegistration() {
+    return Optional.ofNullable(state.get().registration());
+  }
+
+  @Override
+  public CompletableFuture<Optional<Registration>> registration() {
+    return gate.get().thenApply(_ -> knownRegistration());
+  }
+
+  @Override
+  public CompletableFuture<?> set(SignOn.Settings settings, String clientSecret, Author author) {
+    return change(it -> it.withSettings(settings, clientSecret));
+  }
+
+  @Override
+  public CompletableFuture<?> turnOff(Author author) {
+    return change(SignOnState::turnedOff);
+  }
+
+  @Override
+  public CompletableFuture<?> signIn(
+      String sha256, VerifiedPerson person, SignOn.Settings settings) {
+    return change(it -> it.signIn(sha256, person, settings, Instant.EPOCH));
+  }
+
+  @Override
+  public CompletableFuture<?> signOut(String sha256) {
+    return change(it -> it.signOut(sha256));
+  }
+
+  @Override
+  public CompletableFuture<SignOn.People> people() {
+    return gate.get().thenApply(_ -> state.get().people(Instant.EPOCH));
+  }
+
+  @Override
+  public CompletableFuture<SignOn.People> setShutOut(String name, boolean shutOut, Author author) {
+    return change(it -> shutOut ? it.shuttingOut(name) : it.lettingIn(name))
+        .thenCompose(_ -> people());
+  }
+
+  private CompletableFuture<SignOnState> change(UnaryOperator<SignOnState> step) {
+    return gate.get().thenApply(_ -> state.updateAndGet(step));
+  }
+}

@@ -1,0 +1,202 @@
+package io.ringstream.gateway.signon;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSObject;
+import com.nimbusds.jose.Payload;
+import com.nimbusds.jose.PlainObject;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import io.ringstream.api.Json;
+import io.ringstream.api.Secrets;
+import io.ringstream.api.SignOn;
+import io.ringstream.gateway.FakeProvider;
+import io.ringstream.gateway.RawHttpClient.Response;
+import io.ringstream.gateway.admission.GatewayFixture;
+import io.ringstream.service.Author;
+import java.io.IOException;
+import java.net.URI;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a real provider cannot be made to do: send bad ID tokens, or hang. */
+class SignInTest extends GatewayFixture {
+  private final String secret = Secrets.generate();
+  private final Map<String, Object> claims = new HashMap<>();
+
+  @AutoClose private FakeProvider provider;
+  private ECKey key;
+
+  @BeforeEach
+  void open() throws Exception {
+    start();
+    provider = new FakeProvider();
+    key = new ECKeyGenerator(Curve.P_256).generate();
+    provider.replies.put("/keys", new JWKSet(key).toJSONObject());
+    cluster.signOn().set(provider.settings(), "hush", Author.cluster("test")).join();
+    long now = System.currentTimeMillis() / 1_000;
+    claims.putAll(Map.of("iss", provider.issuer(), "aud", "ringstream", "sub", "7"));
+    claims.putAll(Map.of("iat", now, "exp", now + 3_600, "email", "Ann@x", "groups", "soc"));
+    claims.put("nonce", new SignInAttempt(secret, URI.create("/")).nonce().getValue());
+  }
+
+  @Test
+  void oneMappedGroupAmongThousandsGivesItsRole() throws Exception {
+    Stream<String> others = IntStream.range(0, 10_000).mapToObj(number -> "group-" + number);
+    claims.put("groups", Stream.concat(others, Stream.of("soc")).toList());
+
+    assertThat(finishWith(signedBy(key)).status()).isEqualTo(200);
+
+    assertThat(people()).extracting(SignOn.Person::name).containsExactly("user:ann@x");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          iss            | "another"    | 401 | issuer
+          aud            | "another"    | 401 | audience
+          nonce          | "another"    | 401 | nonce
+          exp            | 1000         | 401 | Expired
+          email          | null         | 403 | no claim "email"
+          email          | "a/b"        | 403 | no slash
+          email          | "a\\u202Eb"  | 403 | invisible
+          email_verified | false        | 403 | not verified
+          groups         | null         | 403 | no group in the claim "groups"
+          groups         | ["SOC", "x"] | 403 | SOC, x
+          """)
+  void aWrongClaimIsRefusedWithItsCause(String claim, String json, int status, String cause)
+      throws Exception {
+    claims.put(claim, Json.MAPPER.readValue(json, Object.class));
+
+    assertRefused(finishWith(signedBy(key)), status, cause);
+  }
+
+  @Test
+  void onlyAKeyThatTheProviderPublishesNowCounts() throws Exception {
+    ECKey next = new ECKeyGenerator(Curve.P_256).generate();
+    assertRefused(finishWith(new PlainObject(new Payload(claims)).serialize()), 401, "not valid");
+    assertRefused(finishWith(signedBy(next)), 401, "not valid");
+
+    provider.replies.put("/keys", new JWKSet(next).toJSONObject());
+
+    assertThat(finishWith(signedBy(next)).status()).isEqualTo(200);
+  }
+
+  @Test
+  void groupsFromUserInfoCountOnlyForTheSameSubject() throws Exception {
+    claims.remove("groups");
+    provider.discovery.put("userinfo_endpoint", provider.issuer() + "/me");
+    provider.replies.put("/me", Map.of("sub", "8", "groups", List.of("soc")));
+    assertRefused(finishWith(signedBy(key)), 403, "no group");
+    assertThat(cluster.forbidden).containsExactly("user:ann@x POST /sign-on/finish");
+
+    provider.replies.put("/me", Map.of("sub", "7", "groups", List.of("soc")));
+
+    assertThat(finishWith(signedBy(key)).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aProviderThatQuotesTheClientSecretIsNotQuoted() throws IOException {
+    provider.replies.put("/token", Map.of("error", "invalid_client", "error_description", "hush"));
+
+    Response reply = finish();
+
+    assertRefused(reply, 401, "client id or secret");
+    assertThat(reply.json().toString()).doesNotContain("hush");
+  }
+
+  @Test
+  void aProviderThatHangsHoldsUpNoBatchAndNoQuestion() throws Exception {
+    provider.gate = new CompletableFuture<>();
+    for (int attempt = 0; attempt < 20; attempt++) {
+      connect().send("POST /sign-on/start?redirect_uri=" + provider.issuer(), new byte[0]);
+    }
+    await("sign-ins wait for the provider", () -> provider.requests.get() > 0);
+
+    assertThat(connect().call(POST, LINK).status()).isEqualTo(200);
+    assertThat(connect().get("/v1/summary").status()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          issuer          | "ISSUER/"                                         | must be spelled just so
+          issuer          | "ISSUER/realm"                                    | status 404
+          issuer          | "ISSUER?a=b"                                      | without a query
+          client_id       | "another"                                         | needs the client secret
+          provider_ca     | "no PEM"                                          | holds no certificate
+          session_seconds | 604801                                            | from 1 to 604800
+          groups          | []                                                | at least one
+          groups          | [{"group":"a","role":"sensor"}]                   | must be viewer
+          groups          | [{"group":"a","role":"admin","tag_prefix":"h-"}]  | only with the role hunter
+          """)
+  void badSettingsAreRefusedWithTheirCause(String field, String json, String cause)
+      throws IOException {
+    ObjectNode body = Json.MAPPER.valueToTree(provider.settings());
+    body.set(field, Json.MAPPER.readTree(json.replace("ISSUER", provider.issuer())));
+
+    assertRefused(connect().call("PUT /v1/sign-on", body.toString()), 422, cause);
+
+    assertThat(cluster.signOn().knownRegistration().orElseThrow().settings())
+        .isEqualTo(provider.settings());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "https://id.example/realm, true",
+    "http://[::1]:8080, true",
+    "http://id.example, false",
+    "http://127.0.0.1.example, false",
+    "javascript:void(0), false"
+  })
+  void onlyHttpsAndLoopbackAreFitForSecrets(URI url, boolean isSafe) {
+    assertThat(ProviderConnection.isSafe(url)).isEqualTo(isSafe);
+  }
+
+  private void assertRefused(Response reply, int status, String cause) {
+    assertThat(reply.json().path("detail").asText()).contains(cause);
+    assertThat(reply.status()).isEqualTo(status);
+    assertThat(people()).isEmpty();
+  }
+
+  private List<SignOn.Person> people() {
+    return cluster.signOn().people().join().people();
+  }
+
+  private String signedBy(ECKey signer) throws JOSEException {
+    var token = new JWSObject(new JWSHeader(JWSAlgorithm.ES256), new Payload(claims));
+    token.sign(new ECDSASigner(signer));
+    return token.serialize();
+  }
+
+  private Response finishWith(String idToken) throws IOException {
+    provider.replies.put(
+        "/token", Map.of("id_token", idToken, "access_token", "a", "token_type", "Bearer"));
+    return finish();
+  }
+
+  private Response finish() throws IOException {
+    String request = "POST /sign-on/finish?code=c&redirect_uri=" + provider.issuer();
+    return connect().bearing(secret).call(request, "");
+  }
+}
