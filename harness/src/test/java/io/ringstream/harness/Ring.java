@@ -2,6 +2,7 @@ package io.ringstream.harness;
 
 import io.ringstream.api.Status;
 import io.ringstream.harness.cluster.ClusterSpec;
+import java.util.List;
 
 /** Small rings, and what the status says of them. */
 public final class Ring {
@@ -31,5 +32,10 @@ public final class Ring {
 
   public static Status.Stage builder(Status status) {
     return serving(status).stages().getLast();
+  }
+
+  public static boolean leavesControlAMajority(Status status, List<Integer> absent) {
+    List<Status.Node> members = status.nodes().stream().filter(Status.Node::control).toList();
+    return 2 * members.stream().filter(node -> absent.contains(node.id())).count() < members.size();
   }
 }

@@ -12,6 +12,7 @@ import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Request;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -57,10 +58,7 @@ class SmallDiskIT {
     }
     assertThat(client.summary().links()).isEqualTo(200_000);
     Await.until("a stage to retire", client::status, status -> Ring.retiredStages(status) > 0);
-    Await.until(
-        "its files to go",
-        () -> cluster.data(0).resolve("stages").toFile().list().length,
-        files -> files == 1);
+    Await.until("its files to go, and the disk to rest", this::isAtRest, rests -> rests);
     Path foreign = fillBut(0, 4 << 20);
 
     client.jobCut("first", "src == 'a1'");
@@ -157,6 +155,13 @@ class SmallDiskIT {
     Job ended = client.awaitCut(id, Client::hasEnded);
     assertThat(ended.state()).as("%s", ended).isEqualTo(Job.State.DONE);
     return client.awaitCut(id, Job::purged);
+  }
+
+  /** Between two full eras there is one journal too, but the next writes follow in a moment. */
+  private boolean isAtRest() {
+    double before = fill();
+    Await.sleep(Duration.ofSeconds(3));
+    return cluster.data(0).resolve("stages").toFile().list().length == 1 && fill() == before;
   }
 
   /** Another program's file takes all but that much of a node's disk. */

@@ -168,14 +168,9 @@ class ForestDurabilityIT {
                 drill.nodes.all().stream()
                     .filter(node -> Files.exists(drill.nodes.data(node).resolve(folder)))
                     .toList())
-        .filter(holders -> leavesControlAMajority(status, holders))
+        .filter(holders -> Ring.leavesControlAMajority(status, holders))
         .findFirst()
         .orElseThrow();
-  }
-
-  private static boolean leavesControlAMajority(Status status, List<Integer> absent) {
-    List<Status.Node> members = status.nodes().stream().filter(Status.Node::control).toList();
-    return 2 * members.stream().filter(node -> absent.contains(node.id())).count() < members.size();
   }
 
   /** The retired ones, as "PARTITION/STAGE". Merges change the files, but not these. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Status;
 import io.ringstream.harness.Clusters;
+import io.ringstream.harness.Ring;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.history.Instruction;
 import io.ringstream.harness.history.Question;
@@ -29,16 +30,15 @@ class PartitionIT {
     }
   }
 
-  /** No stage retires here, so the head and the builder need no other node to answer. */
+  /** The head and the builder need no other node for a stale summary. */
   @Test
   void aWholeRingThatIsCutOffNeverAnswersFromBeforeACut() {
     try (var drill = Drill.underLoad(clusters, ClusterSpec.ofNodes(9))) {
       // The cut needs a majority of every shard, so the head and the builder must not share one.
-      // Both avoid the controller's members, and it takes nine nodes to leave such a pair.
       List<Integer> ring = ring(drill);
       for (int moves = 0; shareAShard(drill, ring); moves++) {
         assertThat(moves).as("moves of the ring").isLessThan(10);
-        moveRing(drill);
+        moveRing(drill, ring.getLast());
         ring = ring(drill);
       }
       cutWithout(drill, ring);
@@ -77,18 +77,29 @@ class PartitionIT {
   }
 
   /**
-   * A lost head moves to a node that is not in the controller. If none of those would do, the
-   * builder moves instead.
+   * Cuts off every node that shares a shard with the builder, until the head has left them. Which
+   * of the others the controller prefers does not matter. If that would take the controller's
+   * majority, the builder moves instead.
    */
-  private static void moveRing(Drill drill) {
-    int builder = drill.find(Role.BUILDER);
-    boolean headCanMoveAway =
-        drill.awaitStatus("a whole cluster", Status::whole).nodes().stream()
-            .anyMatch(it -> !it.control() && !shareAShard(drill, List.of(it.id(), builder)));
-    int node = headCanMoveAway ? drill.find(Role.HEAD) : builder;
-    drill.nodes.kill(node);
-    drill.awaitServiceWithout(node);
-    drill.bringBack(node);
+  private static void moveRing(Drill drill, int builder) {
+    Status whole = drill.awaitStatus("a whole cluster", Status::whole);
+    List<Integer> sharers =
+        whole.shards().stream()
+            .map(Status.Shard::members)
+            .filter(members -> members.contains(builder))
+            .flatMap(List::stream)
+            .filter(node -> node != builder)
+            .distinct()
+            .toList();
+    List<Integer> absent = Ring.leavesControlAMajority(whole, sharers) ? sharers : List.of(builder);
+    drill.network.split(absent);
+    drill.awaitStatus(
+        "the ring to leave nodes " + absent,
+        absent,
+        status ->
+            !absent.contains(Ring.serving(status).head())
+                && !absent.contains(Ring.builder(status).host()));
+    drill.network.heal();
   }
 
   /** The head, and then the builder. */
