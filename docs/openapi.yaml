@@ -2053,6 +2053,66 @@ paths:
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/restore:
+    get:
+      operationId: findRestore
+      tags: [cluster]
+      summary: How far the restore from a store has got
+      parameters:
+        - $ref: "#/components/parameters/RevisionOnly"
+      responses:
+        "200":
+          description: The cluster's restore.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - {$ref: "#/components/schemas/Restore"}
+                  - {$ref: "#/components/schemas/Revision"}
+        "404": {$ref: "#/components/responses/NoSuchSubject"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    put:
+      operationId: startRestore
+      tags: [cluster]
+      summary: Have the nodes of a cluster without links restore a backup from a store
+      description: >
+        Only an admin may. The nodes reach the store with their own `AWS_` settings. Until all links
+        and their forest are there, questions and jobs get 503. Repeating the request changes nothing.
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [from]
+              properties:
+                from: {type: string, maxLength: 300, description: "`s3://bucket/prefix`, or `file:///path` for a folder that all nodes share."}
+                backup: {type: [string, "null"], maxLength: 300, description: Its id. The default is the newest.}
+                with_tokens: {type: boolean, description: "Bring back the backup's tokens, even those that were revoked after it."}
+                without_webhooks: {type: boolean, description: Restore the watches so that they post their alerts nowhere.}
+                resume: {type: boolean, description: "Go on after a failure, or with other options."}
+            example: {"from": "s3://backups/desk"}
+      responses:
+        "202":
+          description: The restore has begun.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Restore"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/restore/backup:
     put:
       operationId: beginRestore
@@ -2771,6 +2831,20 @@ components:
         role: {$ref: "#/components/schemas/Role"}
         signed_in_at: {type: string, format: date-time}
         expires_at: {type: string, format: date-time}
+    Restore:
+      type: object
+      required: [from, backup, taken_at, state, step, links, links_restored, reason, complete, notes]
+      properties:
+        from: {type: string}
+        backup: {type: string}
+        taken_at: {type: string, format: date-time}
+        state: {enum: [running, done, failed]}
+        step: {enum: [preparing, links, forest, finishing, finished]}
+        links: {type: integer, description: How many the backup has.}
+        links_restored: {type: integer}
+        reason: {type: [string, "null"], description: "Why it has failed, or what it is waiting for."}
+        complete: {type: boolean, description: "It is done, and has left out no hold, mute, view, watch or webhook that was asked for."}
+        notes: {type: array, maxItems: 50, items: {type: string}, description: What an admin should know of the settings.}
     Site:
       description: The name of a site. It is stored in lower case.
       type: string

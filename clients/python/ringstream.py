@@ -438,6 +438,26 @@ class Client:
     def remove_assets(self) -> None:
         self._call("DELETE", "/v1/assets")
 
+    def start_restore(
+        self,
+        store: str,
+        *,
+        backup: "str | None" = None,
+        with_tokens: bool = False,
+        without_webhooks: bool = False,
+        resume: bool = False,
+    ) -> dict:
+        """Has a cluster without links restore a backup, by default the store's newest. Only an admin may.
+
+        It returns at once. `restore` tells how far the nodes are.
+        """
+        options = {"with_tokens": with_tokens, "without_webhooks": without_webhooks, "resume": resume}
+        return self._call("PUT", "/v1/restore", body=_encode({"from": store, "backup": backup, **options}))
+
+    def restore(self) -> dict:
+        """The cluster's restore. Its "state" is "running", "done" or "failed"."""
+        return self._call("GET", "/v1/restore")
+
     def holds(self):
         """The holds that are in force, by id."""
         return self._call("GET", "/v1/holds")["holds"]

@@ -19,7 +19,7 @@ class RemotePathsTest {
         "backup --to GS://bucket",
         "backup --to ops@vault.example:/backups",
         "backup --to sftp://ops:hunter2@vault.example/backups",
-        "restore --from s3://bucket/nightly",
+        "restore --from gs://bucket/nightly",
         "send https://logs.example/conn.log",
         "send --follow eve.json --state s3://bucket/state",
         "watch add --file https://feeds.example/bad.txt",

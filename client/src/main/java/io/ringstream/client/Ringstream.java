@@ -404,6 +404,10 @@ public final class Ringstream implements AutoCloseable {
     return new Backups(transport, timeout);
   }
 
+  public Restores restores() {
+    return new Restores(transport, timeout);
+  }
+
   public Nodes nodes() {
     return new Nodes(transport, timeout);
   }

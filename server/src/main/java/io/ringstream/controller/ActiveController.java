@@ -48,6 +48,7 @@ import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
 import io.ringstream.controller.protocol.IngestFileMessages.MetadataVersion;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.protocol.RealmMessages.StoredRealms;
+import io.ringstream.controller.protocol.RestoreMessages.CurrentRestore;
 import io.ringstream.controller.protocol.ShardCountMessages.GrowShards;
 import io.ringstream.controller.reconcile.DirectoryReconciler;
 import io.ringstream.controller.reconcile.ForestRebuilder;
@@ -409,6 +410,11 @@ final class ActiveController implements CommitBatcher.Listener {
       Author author, Consumer<NextControllerState> change) {
     return rounds.pendingRequest(
         by(author, change), state -> new MetadataVersion(state.metadata().version()));
+  }
+
+  CompletableFuture<CurrentRestore> restore(Author author, Consumer<NextControllerState> change) {
+    return rounds.pendingRequest(
+        by(author, change), state -> new CurrentRestore(state.metadata().restore()));
   }
 
   CompletableFuture<View.Listing> views(Author author, Consumer<NextControllerState> change) {

@@ -1,5 +1,6 @@
 package io.ringstream.controller;
 
+import io.ringstream.api.Restore;
 import io.ringstream.api.Status;
 import io.ringstream.controller.protocol.ControllerMessages;
 import io.ringstream.controller.protocol.NodeReport;
@@ -16,6 +17,7 @@ import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.HomeAssignment;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.StageAssignment;
+import io.ringstream.metadata.StoredRestore;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.config.SecurityConfig;
 import java.util.ArrayList;
@@ -59,6 +61,7 @@ record StatusBuilder(
                                 >= metadata.wantedReplicas(group)
                             && liveness.leaderOf(metadata, group).isPresent())
             && generations.getFirst().state() != Status.RingState.RECOVERING
+            && restoreWarning().isEmpty()
             && !liveness.hasShortShard()
             && hasAllReplicas(metadata.serving());
     long saved = state.ledger().saved();
@@ -78,7 +81,9 @@ record StatusBuilder(
         throttle.credit() == 0,
         Stream.of(
                 membership(asker.node()),
-                ringWarnings(generations.getFirst(), recovery),
+                restoreWarning()
+                    .map(List::of)
+                    .orElseGet(() -> ringWarnings(generations.getFirst(), recovery)),
                 List.copyOf(policies.values()),
                 nodeWarnings(nodes, recovery),
                 slowWarnings(),
@@ -203,6 +208,12 @@ record StatusBuilder(
         && generation.directory().partitions().stream().allMatch(nodes -> nodes.size() >= replicas);
   }
 
+  private Optional<String> restoreWarning() {
+    return Optional.ofNullable(state.metadata().restore())
+        .filter(restore -> restore.state() != Restore.State.DONE)
+        .map(StoredRestore::warning);
+  }
+
   private List<String> ringWarnings(Status.Generation ring, RecoveryWarnings recovery) {
     var warnings = new ArrayList<String>();
     String saving = recovery.takesLinks() ? " Links are still saved." : "";
@@ -241,7 +252,12 @@ record StatusBuilder(
     var warnings = new TreeMap<String, String>();
     for (var policy : metadata.policies().entrySet()) {
       String id = policy.getKey();
-      if (policy.getValue().mustBeSetAgain()) {
+      if (policy.getValue().paused()) {
+        warnings.put(
+            id,
+            "The policy %s came from a backup, and is paused. Look at it with \"ringstream policy list\", and then set it again or remove it."
+                .formatted(id));
+      } else if (policy.getValue().mustBeSetAgain()) {
         warnings.put(
             id,
             "The policy %s deletes nothing until it is set again, because aging has changed: it now trims the largest senders first, and only its retention protects a token's links from that token's own flood. State the retention: ringstream policy aging %1$s --threshold PERCENT --keep PERCENT --min-age TIME, with any --except-tag that it has."

@@ -39,6 +39,7 @@ import io.ringstream.gateway.endpoints.LinkQueryEndpoints;
 import io.ringstream.gateway.endpoints.LoginTicketEndpoints;
 import io.ringstream.gateway.endpoints.MembershipEndpoints;
 import io.ringstream.gateway.endpoints.RealmEndpoints;
+import io.ringstream.gateway.endpoints.RestoreEndpoints;
 import io.ringstream.gateway.endpoints.TokenEndpoints;
 import io.ringstream.gateway.endpoints.ViewEndpoints;
 import io.ringstream.gateway.endpoints.WatchEndpoints;
@@ -271,6 +272,8 @@ public final class Routes {
         COSTLY,
         List.of("sequence"),
         backups::restorePage);
+    addSubject("/v1/restore", ADMINISTER, LIGHT, _ -> cluster.restores().find());
+    add(PUT, "/v1/restore", ADMINISTER, 202, LIGHT, NONE, new RestoreEndpoints(cluster)::start);
     add(PUT, "/v1/restore/backup", ADMINISTER, 200, LIGHT, NONE, backups::beginRestore);
     add(PUT, "/v1/restore/mutes/{id}", ADMINISTER, 202, LIGHT, NONE, backups::restoreMute);
 

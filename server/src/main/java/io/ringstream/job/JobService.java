@@ -291,6 +291,7 @@ public final class JobService implements ClusterApi.Jobs {
 
   @Override
   public CompletableFuture<DryRun> dryRun(String predicate, @Nullable String cursor) {
+    metadataCache.requireRestoredLinks();
     return counter.dryRun(predicate, cursor, calendar.millis());
   }
 

@@ -118,6 +118,23 @@ public record AccessTokens(List<Token> tokens, List<String> configured, List<Str
             next.revoked());
   }
 
+  /** Adds a backup's tokens, but not its first, nor one whose name or secret is known here. */
+  public AccessTokens withRestored(List<Token> restored) {
+    AccessTokens all = this;
+    for (Token token : restored) {
+      boolean isKnown =
+          token.name().equals(FIRST)
+              || named(token.name()).isPresent()
+              || Stream.of(token.sha256(), token.previousSha256())
+                  .filter(Objects::nonNull)
+                  .anyMatch(hash -> revoked.contains(hash) || accepting(hash).isPresent());
+      if (!isKnown && all.tokens.size() < MAX_TOKENS) {
+        all = all.put(token);
+      }
+    }
+    return all;
+  }
+
   public Optional<Token> named(String name) {
     return tokens.stream().filter(token -> token.name().equals(name)).findFirst();
   }

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.ringstream.api.Job;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Restore;
 import io.ringstream.api.Token;
 import io.ringstream.model.Label;
 import io.ringstream.platform.codec.FeatureLevels;
@@ -58,6 +60,7 @@ import org.jspecify.annotations.Nullable;
  *     in metadata from before 0.2.1. Only the migration reads it.
  * @param inheritedJobs how many of the first jobs ended before 0.2.1. Only the migration reads it.
  * @param migration what became of the jobs from before 0.3
+ * @param restore null unless the cluster was, or is being, restored from a store
  */
 @StoredFormat
 @MovedFields(
@@ -92,7 +95,8 @@ public record ClusterMetadata(
     List<JobRecord> retiredFailures,
     @Nullable Map<String, ZoneOffsets> inheritedZones,
     int inheritedJobs,
-    Migration migration) {
+    Migration migration,
+    @Nullable StoredRestore restore) {
 
   /** The number of the controller's group; each shard's group has the shard's number. */
   public static final int CONTROLLER_GROUP = -1;
@@ -165,7 +169,8 @@ public record ClusterMetadata(
         List.of(),
         Map.of(),
         0,
-        Migration.NONE);
+        Migration.NONE,
+        /* restore= */ null);
   }
 
   public static ReplicaPlacement foundingPlacement(List<NodeAddress> founders, int first) {
@@ -630,6 +635,31 @@ public record ClusterMetadata(
 
   public ClusterMetadata withInheritedJobs(int jobs) {
     return edit(copy -> copy.inheritedJobs = jobs);
+  }
+
+  public ClusterMetadata withRestore(StoredRestore next) {
+    return edit(copy -> copy.restore = next);
+  }
+
+  /** Refuses questions and jobs while they would see only part of a backup's links. */
+  public void requireRestoredLinks() {
+    if (restore != null && restore.lacksLinks()) {
+      throw Refusal.unavailable(restore.warning());
+    }
+  }
+
+  /** A backup of a half-restored cluster would pass for a whole one. */
+  public void requireNoUnfinishedRestore() {
+    if (restore != null && restore.state() != Restore.State.DONE) {
+      throw Refusal.unavailable(restore.warning());
+    }
+  }
+
+  /** Gives up the main forest. Its id changes, so that the nodes delete its files. */
+  public ClusterMetadata withDiscardedForest() {
+    ClusterMetadata next = building(serving().jobsThrough());
+    ForestGeneration empty = Objects.requireNonNull(next.building());
+    return next.withGenerations(empty.restartedFrom(empty.base()), null);
   }
 
   public ClusterMetadata withMigration(Migration next) {

@@ -83,7 +83,7 @@ public record ForestGeneration(
     return !ring.stages().isEmpty();
   }
 
-  /** Whether it only stands for the forest of an earlier release, until another replaces it. */
+  /** Whether it only holds the place of a forest, after an upgrade or during a restore. */
   public boolean wasDiscarded() {
     return ringEpoch > 0 && !isLaidOut() && directory.partitions().isEmpty();
   }

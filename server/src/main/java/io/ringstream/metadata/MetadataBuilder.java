@@ -40,6 +40,7 @@ final class MetadataBuilder {
   @Nullable Map<String, ZoneOffsets> inheritedZones;
   int inheritedJobs;
   Migration migration;
+  @Nullable StoredRestore restore;
 
   MetadataBuilder(ClusterMetadata from) {
     version = from.version();
@@ -71,6 +72,7 @@ final class MetadataBuilder {
     inheritedZones = from.inheritedZones();
     inheritedJobs = from.inheritedJobs();
     migration = from.migration();
+    restore = from.restore();
   }
 
   void place(int group, ReplicaPlacement placement) {
@@ -125,6 +127,7 @@ final class MetadataBuilder {
         retiredFailures,
         inheritedZones,
         inheritedJobs,
-        migration);
+        migration,
+        restore);
   }
 }

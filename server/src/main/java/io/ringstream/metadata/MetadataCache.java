@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -87,6 +88,11 @@ public final class MetadataCache {
 
   public ClusterMetadata metadata() {
     return atLeast(0);
+  }
+
+  /** See {@link ClusterMetadata#requireRestoredLinks}. */
+  public void requireRestoredLinks() {
+    Optional.ofNullable(metadata).ifPresent(ClusterMetadata::requireRestoredLinks);
   }
 
   /** The settled jobs, among them those that the metadata no longer has, and the audit log. */

@@ -62,6 +62,8 @@ public sealed interface MetadataChange {
 
   record UpgradeTime(long millis) implements MetadataChange {}
 
+  record RestoreState(@Nullable StoredRestore restore) implements MetadataChange {}
+
   record MigrationState(Migration migration) implements MetadataChange {}
 
   record InheritedJobs(@Nullable Map<String, ZoneOffsets> zones, int count)

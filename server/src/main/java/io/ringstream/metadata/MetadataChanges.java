@@ -99,6 +99,7 @@ public final class MetadataChanges {
       case MetadataChange.ShutOutPeople it ->
           next.signOn = new SignOnState(signOn.registration(), signOn.sessions(), it.people());
       case MetadataChange.UpgradeTime it -> next.upgradedMillis = it.millis();
+      case MetadataChange.RestoreState it -> next.restore = it.restore();
       case MetadataChange.MigrationState it -> next.migration = it.migration();
       case MetadataChange.InheritedJobs it -> {
         next.inheritedZones = it.zones();
@@ -136,6 +137,7 @@ public final class MetadataChanges {
     compareWhole(it -> new MetadataChange.ShutOutPeople(it.signOn().shutOut()));
     compareWhole(it -> new MetadataChange.UpgradeTime(it.upgradedMillis()));
     compareWhole(it -> new MetadataChange.InheritedJobs(it.inheritedZones(), it.inheritedJobs()));
+    compareWhole(it -> new MetadataChange.RestoreState(it.restore()));
     compareWhole(it -> new MetadataChange.MigrationState(it.migration()));
     return found;
   }

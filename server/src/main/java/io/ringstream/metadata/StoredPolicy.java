@@ -9,13 +9,15 @@ import java.util.List;
  *
  * @param jobsBefore how many jobs had been placed by then, which no wrong clock can blur
  * @param trimsBySender false if a release before 0.3 stored it, in which aging had another rule
+ * @param paused it came from a backup, and nobody has set it since
  */
 public record StoredPolicy(
     Policy policy,
     String by,
     long sinceMillis,
     @JsonProperty("ordersBefore") int jobsBefore,
-    boolean trimsBySender) {
+    boolean trimsBySender,
+    boolean paused) {
   /** Each try of aging reads all links, so it gives up if its cuts keep failing. */
   private static final int MAX_FAILURES = 4;
 
@@ -23,7 +25,7 @@ public record StoredPolicy(
   static final int REMEMBERED_CUTS = 4;
 
   public StoredPolicy(Policy policy, String by, long sinceMillis, int jobsBefore) {
-    this(policy, by, sinceMillis, jobsBefore, true);
+    this(policy, by, sinceMillis, jobsBefore, true, false);
   }
 
   /** The author that is recorded for the cuts of that policy. */
@@ -51,9 +53,9 @@ public record StoredPolicy(
             .count();
   }
 
-  /** Whoever set it did not agree to what aging deletes today, so it deletes nothing. */
+  /** Nobody has agreed to what it would do in this cluster or this release, so it does nothing. */
   public boolean mustBeSetAgain() {
-    return policy instanceof Policy.Aging && !trimsBySender;
+    return paused || (policy instanceof Policy.Aging && !trimsBySender);
   }
 
   public boolean hasGivenUp(List<JobRecord> itsCuts) {

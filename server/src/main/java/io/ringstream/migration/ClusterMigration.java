@@ -54,7 +54,8 @@ public final class ClusterMigration {
     switch (pendingState.metadata().migration().phase()) {
       case Migration.NotBegun _ -> {
         InheritedJobs.takeOver(pendingState, metadataCache.archive());
-        discardForests(pendingState);
+        // The old forests have no homes.
+        pendingState.revise(pendingState.metadata().withDiscardedForest());
       }
       case Migration.Comparing comparing -> awaitReplicas(pendingState, comparing, liveness);
       case Migration.Rebuilding(int cut) -> awaitRebuild(pendingState, cut);
@@ -70,14 +71,6 @@ public final class ClusterMigration {
         : List.of(
             "The upgrade is comparing the replicas of the older links, and waits for nodes %s. New links are saved, but jobs and backups wait. A node that is down is left out after replace-after."
                 .formatted(awaitedNodes(metadata)));
-  }
-
-  /** They have no homes. The id changes, so that the nodes delete their files and gain the room. */
-  private static void discardForests(NextControllerState pendingState) {
-    ClusterMetadata metadata =
-        pendingState.metadata().building(pendingState.metadata().serving().jobsThrough());
-    ForestGeneration empty = requireNonNull(metadata.building());
-    pendingState.revise(metadata.withGenerations(empty.restartedFrom(empty.base()), null));
   }
 
   private void awaitReplicas(

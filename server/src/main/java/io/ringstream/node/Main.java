@@ -2,6 +2,7 @@ package io.ringstream.node;
 
 import com.github.luben.zstd.util.Native;
 import com.sun.management.OperatingSystemMXBean;
+import io.ringstream.backup.store.BackupStore;
 import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.forest.ForestMemoryLimits;
 import io.ringstream.forest.Stage;
@@ -108,6 +109,7 @@ public final class Main {
             folder::disk,
             folder.ledger(),
             new HttpWebhookSender(),
+            BackupStore.Factory.of(System.getenv()),
             machine(folder),
             peers.counters(),
             forestLimits(config),

@@ -8,6 +8,8 @@ import io.ringstream.admin.SignOnService;
 import io.ringstream.admin.TokenService;
 import io.ringstream.admin.UpgradeService;
 import io.ringstream.admin.backup.BackupRestoreService;
+import io.ringstream.admin.restore.RestoreContext;
+import io.ringstream.admin.restore.RestoreService;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
@@ -98,6 +100,7 @@ public final class Node implements ClusterApi {
   private final IngestFileService ingestFiles;
   private final AuditService audit;
   private final UpgradeService upgrades;
+  private final RestoreService restores;
   private final LatencyProbes probes;
   private final PlannedStop plannedStop;
   private String lastAdvice = "";
@@ -245,6 +248,12 @@ public final class Node implements ClusterApi {
         controller,
         config.scrubEvery());
     this.plannedStop = new PlannedStop(main, metadataCache, controller, this::nodeReport);
+    this.restores =
+        new RestoreService(
+            new RestoreContext(
+                this, groupQueries, main, metadataCache, controller, world.backupStores(), clock),
+            dispatch,
+            replicaHandle::isActive);
     controller.startHeartbeats(this::nodeReport, clock);
   }
 
@@ -265,11 +274,13 @@ public final class Node implements ClusterApi {
 
   @Override
   public Questions questions() {
+    metadataCache.requireRestoredLinks();
     return asMember(groupQueries);
   }
 
   @Override
   public LinkQueries linkQueries() {
+    metadataCache.requireRestoredLinks();
     return asMember(linkQueries);
   }
 
@@ -286,6 +297,11 @@ public final class Node implements ClusterApi {
   @Override
   public Nodes nodes() {
     return asMember(new MembershipService(controller));
+  }
+
+  @Override
+  public Restores restores() {
+    return asMember(restores);
   }
 
   @Override

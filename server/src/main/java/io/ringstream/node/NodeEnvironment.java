@@ -1,5 +1,6 @@
 package io.ringstream.node;
 
+import io.ringstream.backup.store.BackupStore;
 import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.forest.ForestMemoryLimits;
@@ -28,6 +29,7 @@ public record NodeEnvironment(
     Supplier<NodeReport.Disk> disk,
     DiskLedger ledger,
     WebhookSender webhooks,
+    BackupStore.Factory backupStores,
     LatencyProbes.Machine machine,
     Counters counters,
     ForestMemoryLimits forest,

@@ -15,6 +15,7 @@ import io.ringstream.api.LinkOrder;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Realm;
 import io.ringstream.api.Receipt;
+import io.ringstream.api.Restore;
 import io.ringstream.api.Roll;
 import io.ringstream.api.Shards;
 import io.ringstream.api.Status;
@@ -52,6 +53,8 @@ public interface ClusterApi extends GraphQueries {
   Upgrades upgrades();
 
   Backups backups();
+
+  Restores restores();
 
   Tokens tokens();
 
@@ -287,6 +290,14 @@ public interface ClusterApi extends GraphQueries {
     CompletableFuture<Shards> shards();
 
     CompletableFuture<Shards> growShards(int count, Author author);
+  }
+
+  /** A restore that the nodes run from a store. */
+  interface Restores {
+    /** Repeating it changes nothing. */
+    CompletableFuture<Restore> start(Restore.Options options, Author author);
+
+    CompletableFuture<Restore> find();
   }
 
   /** Shows and raises the cluster's feature level. */

@@ -95,6 +95,7 @@ public final class ViewService implements ClusterApi.Views {
   @Override
   public <A extends Answer> CompletableFuture<Answer.InView<A>> ask(
       String id, Function<GraphQueries, CompletableFuture<A>> question) {
+    metadataCache.requireRestoredLinks();
     return attempt(id, question, loop.nowMillis() + LAST_ATTEMPT_MILLIS);
   }
 

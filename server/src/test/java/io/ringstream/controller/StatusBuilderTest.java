@@ -180,8 +180,9 @@ class StatusBuilderTest {
 
   @Test
   void anAgingPolicyOfAnEarlierReleaseIsShownAsWaiting() {
-    var aging = new StoredPolicy(new Policy.Aging(0.8, 0.5, List.of(), 0L), "desk", 0, 0, false);
-    var weekly = new StoredPolicy(new Policy.Schedule("false", 60), "desk", 0, 0, false);
+    var aging =
+        new StoredPolicy(new Policy.Aging(0.8, 0.5, List.of(), 0L), "desk", 0, 0, false, false);
+    var weekly = new StoredPolicy(new Policy.Schedule("false", 60), "desk", 0, 0, false, false);
 
     Status status = describe(founded().withPolicies(Map.of("safety", aging, "weekly", weekly)));
 

@@ -16,6 +16,7 @@ import io.ringstream.api.LinkOrder;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
+import io.ringstream.api.Restore;
 import io.ringstream.api.Roll;
 import io.ringstream.api.Secrets;
 import io.ringstream.api.Shards;
@@ -663,6 +664,33 @@ public final class FakeCluster
   @Override
   public boolean isReady() {
     return true;
+  }
+
+  @Override
+  public Restores restores() {
+    var restore =
+        new Restore(
+            "s3://bucket",
+            "nightly",
+            Instant.EPOCH,
+            Restore.State.RUNNING,
+            Restore.Step.LINKS,
+            2,
+            1,
+            null,
+            false,
+            List.of());
+    return new Restores() {
+      @Override
+      public CompletableFuture<Restore> start(Restore.Options options, Author author) {
+        return answer(restore, "startRestore", options, author.name());
+      }
+
+      @Override
+      public CompletableFuture<Restore> find() {
+        return answer(restore, "findRestore");
+      }
+    };
   }
 
   @Override

@@ -116,7 +116,8 @@ class PolicyRunnerTest {
 
   @Test
   void anAgingPolicyOfAnEarlierReleaseDeletesNothing() {
-    var old = new StoredPolicy(new Policy.Aging(0.8, 0.5, List.of(), 0L), "desk", 0, 0, false);
+    var old =
+        new StoredPolicy(new Policy.Aging(0.8, 0.5, List.of(), 0L), "desk", 0, 0, false, false);
     run(TestMetadata.founding(1).withPolicies(Map.of("aging", old)));
 
     assertThat(peers.waiting(ReadFinalWatermark.class)).isEmpty();

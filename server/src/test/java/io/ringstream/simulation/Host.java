@@ -2,6 +2,7 @@ package io.ringstream.simulation;
 
 import static io.ringstream.simulation.World.MILLI;
 
+import io.ringstream.backup.store.BackupStore;
 import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.forest.ForestMemoryLimits;
@@ -24,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** A machine: its disk, and the node that runs on it for now. */
@@ -133,6 +135,7 @@ final class Host implements ReplicatedLog.Factory {
                 () -> measureDisk(ledger),
                 ledger,
                 fleet.webhooks(),
+                BackupStore.Factory.of(Map.of()),
                 new LatencyProbes.Machine(life.newLoop("probes", () -> 0), () -> 0, this::sync),
                 new Counters(),
                 forest,

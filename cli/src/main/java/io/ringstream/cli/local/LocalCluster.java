@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.ringstream.api.Refusal;
+import io.ringstream.api.Restore;
 import io.ringstream.api.Secrets;
 import io.ringstream.api.Status;
 import io.ringstream.cli.access.Authority;
@@ -302,7 +303,10 @@ public final class LocalCluster {
       // A node that has been removed will never be whole, and is not waited for.
       return status.whole()
           || (!status.nodes().isEmpty()
-              && status.nodes().stream().noneMatch(member -> member.id() == status.node()));
+              && status.nodes().stream().noneMatch(member -> member.id() == status.node()))
+          // Nor is the end of a restore, which may need an admin.
+          || (status.nodes().stream().allMatch(Status.Node::caughtUp)
+              && node.restores().find().state() != Restore.State.DONE);
     } catch (Refusal starting) {
       return false;
     }

@@ -3,6 +3,7 @@ package io.ringstream.harness.shippers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
 import io.ringstream.harness.cluster.Io;
 import io.ringstream.harness.cluster.PortBlock;
@@ -10,6 +11,7 @@ import io.ringstream.harness.http.Await;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +67,25 @@ public final class S3Server implements AutoCloseable {
         "AWS_REGION", REGION,
         "AWS_ACCESS_KEY_ID", ACCESS_KEY,
         "AWS_SECRET_ACCESS_KEY", SECRET_KEY);
+  }
+
+  /** The same cluster, with nodes that have this server's settings. */
+  public ClusterSpec reachedBy(ClusterSpec cluster) {
+    return reachedBy(cluster, endpoint());
+  }
+
+  /** The same, through a proxy. */
+  public ClusterSpec reachedBy(ClusterSpec cluster, String endpoint) {
+    var script = new StringBuilder("#!/bin/sh\n");
+    environment().forEach((name, value) -> script.append("export %s=%s\n".formatted(name, value)));
+    script.append("AWS_ENDPOINT_URL=%s exec '%s' \"$@\"\n".formatted(endpoint, cluster.launcher()));
+    var runnable =
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+    return cluster.launchedBy(
+        Io.get(
+            () ->
+                Files.writeString(
+                    Files.createTempFile(folder, "ringstream", "", runnable), script)));
   }
 
   public void kill() {

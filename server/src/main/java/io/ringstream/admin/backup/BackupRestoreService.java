@@ -51,10 +51,11 @@ public record BackupRestoreService(
   private static final long TIMEOUT_MILLIS = 3_000;
 
   /** No token has this name. So any admin can resume a restore, and no sensor can disturb one. */
-  private static final String RESTORER = "(restore)";
+  public static final String RESTORER = "(restore)";
 
   @Override
   public CompletableFuture<Backup> begin(String by) {
+    metadataCache.metadata().requireNoUnfinishedRestore();
     if (!metadataCache.metadata().migration().areLinksFinal()) {
       throw Refusal.unavailable(
           "The upgrade is still comparing the replicas. Make the backup once the status no longer says so.");
@@ -90,6 +91,7 @@ public record BackupRestoreService(
 
   @Override
   public CompletableFuture<Backup.Restoring> beginRestore(String backup, String by) {
+    metadataCache.metadata().requireNoUnfinishedRestore();
     return controller
         .call(new ReadFinalWatermark(), TIMEOUT_MILLIS)
         .thenCompose(

@@ -118,6 +118,9 @@ public final class JobScheduler {
     JobRecord known =
         find(pendingState.metadata(), spec.kind(), spec.id(), request.earlier()).orElse(null);
     if (known == null || (known.kind() == Job.Kind.UNMUTE && known.state() instanceof Done)) {
+      if (!request.isRestored()) {
+        pendingState.metadata().requireRestoredLinks();
+      }
       requireCurrentHolds(pendingState.metadata(), request);
       PolicyUpdater.requireCurrent(pendingState.metadata(), request.decision());
       TaggingFailures.admit(pendingState.metadata(), spec);

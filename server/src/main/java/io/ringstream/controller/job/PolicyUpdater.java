@@ -9,6 +9,8 @@ import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.StoredPolicy;
+import io.ringstream.metadata.StoredRestore;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,20 @@ public final class PolicyUpdater {
       pendingState.reviseIfItFits(pendingState.metadata().withPolicies(policies));
       cancelCuts(pendingState, request.id());
     }
+  }
+
+  /** Adds a backup's policies, as far as their ids are free and there is room. */
+  public static ClusterMetadata withPaused(
+      ClusterMetadata metadata, Map<String, Policy> restored, StoredRestore.Request request) {
+    var policies = new TreeMap<>(metadata.policies());
+    restored.forEach(
+        (id, policy) -> {
+          if (policies.size() < MAX_POLICIES) {
+            policies.putIfAbsent(
+                id, new StoredPolicy(policy, request.by(), request.beganMillis(), 0, true, true));
+          }
+        });
+    return metadata.withPolicies(policies);
   }
 
   public static void remove(NextControllerState pendingState, String id) {

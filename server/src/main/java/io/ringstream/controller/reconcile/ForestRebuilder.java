@@ -1,5 +1,6 @@
 package io.ringstream.controller.reconcile;
 
+import io.ringstream.api.Restore;
 import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
@@ -7,6 +8,7 @@ import io.ringstream.controller.state.PausedForests;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobQueue;
+import io.ringstream.metadata.StoredRestore;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -66,6 +68,11 @@ public final class ForestRebuilder {
     ForestGeneration building = metadata.building();
     if (isLost(serving)) {
       ringProgress.stuck(serving.ringEpochId());
+    }
+    StoredRestore restore = metadata.restore();
+    if (restore != null && restore.progress().step() == Restore.Step.LINKS) {
+      // One bulk build follows when all links are in.
+      return;
     }
     if (building == null) {
       if (isLost(serving)) {

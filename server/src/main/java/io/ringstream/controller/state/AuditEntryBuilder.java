@@ -35,6 +35,9 @@ public final class AuditEntryBuilder {
   /** The author of changes that no user requested. No token can have this name. */
   public static final String CLUSTER = "(cluster)";
 
+  /** Comes before the action of an entry that is from a backup. */
+  public static final String RESTORED = "restored.";
+
   private static final int MAX_EVENTS_IN_A_ROUND = 100;
 
   private final List<AuditEntry> entries = new ArrayList<>();
@@ -97,6 +100,13 @@ public final class AuditEntryBuilder {
       throw new Refusal(Code.BACKPRESSURE, "The audit log is busy. Send it again.");
     }
     add(event.action(), event.subject(), event.detail());
+  }
+
+  /** Appends an entry of a backup. It keeps its time and its author, and gets a new number. */
+  public void restore(AuditEntry old) {
+    String action = old.action().startsWith(RESTORED) ? old.action() : RESTORED + old.action();
+    long number = lastNumber + entries.size() + 1;
+    entries.add(new AuditEntry(number, old.at(), old.by(), action, old.subject(), old.detail()));
   }
 
   void note(ClusterMetadata before, ClusterMetadata after) {

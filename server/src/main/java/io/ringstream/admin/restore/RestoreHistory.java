@@ -1,9 +1,9 @@
-package io.ringstream.cli.admin;
+package io.ringstream.admin.restore;
 
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Watch;
-import io.ringstream.client.Ringstream;
+import io.ringstream.controller.state.AuditEntryBuilder;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -14,14 +14,17 @@ import java.util.stream.Stream;
  *
  * @param since the number of the entry with which the restore began
  */
-record RestoreHistory(List<AuditEntry> log, long since) {
+public record RestoreHistory(List<AuditEntry> log, long since) {
   private static final String PREFIXES_SET = "webhook-prefixes.set";
 
   /**
    * Each try begins anew while the cluster has no links, but a resumed one counts from the first.
    */
-  static RestoreHistory read(Ringstream cluster, String backup, boolean resumes) {
-    List<AuditEntry> log = auditOf(cluster).toList();
+  static RestoreHistory read(RestoreTarget cluster, String backup, boolean resumes) {
+    List<AuditEntry> log =
+        auditOf(cluster)
+            .filter(entry -> !entry.action().startsWith(AuditEntryBuilder.RESTORED))
+            .toList();
     return new RestoreHistory(
         log,
         log.stream()
@@ -31,7 +34,7 @@ record RestoreHistory(List<AuditEntry> log, long since) {
             .orElse(0));
   }
 
-  static Optional<AuditEntry> lastBeginning(Ringstream cluster) {
+  public static Optional<AuditEntry> lastBeginning(RestoreTarget cluster) {
     return auditOf(cluster)
         .filter(entry -> entry.action().equals(Backup.Restoring.AUDIT_ACTION))
         .reduce((_, later) -> later);
@@ -89,7 +92,7 @@ record RestoreHistory(List<AuditEntry> log, long since) {
     return entry.action().equals(action) && entry.subject().equals(subject);
   }
 
-  private static Stream<AuditEntry> auditOf(Ringstream cluster) {
+  private static Stream<AuditEntry> auditOf(RestoreTarget cluster) {
     return Stream.iterate(
             cluster.audit(0),
             page -> !page.isEmpty(),

@@ -1,4 +1,4 @@
-package io.ringstream.cli.admin;
+package io.ringstream.admin.restore;
 
 import static java.util.stream.Collectors.joining;
 
@@ -6,10 +6,9 @@ import io.ringstream.api.Backup;
 import io.ringstream.api.Code;
 import io.ringstream.api.PredicateText;
 import io.ringstream.api.Refusal;
-import io.ringstream.cli.terminal.Terminal;
-import io.ringstream.client.Ringstream;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The hold that stands in for a backup's unfinished taggings. The old cluster let no cut that reads
@@ -22,12 +21,12 @@ record TaggingHold(String id, List<Backup.Tagging> taggings) {
   }
 
   /** Returns false if there is no room for it. */
-  boolean set(Ringstream cluster, Terminal terminal) {
+  boolean set(RestoreTarget cluster, Consumer<String> notes) {
     if (taggings.isEmpty()) {
       return true;
     }
     for (Backup.Tagging tagging : taggings) {
-      terminal.note(
+      notes.accept(
           "The backup lacks the tag %s of the tagging %s, which had failed or not ended. It was ordered at %s, where %s."
               .formatted(
                   tagging.tag(),
@@ -39,7 +38,7 @@ record TaggingHold(String id, List<Backup.Tagging> taggings) {
         cluster.holds().holds().containsKey(id)
             || trySet(cluster, keep())
             || trySet(cluster, "true");
-    terminal.note(
+    notes.accept(
         isSet
             ? "The hold " + id + " keeps those links. Order each tagging again, and then lift it."
             : "There is no room for a hold on those links: order each tagging again before any cut.");
@@ -59,7 +58,7 @@ record TaggingHold(String id, List<Backup.Tagging> taggings) {
             .collect(joining(" || "));
   }
 
-  private boolean trySet(Ringstream cluster, String keep) {
+  private boolean trySet(RestoreTarget cluster, String keep) {
     try {
       cluster.setHold(id, keep);
       return true;

@@ -1,0 +1,140 @@
+package io.ringstream.cli.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import io.ringstream.admin.restore.RestoreHistory;
+import io.ringstream.admin.restore.SettingsRestore;
+import io.ringstream.admin.restore.WatchRestore;
+import io.ringstream.api.Answer;
+import io.ringstream.api.AuditEntry;
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.cli.admin.BackupFolder.Contents;
+import io.ringstream.cli.admin.BackupFolder.Slot;
+import io.ringstream.cli.remote.Remote;
+import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Failure;
+import io.ringstream.cli.terminal.Formatting;
+import io.ringstream.cli.terminal.Terminal;
+import io.ringstream.client.Ringstream;
+import io.ringstream.metadata.StoredRestore;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+
+/** Restores a {@link BackupFolder}. Only this command can read it, so it sends all the links. */
+record FolderRestore(BackupFolder folder, Remote remote) {
+  /** Reads every file. */
+  Contents verify() throws InterruptedException {
+    Contents contents = folder.contents();
+    folder.watches(contents);
+    forEachPage(contents, "Verified", (_, _) -> {});
+    return contents;
+  }
+
+  int run(boolean resume, boolean withWebhooks) throws IOException, InterruptedException {
+    Contents contents = verify();
+    WatchBackup saved = folder.watches(contents);
+    var watches =
+        new WatchRestore(
+            saved.prefixes(),
+            saved.watches().keySet(),
+            id -> requireNonNull(saved.watches().get(id)),
+            withWebhooks);
+    try (Ringstream cluster = remote.locate(BackupCommand.TIMEOUT).connect()) {
+      begin(cluster, contents.id(), resume);
+      var settings =
+          new SettingsRestore(
+              new HttpTarget(cluster),
+              contents.id(),
+              contents.point(),
+              resume,
+              remote.terminal()::note);
+      boolean complete = settings.beforeLinks();
+      forEachPage(contents, "Restored", (slot, data) -> restore(cluster, slot, data));
+      complete &= settings.afterLinks(contents.views(), watches);
+      int exit = compare(contents, cluster.summary());
+      return complete ? exit : Exit.NO;
+    }
+  }
+
+  /** Pages count once only under their own backup's id, and only while producers are remembered. */
+  private static void begin(Ringstream cluster, String backup, boolean resume) {
+    try {
+      cluster.backups().beginRestore(backup);
+    } catch (Refusal refusal) {
+      if (refusal.code() != Code.CONFLICT) {
+        throw refusal;
+      }
+      AuditEntry begun = RestoreHistory.lastBeginning(new HttpTarget(cluster)).orElse(null);
+      if (begun == null || !begun.subject().equals(backup)) {
+        throw new Failure("This cluster has links that are not from this backup: use a new one.");
+      } else if (begun.at().plus(StoredRestore.RESUMABLE_FOR).isBefore(Instant.now())) {
+        throw new Failure("The restore of this backup began over a week ago: use a new cluster.");
+      } else if (!resume) {
+        throw new Failure("This cluster has links of this backup already: add --resume to go on.");
+      }
+    }
+  }
+
+  private void forEachPage(Contents contents, String verb, BiConsumer<Slot, byte[]> action)
+      throws InterruptedException {
+    Terminal terminal = remote.terminal();
+    var done = new AtomicInteger();
+    double all = contents.pages().stream().mapToInt(Integer::intValue).sum();
+    ParallelShards.overShards(
+        contents.pages().size(),
+        shard -> {
+          for (int index = 0; index < contents.pages().get(shard); index++) {
+            var slot = new Slot(contents.id(), shard, index);
+            action.accept(slot, folder.read(slot));
+            terminal.progress(verb + " " + Formatting.bar(done.incrementAndGet() / all));
+          }
+          return shard;
+        });
+    terminal.endProgress();
+  }
+
+  /** A shard's pages go strictly in turn, so one that is too old to be remembered was saved. */
+  private static void restore(Ringstream cluster, Slot slot, byte[] data) {
+    try {
+      cluster.backups().restore(slot.backup() + "-" + slot.shard(), slot.index(), data);
+    } catch (Refusal refusal) {
+      if (refusal.code() != Code.SEQUENCE_TOO_OLD) {
+        throw refusal;
+      }
+    }
+  }
+
+  private int compare(Contents contents, Answer.Summary now) {
+    Terminal terminal = remote.terminal();
+    boolean sameMutes =
+        contents.point().mutes().stream().allMatch(mute -> now.mutes().contains(mute.id()));
+    Answer.Summary then = sameMutes ? contents.summary() : null;
+    boolean same =
+        now.links() == contents.links() && (then == null || counts(then).equals(counts(now)));
+    remote.show(now, _ -> terminal.print("The cluster has " + describe(now) + "."));
+    terminal.note(
+        same
+            ? "The backup is restored."
+            : "The backup has %s: see whether anything else has written to this cluster."
+                .formatted(
+                    then == null ? Formatting.count(contents.links(), "link") : describe(then)));
+    return Exit.yesIf(same);
+  }
+
+  private static List<Long> counts(Answer.Summary summary) {
+    return List.of(summary.links(), summary.entities(), summary.groups(), summary.largest());
+  }
+
+  private static String describe(Answer.Summary summary) {
+    return "%s, %s and %s, the largest of %s"
+        .formatted(
+            Formatting.count(summary.links(), "link"),
+            Formatting.count(summary.entities(), "entity"),
+            Formatting.count(summary.groups(), "group"),
+            Formatting.number(summary.largest()));
+  }
+}

@@ -1,0 +1,32 @@
+package io.ringstream.client;
+
+import io.ringstream.api.Restore;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** Has the nodes of a new cluster restore a backup from a store. */
+public final class Restores {
+  private static final String PATH = "/v1/restore";
+
+  private final Transport transport;
+  private final Duration timeout;
+
+  Restores(Transport transport, Duration timeout) {
+    this.transport = transport;
+    this.timeout = timeout;
+  }
+
+  /** Returns once the restore has begun. Repeating it changes nothing. */
+  public Restore start(Restore.Options options) {
+    return transport.call(new Request("PUT", PATH).json(options), Restore.class, timeout);
+  }
+
+  public Restore find() {
+    return transport.call(new Request("GET", PATH), Restore.class, timeout);
+  }
+
+  /** Waits until it is done or has failed, and shows it to {@code onProgress} meanwhile. */
+  public Restore await(Consumer<Restore> onProgress) {
+    return Polling.asLongAs(it -> it.state() == Restore.State.RUNNING, this::find, onProgress);
+  }
+}

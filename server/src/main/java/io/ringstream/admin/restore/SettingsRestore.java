@@ -1,0 +1,199 @@
+package io.ringstream.admin.restore;
+
+import io.ringstream.api.Backup;
+import io.ringstream.api.Code;
+import io.ringstream.api.Job;
+import io.ringstream.api.Realm;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.View;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Gives a cluster the settings of a backup. It never replaces one of the cluster's own, which may
+ * be newer, so it can be run again at any point. Each method returns whether it left nothing out,
+ * and throws a {@code CONFLICT} if an admin must act first.
+ *
+ * @param backup the id under which the audit log has the restore's beginning
+ * @param notes is told what an admin should know
+ */
+public record SettingsRestore(
+    RestoreTarget cluster, String backup, Backup point, boolean resumes, Consumer<String> notes) {
+
+  /** Mutes cost nothing before the links, and the forest may not fit without them. */
+  public boolean beforeLinks() {
+    requireNoOtherMutes();
+    RestoreHistory history = history();
+    boolean complete = new HoldRestore(cluster, history, resumes, notes).run(backup, point);
+    restoreIngestFiles();
+    restoreRealms();
+    for (Backup.Mute mute : point.mutes()) {
+      if (history.hasRestoredAndLifted(mute)) {
+        notes.accept("The mute " + mute.id() + " has been lifted since. It is not set again.");
+      } else {
+        restore(mute);
+      }
+    }
+    return complete;
+  }
+
+  /** Creates the views, each with a new {@code now}, and then the watches. */
+  public boolean afterLinks(Map<String, View.Definition> views, WatchRestore watches) {
+    RestoreHistory history = history();
+    List<String> inForce = mutesInForce();
+    if (!point.mutes().stream()
+        .allMatch(mute -> inForce.contains(mute.id()) || history.hasRestoredAndLifted(mute))) {
+      notes.accept(
+          "The links are restored, but the groups differ without those mutes, so no watch is set. Order mutes with the same ids in their place, and run this again with --resume.");
+      return false;
+    }
+    boolean complete = true;
+    for (Map.Entry<String, View.Definition> view : views.entrySet()) {
+      if (history.hasDeletedView(view.getKey())) {
+        notes.accept(
+            "The view " + view.getKey() + " has been deleted since. It is not created again.");
+      } else {
+        complete &= createView(view.getKey(), view.getValue());
+      }
+    }
+    return watches.run(cluster, history, notes) && complete;
+  }
+
+  private RestoreHistory history() {
+    return RestoreHistory.read(cluster, backup, resumes);
+  }
+
+  /** A restore of another backup may have broken off before its first link, and left its mutes. */
+  private void requireNoOtherMutes() {
+    List<String> own = point.mutes().stream().map(Backup.Mute::id).toList();
+    for (Job mute : latestMutes()) {
+      if (isOrWillBeInForce(mute) && !own.contains(mute.id())) {
+        throw conflict(
+            "This cluster has the mute " + mute.id() + ", which the backup lacks: lift it first.");
+      }
+    }
+  }
+
+  private List<String> mutesInForce() {
+    return latestMutes().stream()
+        .filter(job -> (job.kind() == Job.Kind.MUTE) == (job.state() == Job.State.DONE))
+        .map(Job::id)
+        .toList();
+  }
+
+  private Collection<Job> latestMutes() {
+    var latest = new LinkedHashMap<String, Job>();
+    cluster.mutes().forEach(job -> latest.put(job.id(), job));
+    return latest.values();
+  }
+
+  private static boolean isOrWillBeInForce(Job job) {
+    return job.kind() == Job.Kind.UNMUTE
+        ? job.state() != Job.State.DONE
+        : job.state() != Job.State.CANCELLED && job.state() != Job.State.FAILED;
+  }
+
+  /** An earlier release allowed more predicates. One of those must not keep the links out. */
+  private void restore(Backup.Mute mute) {
+    Job ended;
+    try {
+      ended = cluster.mute(mute);
+    } catch (Refusal refusal) {
+      if (refusal.code() == Code.CONFLICT) {
+        throw conflict(
+            "The mute %s cannot be restored, so use a new cluster. %s"
+                .formatted(mute.id(), refusal.detail()));
+      } else if (refusal.code() != Code.INVALID_PREDICATE) {
+        throw refusal;
+      }
+      boolean isReplaced = mutesInForce().contains(mute.id());
+      notes.accept(
+          "The mute %s is %s. It was %s. %s"
+              .formatted(
+                  mute.id(),
+                  isReplaced ? "the one that you ordered in its place" : "left out",
+                  mute.where(),
+                  refusal.detail()));
+      return;
+    }
+    if (ended.state() != Job.State.DONE) {
+      throw conflict("The mute " + mute.id() + " did not take effect: use a new cluster.");
+    }
+  }
+
+  private void restoreIngestFiles() {
+    point
+        .mappings()
+        .forEach(
+            (name, text) ->
+                restoreFile(
+                    "mapping " + name,
+                    text,
+                    cluster.mapping(name),
+                    () -> cluster.setMapping(name, text)));
+    String assets = point.assets();
+    if (!assets.isEmpty()) {
+      restoreFile("list of assets", assets, cluster.assets(), () -> cluster.setAssets(assets));
+    }
+  }
+
+  private void restoreFile(String what, String text, Optional<String> own, Runnable store) {
+    if (own.isEmpty()) {
+      store.run();
+    } else if (!own.get().equals(text)) {
+      notes.accept("This cluster's " + what + " differs from the backup's, and stays.");
+    }
+  }
+
+  /** With the same names, new logons meet the restored ones. */
+  private void restoreRealms() {
+    Map<String, Realm> own = cluster.realms().realms();
+    point
+        .realms()
+        .forEach(
+            (realm, name) -> {
+              Realm known = own.get(realm);
+              if (known == null) {
+                setRealm(realm, name);
+              } else if (!known.name().equals(name)) {
+                notes.accept(
+                    "This cluster calls the realm %s %s, and the backup calls it %s. This cluster's name stays."
+                        .formatted(realm, known.name(), name));
+              }
+            });
+  }
+
+  private void setRealm(String realm, String name) {
+    try {
+      cluster.setRealm(realm, name);
+    } catch (Refusal refusal) {
+      if (refusal.code() != Code.CONFLICT) {
+        throw refusal;
+      }
+      throw conflict("The realm %s cannot be restored. %s".formatted(realm, refusal.detail()));
+    }
+  }
+
+  private boolean createView(String id, View.Definition definition) {
+    try {
+      cluster.createView(id, definition);
+      return true;
+    } catch (Refusal refusal) {
+      if (refusal.code() != Code.CONFLICT && refusal.code() != Code.INVALID_PREDICATE) {
+        throw refusal;
+      }
+      notes.accept(
+          "The view %s is left out. It was %s. %s"
+              .formatted(id, definition.where(), refusal.detail()));
+      return false;
+    }
+  }
+
+  private static Refusal conflict(String sentence) {
+    return new Refusal(Code.CONFLICT, sentence);
+  }
+}

@@ -1,0 +1,61 @@
+package io.ringstream.admin.restore;
+
+import io.ringstream.api.Watch;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Sets the watches of a backup. What has become of a watch in this cluster is newer, and stays.
+ *
+ * @param prefixes those of the old cluster. A webhook outside them had been stopped by an admin.
+ */
+public record WatchRestore(
+    List<String> prefixes,
+    Collection<String> ids,
+    Function<String, Watch.Definition> definitions,
+    boolean withWebhooks) {
+
+  /** Returns false if a webhook that the old cluster posted to could not be set. */
+  boolean run(RestoreTarget cluster, RestoreHistory history, Consumer<String> notes) {
+    var allowed = new LinkedHashSet<>(cluster.webhookPrefixes());
+    if (withWebhooks
+        && allowed.addAll(prefixes.stream().filter(it -> !history.mayHaveWithdrawn(it)).toList())) {
+      cluster.setWebhookPrefixes(List.copyOf(allowed));
+    }
+    boolean all = true;
+    for (String id : ids) {
+      Watch.Definition watch = definitions.apply(id);
+      Watch.Definition own = cluster.watch(id).orElse(null);
+      String url = watch.webhook();
+      if (own == null && history.hasSetWatch(id)) {
+        notes.accept("The watch " + id + " has been removed since. It is not set again.");
+      } else if (own != null
+          && !own.equals(watch)
+          && (!own.equals(watch.withoutWebhook()) || history.hasSetWebhook(id))) {
+        notes.accept("This cluster's watch " + id + " differs from the backup's. It stays.");
+      } else if (url == null || !withWebhooks) {
+        cluster.setWatch(id, watch.withoutWebhook());
+      } else if (!isUnder(prefixes, url)) {
+        notes.accept("The watch " + id + " gets no webhook, because its prefix was withdrawn.");
+        cluster.setWatch(id, watch.withoutWebhook());
+      } else if (isUnder(allowed, url)) {
+        cluster.setWatch(id, watch);
+      } else if (!watch.equals(own)) {
+        notes.accept(
+            "The watch "
+                + id
+                + " gets no webhook, because this cluster's prefixes were changed and do not allow it. Allow it, and run this again with --resume.");
+        cluster.setWatch(id, watch.withoutWebhook());
+        all = false;
+      }
+    }
+    return all;
+  }
+
+  private static boolean isUnder(Collection<String> prefixes, String url) {
+    return prefixes.stream().anyMatch(url::startsWith);
+  }
+}

@@ -1,0 +1,107 @@
+package io.ringstream.controller;
+
+import io.ringstream.api.Backup;
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Restore;
+import io.ringstream.controller.job.PolicyUpdater;
+import io.ringstream.controller.protocol.RestoreMessages.AdvanceRestore;
+import io.ringstream.controller.protocol.RestoreMessages.ReadRestore;
+import io.ringstream.controller.protocol.RestoreMessages.StartRestore;
+import io.ringstream.controller.state.AuditEntryBuilder;
+import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.StoredRestore;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.service.Author;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+
+/** Commits the start and the progress of a restore. */
+record RestoreUpdater(Supplier<ActiveController> controller) {
+  void serve(LoopRpc endpoint) {
+    endpoint.serve(
+        ReadRestore.class,
+        _ -> controller.get().restore(Author.cluster(AuditEntryBuilder.CLUSTER), _ -> {}));
+    endpoint.serve(
+        StartRestore.class,
+        ask -> controller.get().restore(ask.author(), next -> start(next, ask.request())));
+    endpoint.serve(
+        AdvanceRestore.class,
+        ask ->
+            controller
+                .get()
+                .restore(Author.cluster(ask.before().request().by()), next -> advance(next, ask)));
+  }
+
+  static void start(NextControllerState pendingState, StoredRestore.Request wanted) {
+    StoredRestore known = pendingState.metadata().restore();
+    boolean isSameBackup = known != null && known.request().source().equals(wanted.source());
+    boolean mayBeginAnew =
+        known == null
+            || (known.progress().failed() && known.progress().step() == Restore.Step.PREPARING);
+    if (known != null && isSameBackup && (wanted.options().resume() || !mayBeginAnew)) {
+      resume(pendingState, known, wanted);
+    } else if (!mayBeginAnew || LongStream.of(pendingState.positions()).anyMatch(end -> end > 0)) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "This cluster has links, or a restore, that are not from this backup: use a new one.");
+    } else {
+      var begun = new StoredRestore(wanted, StoredRestore.Progress.NONE);
+      pendingState.revise(pendingState.metadata().withRestore(begun));
+      audit(pendingState, Backup.Restoring.AUDIT_ACTION, wanted);
+    }
+  }
+
+  private static void resume(
+      NextControllerState pendingState, StoredRestore known, StoredRestore.Request wanted) {
+    boolean isRepeat =
+        known.request().options().equals(wanted.options())
+            && (known.state() == Restore.State.RUNNING
+                || (known.state() == Restore.State.DONE && !wanted.options().resume()));
+    if (isRepeat) {
+      return;
+    }
+    if (!wanted.options().resume()) {
+      throw new Refusal(
+          Code.CONFLICT, "This cluster has begun to restore this backup: add --resume to go on.");
+    }
+    var request =
+        new StoredRestore.Request(
+            wanted.source(), wanted.options(), wanted.by(), known.request().beganMillis());
+    var resumed = new StoredRestore(request, known.progress().resumed());
+    pendingState.revise(pendingState.metadata().withRestore(resumed));
+    audit(pendingState, "restore.resumed", wanted);
+  }
+
+  static void advance(NextControllerState pendingState, AdvanceRestore ask) {
+    ClusterMetadata metadata = pendingState.metadata();
+    StoredRestore after = ask.before().with(ask.after());
+    if (!ask.before().equals(metadata.restore())) {
+      if (after.equals(metadata.restore())) {
+        return;
+      }
+      throw Refusal.unavailable("The restore has moved on.");
+    }
+    if (ask.before().progress().step() == Restore.Step.PREPARING
+        && ask.after().step() == Restore.Step.LINKS) {
+      if (metadata.currentJob().isPresent()) {
+        throw Refusal.unavailable("It waits for the cluster's jobs to end.");
+      }
+      // No ring then holds up the links, and a bulk build makes their forest.
+      metadata = metadata.withDiscardedForest();
+    }
+    pendingState.revise(
+        PolicyUpdater.withPaused(metadata, ask.restored().policies(), after.request())
+            .withAccessTokens(metadata.accessTokens().withRestored(ask.restored().tokens()))
+            .withRestore(after));
+    ask.restored().audit().forEach(pendingState.audit()::restore);
+  }
+
+  private static void audit(
+      NextControllerState pendingState, String action, StoredRestore.Request request) {
+    pendingState
+        .audit()
+        .record(request.by(), action, request.source().id(), request.options().from());
+  }
+}

@@ -1,0 +1,138 @@
+package io.ringstream.metadata;
+
+import io.ringstream.api.Restore;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A restore from a store, and how far it has got. */
+public record StoredRestore(Request request, Progress progress) {
+  /** Shards recognize a page that is sent again for eight days. */
+  public static final Duration RESUMABLE_FOR = Duration.ofDays(7);
+
+  /** A backup, wherever it is stored. {@code manifest} is its key, which no other backup has. */
+  public record Source(String manifest, String id, long takenMillis, long links) {}
+
+  /** {@code beganMillis} is that of the first try. */
+  public record Request(Source source, Restore.Options options, String by, long beganMillis) {}
+
+  /**
+   * What has been done.
+   *
+   * @param links all pages up to that many of the backup's links are saved, and maybe later ones
+   * @param audit the number of the last entry that was taken from the backup's audit log
+   * @param reason why it has failed, or else why it waits
+   */
+  public record Progress(
+      Restore.Step step,
+      long links,
+      long audit,
+      List<String> notes,
+      boolean lacksSettings,
+      @Nullable String reason,
+      boolean failed) {
+    public static final Progress NONE =
+        new Progress(Restore.Step.PREPARING, 0, 0, List.of(), false, null, false);
+
+    /** Every node is sent the notes with the metadata. */
+    private static final int MAX_NOTES = 50;
+
+    private static final int MAX_NOTE_CHARS = 600;
+
+    public Progress at(Restore.Step next) {
+      return new Progress(next, links, audit, notes, lacksSettings, null, false);
+    }
+
+    public Progress withLinks(long saved) {
+      return new Progress(step, saved, audit, notes, lacksSettings, reason, failed);
+    }
+
+    public Progress withAudit(long number) {
+      return new Progress(step, links, number, notes, lacksSettings, reason, failed);
+    }
+
+    public Progress noting(List<String> more, boolean isComplete) {
+      List<String> all =
+          Stream.concat(notes.stream(), more.stream().map(Progress::shortened))
+              .distinct()
+              .limit(MAX_NOTES)
+              .toList();
+      return new Progress(step, links, audit, all, lacksSettings || !isComplete, reason, failed);
+    }
+
+    public Progress waitingFor(@Nullable String why) {
+      return new Progress(step, links, audit, notes, lacksSettings, why, false);
+    }
+
+    /** Once all links are in, a failure must not keep the cluster from serving. */
+    public Progress failing(String why) {
+      return step == Restore.Step.FINISHING
+          ? noting(List.of("Views, watches or the audit log may be missing. " + why), false)
+              .at(Restore.Step.FINISHED)
+          : new Progress(step, links, audit, notes, lacksSettings, shortened(why), true);
+    }
+
+    /** A finished restore repeats its last step, in which other options can add something. */
+    public Progress resumed() {
+      return step == Restore.Step.FINISHED
+          ? NONE.withLinks(links).withAudit(audit).at(Restore.Step.FINISHING)
+          : at(step);
+    }
+
+    private static String shortened(String text) {
+      return text.codePointCount(0, text.length()) <= MAX_NOTE_CHARS
+          ? text
+          : text.substring(0, text.offsetByCodePoints(0, MAX_NOTE_CHARS)) + "...";
+    }
+  }
+
+  public StoredRestore with(Progress next) {
+    return new StoredRestore(request, next);
+  }
+
+  public Restore.State state() {
+    if (progress.failed()) {
+      return Restore.State.FAILED;
+    }
+    return progress.step() == Restore.Step.FINISHED ? Restore.State.DONE : Restore.State.RUNNING;
+  }
+
+  /** Whether an answer could lack links of the backup. */
+  public boolean lacksLinks() {
+    return progress.step().compareTo(Restore.Step.FINISHING) < 0;
+  }
+
+  /** For the status and for refusals, until it is done. */
+  public String warning() {
+    String extent =
+        String.format(
+            Locale.ROOT,
+            "%,d of the %,d links of the backup %s",
+            progress.links(),
+            request.source().links(),
+            request.source().id());
+    String reason = progress.reason() == null ? "" : " " + progress.reason();
+    return progress.failed()
+        ? "The restore has failed after %s.%s Fix that, and run it again with --resume."
+            .formatted(extent, reason)
+        : "A restore is under way, and has saved %s.%s".formatted(extent, reason);
+  }
+
+  public Restore describe() {
+    Source source = request.source();
+    return new Restore(
+        request.options().from(),
+        source.id(),
+        Instant.ofEpochMilli(source.takenMillis()),
+        state(),
+        progress.step(),
+        source.links(),
+        progress.links(),
+        progress.reason(),
+        state() == Restore.State.DONE && !progress.lacksSettings(),
+        progress.notes());
+  }
+}

@@ -1,0 +1,141 @@
+package io.ringstream.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ringstream.api.AuditEntry;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Restore;
+import io.ringstream.api.Token;
+import io.ringstream.controller.protocol.RestoreMessages.AdvanceRestore;
+import io.ringstream.controller.protocol.RestoreMessages.Restored;
+import io.ringstream.controller.state.ControllerState;
+import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.metadata.AccessTokens;
+import io.ringstream.metadata.StoredRestore;
+import io.ringstream.metadata.StoredRestore.Progress;
+import io.ringstream.metadata.TestMetadata;
+import io.ringstream.watch.WatchState;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+class RestoreUpdaterTest {
+  private final NextControllerState state =
+      new NextControllerState(
+          new ControllerState(
+              1,
+              TestMetadata.founding(1),
+              ControllerState.Ledger.empty(1),
+              List.of(),
+              WatchState.EMPTY));
+
+  @Test
+  void questionsWaitForTheForestAndBackupsForTheEnd() {
+    start("monday", false);
+    advance(progress().at(Restore.Step.LINKS));
+    assertThat(state.metadata().serving().wasDiscarded()).isTrue();
+    advance(progress().withLinks(1_000).at(Restore.Step.FOREST));
+    assertThatThrownBy(state.metadata()::requireRestoredLinks).hasMessageContaining("1,000 of");
+
+    advance(progress().at(Restore.Step.FINISHING));
+    state.metadata().requireRestoredLinks();
+    assertThatThrownBy(state.metadata()::requireNoUnfinishedRestore).isInstanceOf(Refusal.class);
+
+    advance(progress().failing("A watch is damaged."));
+    state.metadata().requireNoUnfinishedRestore();
+    assertThat(restore().describe().complete()).isFalse();
+  }
+
+  @Test
+  void aRepeatChangesNothingAndAFailedRestoreGoesOnOnlyWhenResumed() {
+    start("monday", false);
+    advance(progress().withLinks(7).at(Restore.Step.LINKS));
+    StoredRestore running = restore();
+    start("monday", false);
+    assertThat(restore()).isEqualTo(running);
+
+    advance(progress().failing("A page is damaged."));
+    assertThatThrownBy(() -> start("monday", false)).hasMessageContaining("--resume");
+    start("monday", true);
+    assertThat(progress()).isEqualTo(running.progress());
+  }
+
+  @Test
+  void anotherBackupMayFollowOnlyAFailureBeforeTheLinks() {
+    start("monday", false);
+    assertThatThrownBy(() -> start("tuesday", true)).hasMessageContaining("not from this backup");
+    advance(progress().failing("A hold differs."));
+
+    start("tuesday", false);
+    advance(progress().at(Restore.Step.LINKS));
+    advance(progress().failing("A page is damaged."));
+    assertThatThrownBy(() -> start("monday", true)).hasMessageContaining("not from this backup");
+  }
+
+  @Test
+  void auditEntriesComeOnceWhoeverRepeatsThem() {
+    start("monday", false);
+    var old = new AuditEntry(9, Instant.ofEpochSecond(5), "kim", "cut.ordered", "old", "true");
+    var request =
+        new AdvanceRestore(
+            restore(), progress().withAudit(9), new Restored(List.of(), Map.of(), List.of(old)));
+
+    RestoreUpdater.advance(state, request);
+    RestoreUpdater.advance(state, request);
+    advance(progress().withAudit(10));
+
+    assertThatThrownBy(() -> RestoreUpdater.advance(state, request)).isInstanceOf(Refusal.class);
+    assertThat(state.toRound().recorded())
+        .filteredOn(entry -> entry.by().equals("kim"))
+        .containsExactly(new AuditEntry(2, old.at(), "kim", "restored.cut.ordered", "old", "true"));
+  }
+
+  @Test
+  void noTokenOfTheBackupReplacesOneOfTheClusterOrUndoesARevocation() {
+    Token admin = token("admin", "new");
+    Token own = token("desk", "own");
+    Token sensor = token("sensor", "old sensor");
+    AccessTokens before =
+        AccessTokens.EMPTY.with(admin).with(own).with(token("thief", "stolen")).without("thief");
+
+    AccessTokens after =
+        before.withRestored(
+            List.of(
+                token("admin", "old"),
+                token("desk", "old desk"),
+                token("thief", "stolen"),
+                token("twin", "own"),
+                sensor));
+
+    assertThat(after.tokens()).containsExactly(admin, own, sensor);
+  }
+
+  private static Token token(String name, String hash) {
+    return new Token(name, Token.Role.ADMIN, hash, null, "admin", Instant.EPOCH);
+  }
+
+  private void start(String backup, boolean resume) {
+    RestoreUpdater.start(
+        state,
+        new StoredRestore.Request(
+            new StoredRestore.Source("manifests/" + backup, backup, 0, 1_000),
+            new Restore.Options("s3://bucket", backup, false, false, resume),
+            "admin",
+            0));
+  }
+
+  private void advance(Progress next) {
+    RestoreUpdater.advance(state, new AdvanceRestore(restore(), next, Restored.NOTHING));
+  }
+
+  private StoredRestore restore() {
+    return Objects.requireNonNull(state.metadata().restore());
+  }
+
+  private Progress progress() {
+    return restore().progress();
+  }
+}
