@@ -49,7 +49,7 @@ final class BuildMemory {
     double part =
         Math.max(
             ViewMemory.BUILDS_AT_ONCE / views,
-            metadata.view(own.scope().id()).shares() / SHARES_PER_BUILD);
+            metadata.view(own.scope().id()).heldShares() / SHARES_PER_BUILD);
     return new BuildSpec(
         spec.positions(), spec.partitions(), part(spec.memoryBytes(), part, MIN_VIEW_BYTES));
   }

@@ -4,6 +4,7 @@ import io.ringstream.controller.protocol.ViewMessages.CreateView;
 import io.ringstream.controller.protocol.ViewMessages.DeleteView;
 import io.ringstream.controller.protocol.ViewMessages.ListViews;
 import io.ringstream.controller.protocol.ViewMessages.RefreshView;
+import io.ringstream.controller.protocol.ViewMessages.ReportFailedRefresh;
 import io.ringstream.controller.state.AuditEntryBuilder;
 import io.ringstream.controller.view.ViewUpdater;
 import io.ringstream.platform.loop.LoopRpc;
@@ -25,5 +26,8 @@ record ViewRequests(Supplier<ActiveController> controller) {
     endpoint.serve(
         RefreshView.class,
         ask -> controller.get().decide(CLUSTER, next -> ViewUpdater.refresh(next, ask)));
+    endpoint.serve(
+        ReportFailedRefresh.class,
+        ask -> controller.get().decide(CLUSTER, next -> ViewUpdater.noteFailedRefresh(next, ask)));
   }
 }

@@ -95,6 +95,8 @@ public final class WindowFeeder {
     for (long id : List.copyOf(caches.keySet())) {
       metadata
           .generation(id)
+          // A view's new ring epoch may have another amount of memory.
+          .filter(it -> !it.isOfView() || requireNonNull(caches.get(id)).isOf(it.ringEpochId()))
           .ifPresentOrElse(
               generation ->
                   requireNonNull(caches.get(id))

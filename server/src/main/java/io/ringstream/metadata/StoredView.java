@@ -6,9 +6,11 @@ import org.jspecify.annotations.Nullable;
  * A view's definition. Its generations are in {@link ClusterMetadata#forests}, under the same id.
  *
  * @param newest what its next generation will select
- * @param shares of the {@link ViewMemory}
+ * @param shares of the {@link ViewMemory}, which it needs and keeps
+ * @param lentShares further ones, which make it faster until another view needs them
  * @param pausedForJobs the disks had no room for it, so it is not built until this many jobs have
  *     settled
+ * @param refreshFailure why its predicate could not be compiled for a later time
  */
 public record StoredView(
     String where,
@@ -17,8 +19,10 @@ public record StoredView(
     long createdMillis,
     ViewSelection newest,
     int shares,
+    int lentShares,
     int pausedForJobs,
-    @Nullable String failure) {
+    @Nullable String failure,
+    @Nullable String refreshFailure) {
 
   public boolean isPaused(ClusterMetadata metadata) {
     return pausedForJobs > 0 && metadata.settledJobs() < pausedForJobs;
@@ -30,21 +34,67 @@ public record StoredView(
         && nowMillis - newest.nowMillis() >= refreshSeconds * 1_000;
   }
 
-  public StoredView with(ViewSelection later) {
-    return new StoredView(
-        where, refreshSeconds, by, createdMillis, later, shares, pausedForJobs, failure);
+  public int heldShares() {
+    return shares + lentShares;
   }
 
-  public StoredView withShares(int count) {
+  public StoredView with(ViewSelection later) {
     return new StoredView(
-        where, refreshSeconds, by, createdMillis, newest, count, pausedForJobs, failure);
+        where,
+        refreshSeconds,
+        by,
+        createdMillis,
+        later,
+        shares,
+        lentShares,
+        pausedForJobs,
+        failure,
+        null);
+  }
+
+  public StoredView withShares(int own, int lent) {
+    return new StoredView(
+        where,
+        refreshSeconds,
+        by,
+        createdMillis,
+        newest,
+        own,
+        lent,
+        pausedForJobs,
+        failure,
+        refreshFailure);
   }
 
   public StoredView pausedFor(int jobs) {
-    return new StoredView(where, refreshSeconds, by, createdMillis, newest, shares, jobs, failure);
+    return new StoredView(
+        where,
+        refreshSeconds,
+        by,
+        createdMillis,
+        newest,
+        shares,
+        lentShares,
+        jobs,
+        failure,
+        refreshFailure);
+  }
+
+  public StoredView unrefreshed(String reason) {
+    return new StoredView(
+        where,
+        refreshSeconds,
+        by,
+        createdMillis,
+        newest,
+        shares,
+        lentShares,
+        pausedForJobs,
+        failure,
+        reason);
   }
 
   public StoredView failed(String reason) {
-    return new StoredView(where, refreshSeconds, by, createdMillis, newest, 0, 0, reason);
+    return new StoredView(where, refreshSeconds, by, createdMillis, newest, 0, 0, 0, reason, null);
   }
 }

@@ -30,6 +30,7 @@ public record ViewMemory(ClusterMetadata metadata) {
 
   private static final int MIN_STAGE_BLOCKS = 1_024;
 
+  /** Those that no view needs. They may have been lent. */
   public int freeShares() {
     return View.MEMORY_SHARES
         - metadata.views().values().stream().mapToInt(StoredView::shares).sum();
@@ -107,11 +108,12 @@ public record ViewMemory(ClusterMetadata metadata) {
   private double partOf(ForestGeneration generation) {
     // The caller may have the generation from an earlier version of the metadata.
     StoredView view = metadata.views().get(generation.scope().id());
-    return (view == null ? 1 : Math.max(1, view.shares())) / (double) View.MEMORY_SHARES;
+    return (view == null ? 1 : Math.max(1, view.heldShares())) / (double) View.MEMORY_SHARES;
   }
 
   private double usedPart() {
-    return 1 - freeShares() / (double) View.MEMORY_SHARES;
+    int held = metadata.views().values().stream().mapToInt(StoredView::heldShares).sum();
+    return Math.min(1, held / (double) View.MEMORY_SHARES);
   }
 
   private boolean sparesStages() {

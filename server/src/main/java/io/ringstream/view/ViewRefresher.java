@@ -1,11 +1,14 @@
 package io.ringstream.view;
 
+import io.ringstream.api.Refusal;
 import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ViewMessages.RefreshView;
+import io.ringstream.controller.protocol.ViewMessages.ReportFailedRefresh;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.StoredView;
 import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
 import java.util.HashSet;
 import java.util.Set;
@@ -20,6 +23,9 @@ import java.util.function.BooleanSupplier;
 public final class ViewRefresher {
   private static final long CHECK_EVERY_MILLIS = 500;
   private static final long TIMEOUT_MILLIS = 3_000;
+
+  /** A refresh that is this late, and still refused, gets a warning in the status. */
+  private static final long WARN_AFTER_MILLIS = 5_000;
 
   private final EventLoop loop;
   private final MetadataCache metadataCache;
@@ -74,6 +80,16 @@ public final class ViewRefresher {
         .select(view.where(), view.by())
         .thenCompose(
             selection ->
-                controller.call(new RefreshView(id, view.where(), selection), TIMEOUT_MILLIS));
+                controller.call(new RefreshView(id, view.where(), selection), TIMEOUT_MILLIS))
+        .exceptionallyCompose(
+            failure ->
+                RpcException.cause(failure) instanceof Refusal refusal
+                        && view.refreshFailure() == null
+                        && view.isDueForRefresh(calendar.millis() - WARN_AFTER_MILLIS)
+                    ? controller.call(
+                        new ReportFailedRefresh(
+                            id, view.newest().nowMillis(), String.valueOf(refusal.getMessage())),
+                        TIMEOUT_MILLIS)
+                    : CompletableFuture.failedFuture(failure));
   }
 }

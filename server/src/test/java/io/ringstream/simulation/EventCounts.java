@@ -90,6 +90,7 @@ final class EventCounts {
     MUTE_LIFTED,
     VIEW_ANSWER,
     VIEW_REFRESHED,
+    VIEW_REFRESH_REFUSED,
     VIEW_SPARED,
     VIEW_SWITCHED_WITH_JOB
   }

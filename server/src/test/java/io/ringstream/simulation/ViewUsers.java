@@ -107,13 +107,22 @@ final class ViewUsers {
         .toList();
   }
 
-  /** Counts the two ways in which a view gets through a job, which no client can tell apart. */
+  /** Counts the warnings about refreshes, and the two ways in which a view gets through a job. */
   private void inspect() {
     Host host = world.oneOf(fleet.hosts());
     ClusterMetadata metadata = host.disk().metadata().orElse(null);
     if (metadata == null) {
       return;
     }
+    metadata
+        .views()
+        .forEach(
+            (id, view) -> {
+              if (view.refreshFailure() != null
+                  && noted.add(List.of(id, view.newest().nowMillis()))) {
+                world.happened(Event.VIEW_REFRESH_REFUSED, id + ": " + view.refreshFailure());
+              }
+            });
     for (ForestGeneration generation : metadata.generations()) {
       ViewScope scope = generation.view();
       if (scope != null

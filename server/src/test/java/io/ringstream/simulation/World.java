@@ -26,6 +26,9 @@ final class World {
   /** In a million seeds from this one, clients use views. */
   private static final long FIRST_SEED_WITH_VIEWS = 4_000_001;
 
+  /** In the rest of those, shards are added too. */
+  private static final long FIRST_SEED_WITH_VIEWS_THAT_GROWS = 4_500_001;
+
   /** In a million seeds from this one, watches use views, patterns and neighbours. */
   private static final long FIRST_SEED_WITH_INDICATORS = 9_000_001;
 
@@ -68,7 +71,8 @@ final class World {
   }
 
   boolean addsShards() {
-    return seed >= FIRST_SEED_THAT_GROWS && seed < FIRST_SEED_THAT_GROWS + 1_000_000;
+    return (seed >= FIRST_SEED_THAT_GROWS && seed < FIRST_SEED_THAT_GROWS + 1_000_000)
+        || (hasViews() && seed >= FIRST_SEED_WITH_VIEWS_THAT_GROWS);
   }
 
   static boolean hasViews(long seed) {

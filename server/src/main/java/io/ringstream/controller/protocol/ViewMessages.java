@@ -24,4 +24,8 @@ public final class ViewMessages {
    */
   public record RefreshView(String id, String where, ViewSelection selection)
       implements RpcRequest<RpcRequest.Done> {}
+
+  /** Says why a view stays at that value of {@code now}. */
+  public record ReportFailedRefresh(String id, long nowMillis, String reason)
+      implements RpcRequest<RpcRequest.Done> {}
 }

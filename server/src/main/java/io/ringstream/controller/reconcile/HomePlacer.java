@@ -178,10 +178,11 @@ final class HomePlacer {
     slowSinceMillis
         .keySet()
         .removeIf(id -> id == generation.id() || metadata.generation(id).isEmpty());
-    if (generation.isOfView()
-        && liveness.hasHeardFromAll(metadata)
-        && sized(metadata, generation, homes.hosts()).hasTwiceTheRoomOf(homes)) {
-      return Optional.of("its view has been given more memory");
+    if (generation.isOfView() && liveness.hasHeardFromAll(metadata)) {
+      HomeAssignment due = sized(metadata, generation, homes.hosts());
+      if (due.hasTwiceTheRoomOf(homes) || homes.hasTwiceTheRoomOf(due)) {
+        return Optional.of("the memory of its view has changed");
+      }
     }
     better.keySet().removeIf(id -> metadata.generation(id).isEmpty());
     if (best.equals(homes.nodesByPartition())) {

@@ -28,6 +28,7 @@ public record ViewDescriptions(
       "Part of its forest is damaged or out of reach, so it is being built again.";
   private static final String BEHIND =
       "It is too far behind to answer fresh questions. If that lasts, narrow its predicate, or add nodes or memory.";
+  private static final String UNREFRESHED = "It cannot be refreshed, so it keeps its earlier now. ";
 
   public View.Listing list(ControllerState state) {
     return new View.Listing(
@@ -79,6 +80,8 @@ public record ViewDescriptions(
       reason = LOST;
     } else if (ready.isPresent() && isBehind(state, ready.get())) {
       reason = BEHIND;
+    } else if (view.refreshFailure() != null) {
+      reason = UNREFRESHED + view.refreshFailure();
     }
     View.State unready = view.failure() == null ? View.State.BUILDING : View.State.FAILED;
     return new View(
@@ -93,7 +96,7 @@ public record ViewDescriptions(
         reached.map(point -> point.totals().entities()).orElse(0L),
         reached.map(point -> Math.max(0, state.ledger().saved() - point.fed())).orElse(0L),
         forest.generations().stream().mapToLong(liveness::bytesOf).sum(),
-        view.shares(),
+        view.heldShares(),
         forest.building() == null ? null : progress(forest.building()),
         reason);
   }

@@ -14,7 +14,9 @@ import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.StoredView;
 import io.ringstream.metadata.ViewScope;
 import io.ringstream.metadata.ViewSelection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,11 @@ public final class ViewReconciler {
   private final BuildReconciler builds;
   private final Predicate<ForestGeneration> isLost;
   private final ViewRoom room;
+  private final LongSupplier clock;
+  private final Map<Long, BuildTime> buildTimes = new HashMap<>();
+
+  /** When this controller first and last saw a generation wait for its base. */
+  private record BuildTime(long fromMillis, long toMillis) {}
 
   public ViewReconciler(
       NodeLiveness liveness,
@@ -46,6 +53,7 @@ public final class ViewReconciler {
     this.ringProgress = ringProgress;
     this.builds = builds;
     this.isLost = isLost;
+    this.clock = clock;
     this.room = new ViewRoom(liveness, builds, clock, filterCacheBytes);
   }
 
@@ -61,6 +69,7 @@ public final class ViewReconciler {
       return;
     }
     room.reconcile(pendingState);
+    buildTimes.keySet().removeIf(id -> before.generation(id).isEmpty());
     List<JobRecord> running = new JobQueue(pendingState.metadata()).nextForViews();
     for (String id : before.views().keySet()) {
       ForestGeneration building = pendingState.metadata().forest(id).building();
@@ -112,7 +121,9 @@ public final class ViewReconciler {
         serving == null || serving.scope().outlasts(running)
             ? List.of()
             : scope.selection().mayBeChangedBy(running);
-    if (isLost.test(building) || !scope.awaitedJobs().equals(due)) {
+    if (isLost.test(building)
+        || !scope.awaitedJobs().equals(due)
+        || staysFarBehind(pendingState, building)) {
       pendingState.revise(
           metadata.withForest(scope.id(), metadata.forest(scope.id()).withBuilding(null)));
     } else if (due.isEmpty()) {
@@ -133,6 +144,18 @@ public final class ViewReconciler {
   private @Nullable ForestGeneration answering(ClusterMetadata metadata, String id) {
     ForestGeneration serving = metadata.forest(id).serving();
     return serving == null || isLost.test(serving) ? null : serving;
+  }
+
+  /** A burst may follow a build. The new ring gets as long to take it in as the build took. */
+  private boolean staysFarBehind(NextControllerState pendingState, ForestGeneration building) {
+    long now = clock.getAsLong();
+    BuildTime time = buildTimes.computeIfAbsent(building.id(), _ -> new BuildTime(now, now));
+    if (building.directory().awaitsBase()) {
+      buildTimes.put(building.id(), new BuildTime(time.fromMillis(), now));
+      return false;
+    }
+    return now - time.toMillis() >= Math.max(MIN_LAG_MILLIS, time.toMillis() - time.fromMillis())
+        && isFarBehind(pendingState, building);
   }
 
   private boolean isFarBehind(NextControllerState pendingState, ForestGeneration generation) {

@@ -11,7 +11,6 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.Forest;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobRecord;
-import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.StoredView;
 import io.ringstream.metadata.ViewMemory;
 import io.ringstream.platform.disk.DiskLedger;
@@ -26,15 +25,6 @@ import java.util.function.LongSupplier;
 
 /** Gives a view more memory as it grows, and fails one that fits neither memory nor disk. */
 final class ViewRoom {
-  /** A view with a large part of all links gets this many shares if it can, for larger stages. */
-  static final int BUSY_SHARES = 8;
-
-  private static final double BUSY_PART = 0.2;
-  private static final long MIN_BUSY_LINKS = 10_000;
-
-  /** No view takes these only to be faster. */
-  private static final int SHARES_FOR_SMALL_VIEWS = 16;
-
   /** A merge, a purge or the end of another build may soon give room back. */
   static final long NO_ROOM_MILLIS = 10_000;
 
@@ -65,17 +55,15 @@ final class ViewRoom {
       fitMemory(pendingState, id);
     }
     fitDisks(pendingState);
+    ShareLoans.reconcile(pendingState);
   }
 
   private void fitMemory(NextControllerState pendingState, String id) {
     ClusterMetadata metadata = pendingState.metadata();
     StoredView view = metadata.view(id);
     long entities = 0;
-    long links = 0;
     for (ForestGeneration generation : metadata.forest(id).generations()) {
-      RingCheckpoint saved = pendingState.checkpoint(generation);
-      entities = Math.max(entities, saved.totals().entities());
-      links = Math.max(links, saved.links());
+      entities = Math.max(entities, pendingState.checkpoint(generation).totals().entities());
     }
     var memory = new ViewMemory(metadata);
     int available = view.shares() + memory.freeShares();
@@ -83,26 +71,11 @@ final class ViewRoom {
     if (needed > available) {
       pendingState.revise(
           metadata.withView(id, view.failed(lackOfMemory(needed, available)), Forest.NONE));
-      return;
+    } else if (needed > view.shares()) {
+      StoredView grown =
+          view.withShares((int) needed, Math.max(0, view.heldShares() - (int) needed));
+      pendingState.revise(metadata.withView(id, grown, metadata.forest(id)));
     }
-    boolean isBusy =
-        links >= MIN_BUSY_LINKS
-            && links >= BUSY_PART * pendingState.checkpoint(metadata.serving()).links();
-    boolean mayGrow =
-        available >= BUSY_SHARES
-            && sharesOfLargeViews(metadata) + BUSY_SHARES
-                <= View.MEMORY_SHARES - SHARES_FOR_SMALL_VIEWS;
-    int shares = (int) Math.max(needed, isBusy && mayGrow ? BUSY_SHARES : 0);
-    if (shares > view.shares()) {
-      pendingState.revise(metadata.withView(id, view.withShares(shares), metadata.forest(id)));
-    }
-  }
-
-  private static int sharesOfLargeViews(ClusterMetadata metadata) {
-    return metadata.views().values().stream()
-        .mapToInt(StoredView::shares)
-        .filter(shares -> shares > 1)
-        .sum();
   }
 
   /**

@@ -5,6 +5,7 @@ import io.ringstream.api.Refusal;
 import io.ringstream.api.View;
 import io.ringstream.controller.protocol.ViewMessages.CreateView;
 import io.ringstream.controller.protocol.ViewMessages.RefreshView;
+import io.ringstream.controller.protocol.ViewMessages.ReportFailedRefresh;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.Forest;
@@ -45,6 +46,8 @@ public final class ViewUpdater {
             request.selection(),
             1,
             0,
+            0,
+            null,
             null);
     if (new ViewMemory(metadata).freeShares() == 0) {
       view = view.failed(ViewRoom.lackOfMemory(1, 0));
@@ -69,6 +72,21 @@ public final class ViewUpdater {
       pendingState.revise(
           metadata.withView(
               request.id(), view.with(request.selection()), metadata.forest(request.id())));
+    }
+  }
+
+  /** It keeps the first reason, since later ones may differ only in a figure. */
+  public static void noteFailedRefresh(
+      NextControllerState pendingState, ReportFailedRefresh report) {
+    ClusterMetadata metadata = pendingState.metadata();
+    StoredView view = metadata.views().get(report.id());
+    if (view != null
+        && view.newest().nowMillis() == report.nowMillis()
+        && view.failure() == null
+        && view.refreshFailure() == null) {
+      pendingState.revise(
+          metadata.withView(
+              report.id(), view.unrefreshed(report.reason()), metadata.forest(report.id())));
     }
   }
 

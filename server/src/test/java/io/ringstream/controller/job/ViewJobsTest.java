@@ -9,6 +9,7 @@ import io.ringstream.controller.build.BuildReconciler;
 import io.ringstream.controller.protocol.ControllerMessages.ReportTaggingCount;
 import io.ringstream.controller.protocol.ViewMessages.CreateView;
 import io.ringstream.controller.protocol.ViewMessages.RefreshView;
+import io.ringstream.controller.protocol.ViewMessages.ReportFailedRefresh;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.view.ViewDescriptions;
 import io.ringstream.controller.view.ViewReconciler;
@@ -25,6 +26,7 @@ import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.ViewSelection;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What the controller decides about views, with builds and rings played by the test. */
@@ -185,6 +187,69 @@ class ViewJobsTest extends JobQueueFixture {
   }
 
   @Test
+  void aNewGenerationThatStaysFarBehindIsBuiltAgainAfterAsLongAsItsBuildTook() {
+    create("v", "true");
+    ForestGeneration first = forest("v").building();
+    commit(
+        next ->
+            next.revise(
+                next.metadata()
+                    .with(
+                        first.with(first.directory().withBase(ForestBase.unbuilt(new long[2]))))));
+    step();
+    nowMillis += 20_000;
+    step();
+    ForestGeneration built = withBase("v", 0, 0).forest("v").building();
+    commit(
+        next -> next.revise(next.metadata().with(built.with(built.directory().withRetired(1, 0)))));
+    commit(NextControllerState::nextWatermark);
+    ring.committed(state());
+
+    stayFarBehind(19_000);
+    assertThat(forest("v").building().id()).isEqualTo(first.id());
+    stayFarBehind(1_000);
+    assertThat(forest("v").building().id()).isGreaterThan(first.id());
+  }
+
+  @Test
+  void broadViewsBorrowTheFreeSharesAndGiveThemBackToNewViews() {
+    ready("a", "true");
+    fill("a");
+    assertThat(heldShares("a")).containsExactly(16);
+
+    for (String id : List.of("b", "c")) {
+      ready(id, "true");
+      fill(id);
+    }
+    assertThat(heldShares("a", "b", "c")).containsExactlyInAnyOrder(8, 4, 4);
+    var settled = state().metadata().views();
+    step();
+    assertThat(state().metadata().views()).isEqualTo(settled);
+
+    IntStream.range(0, 29).forEach(i -> create("small-" + i, "true"));
+    assertThat(state().metadata().views().values())
+        .hasSize(32)
+        .allMatch(view -> view.heldShares() == 1);
+  }
+
+  @Test
+  void aRefreshThatKeepsFailingIsReportedUntilOneSucceeds() {
+    var descriptions = new ViewDescriptions(liveness, ring, builds, _ -> false);
+    var report = new ReportFailedRefresh("v", 0, "The clocks disagree.");
+    ready("v", "true");
+
+    commit(next -> ViewUpdater.noteFailedRefresh(next, report));
+    View warned = descriptions.list(state()).views().getFirst();
+    assertThat(warned.state()).isEqualTo(View.State.READY);
+    assertThat(warned.reason()).contains("cannot be refreshed", "The clocks disagree.");
+
+    var later = new ViewSelection(formula("true"), 3_600_000);
+    commit(next -> ViewUpdater.refresh(next, new RefreshView("v", "true", later)));
+    commit(next -> ViewUpdater.noteFailedRefresh(next, report));
+    assertThat(descriptions.list(state()).views().getFirst().reason()).isNull();
+  }
+
+  @Test
   void anotherDefinitionUnderATakenIdIsRefused() {
     long first = ready("v", "true");
     create("v", "true");
@@ -230,6 +295,26 @@ class ViewJobsTest extends JobQueueFixture {
 
   private void grow(String id, long entities) {
     commit(next -> next.save(forest(id).serving(), base(0, entities).checkpoint()));
+    step();
+  }
+
+  private void fill(String id) {
+    var all =
+        new ForestBase(
+            new long[] {50_000, 0}, 50_000, JobMatchCounts.NONE, base(0, 10).totals(), 1);
+    commit(next -> next.save(forest(id).serving(), all.checkpoint()));
+    step();
+  }
+
+  private List<Integer> heldShares(String... ids) {
+    return Stream.of(ids).map(id -> state().metadata().view(id).heldShares()).toList();
+  }
+
+  private void stayFarBehind(long millis) {
+    nowMillis += millis;
+    ring.heard(forest("v").building().ringEpochId(), forest("v").building().base(), 0);
+    RingCheckpoint loaded = ForestBase.unbuilt(new long[] {1_000_000, 0}).checkpoint();
+    ring.heard(state().metadata().serving().ringEpochId(), loaded, state().ledger().watermark());
     step();
   }
 
