@@ -28,7 +28,12 @@ public record ViewMemory(ClusterMetadata metadata) {
    */
   private static final double CACHE_FOR_A_STAGE = 1.0 / 3;
 
-  private static final int MIN_STAGE_BLOCKS = 1_024;
+  /** The least that a node has, whatever part of it the forest-memory setting lets a forest use. */
+  private static final MemoryBudget SMALLEST =
+      MemoryBudget.of(MemoryBudget.MIN_TOTAL_BYTES, Long.MAX_VALUE);
+
+  /** A stage of that node has room for more than this. */
+  private static final int SMALLEST_STAGE_BLOCKS = 1 << 20;
 
   /** Those that no view needs. They may have been lent. */
   public int freeShares() {
@@ -38,7 +43,7 @@ public record ViewMemory(ClusterMetadata metadata) {
 
   /** A generation's filter cache. {@code fullBytes} is the main forest's when there is no view. */
   public long filterCacheBytes(ForestGeneration generation, long fullBytes) {
-    long bytes = cacheBytes(generation, fullBytes);
+    long bytes = portion(cachePart(generation), fullBytes, SMALLEST.filterCacheBytes());
     HomeAssignment homes = generation.ring().homes();
     // Rings with homes are short. On enough nodes they leave two stages' room for the memtables.
     boolean hasRoom = usedPart() == 0 && metadata.workers().size() >= HomeAssignment.MAX_STAGES;
@@ -48,13 +53,15 @@ public record ViewMemory(ClusterMetadata metadata) {
   /** A memtable of the main forest takes one stage's memory, and those of all views another. */
   public int memtableNames(ForestGeneration generation, int fullCapacity) {
     double part = generation.isOfView() ? partOf(generation) : 1;
-    return Math.max(Math.min(fullCapacity, MIN_STAGE_BLOCKS), (int) (fullCapacity * part))
+    return (int) portion(part, fullCapacity, SMALLEST_STAGE_BLOCKS)
         / HomeAssignment.BLOCKS_PER_NAME;
   }
 
   /** The same for the cache of labels, which is at most a third of the size of that of filters. */
   public long labelCacheBytes(ForestGeneration generation, long fullBytes) {
-    return generation.isOfView() ? cacheBytes(generation, fullBytes) : fullBytes;
+    return generation.isOfView()
+        ? portion(cachePart(generation), fullBytes, SMALLEST.labelCacheBytes())
+        : fullBytes;
   }
 
   /** The part of its filter caches that the main forest keeps. */
@@ -73,8 +80,7 @@ public record ViewMemory(ClusterMetadata metadata) {
   }
 
   public int stageCapacity(ForestGeneration generation, int fullCapacity) {
-    return Math.max(
-        Math.min(fullCapacity, MIN_STAGE_BLOCKS), (int) (fullCapacity * stagePart(generation)));
+    return (int) portion(stagePart(generation), fullCapacity, SMALLEST_STAGE_BLOCKS);
   }
 
   /**
@@ -96,13 +102,13 @@ public record ViewMemory(ClusterMetadata metadata) {
     return MemoryBudget.STAGES_PER_NODE - (sparesStages() ? STAGES_FOR_SHARES * usedPart() : 0);
   }
 
-  private long cacheBytes(ForestGeneration generation, long fullBytes) {
-    return (long)
-        (fullBytes * (generation.isOfView() ? cachePart(generation) * 3 / 4 : mainCachePart()));
+  /** A part of what the node has, but no more than the main forest may use. */
+  private static long portion(double part, long full, long smallest) {
+    return Math.min(full, (long) (part * Math.max(full, smallest)));
   }
 
   private double cachePart(ForestGeneration generation) {
-    return CACHE_FOR_SHARES * partOf(generation);
+    return generation.isOfView() ? CACHE_FOR_SHARES * partOf(generation) * 3 / 4 : mainCachePart();
   }
 
   private double partOf(ForestGeneration generation) {
