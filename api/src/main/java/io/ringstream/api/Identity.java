@@ -35,11 +35,6 @@ public record Identity(
     return new Identity(token.name(), token.role(), token.limits().tagPrefix(), token.expiresAt());
   }
 
-  public static Identity ofPerson(
-      String userName, Token.Role role, @Nullable String tagPrefix, Instant expiresAt) {
-    return new Identity(PERSON_PREFIX + userName, role, tagPrefix, expiresAt);
-  }
-
   /** The subject of a sentence about the caller of that name, such as "The token ci". */
   public static String describe(String name) {
     return name.startsWith(PERSON_PREFIX)

@@ -1,5 +1,6 @@
 package io.ringstream.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param memoryShares how many of the {@link #MEMORY_SHARES} it holds
  * @param progress from 0 to 1 while it is being built, for the first time or again
  * @param reason why it has failed, or what it is waiting for
+ * @param owner the {@linkplain Identity#name name} of whoever created it, or was given it
  */
 public record View(
     String id,
@@ -29,7 +31,8 @@ public record View(
     long diskBytes,
     int memoryShares,
     @Nullable Double progress,
-    @Nullable String reason) {
+    @Nullable String reason,
+    String owner) {
   /** The memory for views is divided into this many shares, and each view needs at least one. */
   public static final int MEMORY_SHARES = 32;
 
@@ -40,12 +43,29 @@ public record View(
     FAILED
   }
 
-  /** What a view is made from. {@code where} is a predicate as for a cut. */
-  public record Definition(String where, @Nullable Long refreshSeconds) {}
+  /**
+   * What a view is made from.
+   *
+   * @param where a predicate as for a cut
+   * @param owner gives the view to that token or person, which a hunter cannot do
+   */
+  public record Definition(
+      String where,
+      @Nullable Long refreshSeconds,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String owner) {
+    public Definition(String where, @Nullable Long refreshSeconds) {
+      this(where, refreshSeconds, null);
+    }
+
+    public Definition ownedBy(@Nullable String name) {
+      return new Definition(where, refreshSeconds, name);
+    }
+  }
 
   /** All views, in the order of their ids. */
   public record Listing(List<View> views) {}
 
+  /** Without the owner. */
   public Definition definition() {
     return new Definition(where, refreshSeconds);
   }

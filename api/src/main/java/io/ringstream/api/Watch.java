@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastAlert the number of its newest alert, or 0
  * @param suspended its view is not ready, so it is not being checked
  * @param limited it has raised {@code maxAlerts} alerts, and raises no more
+ * @param owner the {@linkplain Identity#name name} of whoever first set it, or was given it
  */
 public record Watch(
     String id,
@@ -30,7 +31,8 @@ public record Watch(
     boolean suspended,
     boolean eachNeighbor,
     @Nullable Integer maxAlerts,
-    boolean limited) {
+    boolean limited,
+    String owner) {
   /** The most names of one watch, and of all watches with targets together. */
   public static final int MAX_NAMES = 250_000;
 
@@ -58,6 +60,7 @@ public record Watch(
    * @param maxAlerts how many such alerts the watch may raise in all
    * @param expires for some names of {@code a}, the time from which they raise no alert
    * @param format the form of the posts, if they are not to be plain alerts
+   * @param owner gives the watch to that token or person, which a hunter cannot do
    */
   public record Definition(
       List<String> a,
@@ -69,7 +72,8 @@ public record Watch(
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean eachNeighbor,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer maxAlerts,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Instant> expires,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Format format) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Format format,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String owner) {
     public Definition {
       expires = Objects.requireNonNullElse(expires, Map.of());
     }
@@ -80,7 +84,7 @@ public record Watch(
         @Nullable String webhook,
         @Nullable String authorization,
         @Nullable String secret) {
-      this(a, b, webhook, authorization, secret, null, false, null, Map.of(), null);
+      this(a, b, webhook, authorization, secret, null, false, null, Map.of(), null, null);
     }
 
     public static Definition of(List<String> a, @Nullable List<String> b) {
@@ -89,26 +93,72 @@ public record Watch(
 
     public Definition inView(String id) {
       return new Definition(
-          a, b, webhook, authorization, secret, id, eachNeighbor, maxAlerts, expires, format);
+          a,
+          b,
+          webhook,
+          authorization,
+          secret,
+          id,
+          eachNeighbor,
+          maxAlerts,
+          expires,
+          format,
+          owner);
     }
 
     public Definition forEachNeighbor(int mostAlerts) {
       return new Definition(
-          a, b, webhook, authorization, secret, view, true, mostAlerts, expires, format);
+          a, b, webhook, authorization, secret, view, true, mostAlerts, expires, format, owner);
     }
 
     public Definition expiring(Map<String, Instant> times) {
       return new Definition(
-          a, b, webhook, authorization, secret, view, eachNeighbor, maxAlerts, times, format);
+          a,
+          b,
+          webhook,
+          authorization,
+          secret,
+          view,
+          eachNeighbor,
+          maxAlerts,
+          times,
+          format,
+          owner);
     }
 
     public Definition postedAs(Format form) {
       return new Definition(
-          a, b, webhook, authorization, secret, view, eachNeighbor, maxAlerts, expires, form);
+          a,
+          b,
+          webhook,
+          authorization,
+          secret,
+          view,
+          eachNeighbor,
+          maxAlerts,
+          expires,
+          form,
+          owner);
+    }
+
+    public Definition ownedBy(@Nullable String name) {
+      return new Definition(
+          a,
+          b,
+          webhook,
+          authorization,
+          secret,
+          view,
+          eachNeighbor,
+          maxAlerts,
+          expires,
+          format,
+          name);
     }
 
     public Definition withoutWebhook() {
-      return new Definition(a, b, null, null, null, view, eachNeighbor, maxAlerts, expires, null);
+      return new Definition(
+          a, b, null, null, null, view, eachNeighbor, maxAlerts, expires, null, owner);
     }
   }
 

@@ -126,7 +126,9 @@ public final class Tokens {
     set(name, body);
   }
 
-  /** Replaces the limits of a sensor token. {@link Token.Limits#NONE} lifts them. */
+  /**
+   * Replaces the limits of a sensor's or a hunter's token. {@link Token.Limits#NONE} lifts them.
+   */
   public void limit(String name, Token.Limits limits) {
     call(new Request("PUT", "/v1/token-limits", name).about(PATH, name).json(limits));
   }

@@ -22,7 +22,10 @@ record ViewRequests(Supplier<ActiveController> controller) {
         ask -> controller.get().views(ask.author(), next -> ViewUpdater.create(next, ask)));
     endpoint.serve(
         DeleteView.class,
-        ask -> controller.get().views(ask.author(), next -> ViewUpdater.delete(next, ask.id())));
+        ask ->
+            controller
+                .get()
+                .views(ask.author(), next -> ViewUpdater.delete(next, ask.id(), ask.author())));
     endpoint.serve(
         RefreshView.class,
         ask -> controller.get().decide(CLUSTER, next -> ViewUpdater.refresh(next, ask)));

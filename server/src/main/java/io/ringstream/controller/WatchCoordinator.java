@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.ringstream.api.Code;
+import io.ringstream.api.Identity;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
 import io.ringstream.api.Watch;
@@ -224,7 +225,7 @@ final class WatchCoordinator implements WatchLog {
   private CompletableFuture<?> commitInOrder(
       PutWatch request, List<WatchLogRecord> changes, WatchChangeBarrier barrier) {
     if (!changes.isEmpty()) {
-      requireQuota(request.by());
+      requireQuota(request.author());
     }
     // Even a request that changes nothing must overtake the earlier ones.
     CompletableFuture<?> done =
@@ -236,9 +237,15 @@ final class WatchCoordinator implements WatchLog {
           pendingState -> {
             requireView(pendingState.metadata(), request);
             requireOwnUpload(pendingState, changes.subList(0, changes.indexOf(change)));
+            StoredWatch old = pendingState.watches().watches().get(request.id());
+            String owner = old == null ? request.by() : old.owner();
+            request.author().requireMayChange("watch", request.id(), owner);
             pendingState.change(change);
-            if (change instanceof WatchLogRecord.Put) {
+            if (change instanceof WatchLogRecord.Put put) {
               pendingState.audit().record(request.by(), "watch.set", request.id(), detail(request));
+              if (!put.owner().equals(owner)) {
+                pendingState.audit().record(request.by(), "watch.given", request.id(), put.owner());
+              }
               quotas.charge(request.by(), 1);
             }
           };
@@ -261,14 +268,12 @@ final class WatchCoordinator implements WatchLog {
   }
 
   /** Every change stays in the audit log for good. */
-  private void requireQuota(String token) {
-    if (quotas.waitMillis(token) > 0
-        && rounds.state().metadata().accessTokens().named(token).stream()
-            .anyMatch(known -> known.role() == Token.Role.ANALYST)) {
+  private void requireQuota(Author author) {
+    if (author.role() != Token.Role.ADMIN && quotas.waitMillis(author.name()) > 0) {
       throw new Refusal(
           Code.BACKPRESSURE,
-          "The token %s has changed watches too often. It may make one change every %d s."
-              .formatted(token, CHANGE_EVERY_MILLIS / 1_000));
+          "%s has changed watches too often. It may make one change every %d s."
+              .formatted(Identity.describe(author.name()), CHANGE_EVERY_MILLIS / 1_000));
     }
   }
 
@@ -349,8 +354,10 @@ final class WatchCoordinator implements WatchLog {
     boolean isUnchecked = request.abandonsAlerts() && holdsUpAJob();
     Consumer<NextControllerState> deletion =
         pendingState -> {
-          if (pendingState.watches().watches().containsKey(request.id())) {
-            requireQuota(request.by());
+          StoredWatch watch = pendingState.watches().watches().get(request.id());
+          if (watch != null) {
+            request.author().requireMayChange("watch", watch.id(), watch.owner());
+            requireQuota(request.author());
             pendingState.change(new WatchLogRecord.Delete(request.id()));
             quotas.charge(request.by(), 1);
             pendingState.audit().record(request.by(), "watch.removed", request.id(), "");
@@ -420,10 +427,10 @@ final class WatchCoordinator implements WatchLog {
           StoredWatch watch = find(state, request.id());
           long bytes = watch.lists().bytes() + (long) Integer.BYTES * watch.lists().names();
           if (bytes > request.maxBytes()) {
-            return new Definition(bytes, null, null);
+            return new Definition(bytes, null, null, watch.owner());
           }
           longReads.charge(bytes);
-          return new Definition(bytes, watch.lists(), watch.webhook());
+          return new Definition(bytes, watch.lists(), watch.webhook(), watch.owner());
         });
   }
 

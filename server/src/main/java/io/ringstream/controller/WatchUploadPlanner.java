@@ -2,11 +2,9 @@ package io.ringstream.controller;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
-import io.ringstream.api.Watch;
 import io.ringstream.controller.protocol.WatchMessages.PutWatch;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.watch.StoredWatch;
-import io.ringstream.watch.WatchLists;
 import io.ringstream.watch.WatchLogRecord;
 import io.ringstream.watch.WatchState;
 import io.ringstream.watch.Webhook;
@@ -15,20 +13,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a request to set a watch, and turns it into records for the log. */
 record WatchUploadPlanner(InstantSource calendar, RandomGenerator random) {
-  private static final int MAX_WATCHES = 1_000;
-  private static final int MAX_ALL_NAMES = 1_000_000;
-  private static final int MAX_PATTERNS = 50_000;
-  private static final int MAX_PAIRS = 1_000_000;
-  private static final long MAX_NAME_BYTES = 40 << 20;
   private static final int UPLOAD_PART_BYTES = 384 << 10;
   private static final int SECRET_BYTES = 32;
 
@@ -38,8 +29,13 @@ record WatchUploadPlanner(InstantSource calendar, RandomGenerator random) {
    */
   List<WatchLogRecord> changesFor(PutWatch request, WatchState state) {
     StoredWatch old = state.watches().get(request.id());
+    String owner =
+        request
+            .author()
+            .nextOwner("watch", request.id(), old == null ? null : old.owner(), request.owner());
     Webhook webhook = webhookFor(request, old == null ? null : old.webhook());
     if (old != null
+        && old.owner().equals(owner)
         && old.lists().equals(request.lists())
         && Objects.equals(old.webhook(), webhook)) {
       return List.of();
@@ -50,14 +46,15 @@ record WatchUploadPlanner(InstantSource calendar, RandomGenerator random) {
           "'webhook' does not begin with a prefix that an admin has allowed.",
           Map.of("field", "webhook"));
     }
-    requireCapacity(request, state);
+    WatchRoom.require(request, state);
     var changes = new ArrayList<WatchLogRecord>();
     byte[] lists = CborCodec.encode(request.lists());
     for (int from = 0; from < lists.length; from += UPLOAD_PART_BYTES) {
       int to = Math.min(lists.length, from + UPLOAD_PART_BYTES);
       changes.add(new WatchLogRecord.Upload(changes.size(), Arrays.copyOfRange(lists, from, to)));
     }
-    changes.add(new WatchLogRecord.Put(request.id(), webhook, request.by(), calendar.millis()));
+    changes.add(
+        new WatchLogRecord.Put(request.id(), webhook, request.by(), calendar.millis(), owner));
     return changes;
   }
 
@@ -84,43 +81,5 @@ record WatchUploadPlanner(InstantSource calendar, RandomGenerator random) {
     byte[] key = new byte[SECRET_BYTES];
     random.nextBytes(key);
     return Webhook.SECRET_PREFIX + Base64.getEncoder().encodeToString(key);
-  }
-
-  private static void requireCapacity(PutWatch request, WatchState state) {
-    var all = new ArrayList<>(List.of(request.lists()));
-    state.watches().values().stream()
-        .filter(watch -> !watch.id().equals(request.id()))
-        .forEach(watch -> all.add(watch.lists()));
-    requireRoom(all, _ -> 1, MAX_WATCHES, "watches");
-    requireRoom(all, WatchLists::names, MAX_ALL_NAMES, "names in all watches");
-    requireRoom(all, WatchLists::bytes, MAX_NAME_BYTES, "bytes of names in all watches");
-    requireRoom(
-        all,
-        lists -> lists.readsLinks() ? 0 : lists.names(),
-        Watch.MAX_NAMES,
-        "names in watches with targets");
-    requireRoom(
-        all,
-        lists -> lists.readsLinks() ? lists.a().likePatterns().count() : 0,
-        MAX_PATTERNS,
-        "networks and suffixes in all watches");
-    requireRoom(
-        all,
-        lists -> Objects.requireNonNullElse(lists.maxAlerts(), 0),
-        MAX_PAIRS,
-        "as the sum of all watches' max_alerts");
-  }
-
-  private static void requireRoom(
-      List<WatchLists> all, ToLongFunction<WatchLists> size, long most, String what) {
-    if (all.stream().mapToLong(size).sum() > most) {
-      throw new Refusal(
-          Code.CONFLICT,
-          String.format(
-              Locale.ROOT,
-              "There is room for %,d %s. Remove or shorten some watches.",
-              most,
-              what));
-    }
   }
 }

@@ -22,7 +22,8 @@ public record StoredView(
     int lentShares,
     int pausedForJobs,
     @Nullable String failure,
-    @Nullable String refreshFailure) {
+    @Nullable String refreshFailure,
+    String owner) {
 
   public boolean isPaused(ClusterMetadata metadata) {
     return pausedForJobs > 0 && metadata.settledJobs() < pausedForJobs;
@@ -49,7 +50,8 @@ public record StoredView(
         lentShares,
         pausedForJobs,
         failure,
-        null);
+        null,
+        owner);
   }
 
   public StoredView withShares(int own, int lent) {
@@ -63,7 +65,8 @@ public record StoredView(
         lent,
         pausedForJobs,
         failure,
-        refreshFailure);
+        refreshFailure,
+        owner);
   }
 
   public StoredView pausedFor(int jobs) {
@@ -77,7 +80,8 @@ public record StoredView(
         lentShares,
         jobs,
         failure,
-        refreshFailure);
+        refreshFailure,
+        owner);
   }
 
   public StoredView unrefreshed(String reason) {
@@ -91,10 +95,27 @@ public record StoredView(
         lentShares,
         pausedForJobs,
         failure,
-        reason);
+        reason,
+        owner);
   }
 
   public StoredView failed(String reason) {
-    return new StoredView(where, refreshSeconds, by, createdMillis, newest, 0, 0, 0, reason, null);
+    return new StoredView(
+        where, refreshSeconds, by, createdMillis, newest, 0, 0, 0, reason, null, owner);
+  }
+
+  public StoredView ownedBy(String name) {
+    return new StoredView(
+        where,
+        refreshSeconds,
+        by,
+        createdMillis,
+        newest,
+        shares,
+        lentShares,
+        pausedForJobs,
+        failure,
+        refreshFailure,
+        name);
   }
 }

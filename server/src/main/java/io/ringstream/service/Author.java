@@ -1,6 +1,10 @@
 package io.ringstream.service;
 
+import io.ringstream.api.Code;
+import io.ringstream.api.Permission;
+import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +30,36 @@ public record Author(
   /** A part of the cluster, such as a policy. It has no token that could be revoked. */
   public static Author cluster(String name) {
     return new Author(name, Token.Role.ADMIN, null);
+  }
+
+  public boolean mayChangeThatOf(String owner) {
+    return name.equals(owner) || role.may(Permission.CHANGE_OTHERS);
+  }
+
+  /** Throws the refusal, unless it may change that watch, view or job. */
+  public void requireMayChange(String kind, String id, String owner) {
+    if (!mayChangeThatOf(owner)) {
+      throw new Refusal(
+          Code.FORBIDDEN,
+          "The %s %s belongs to %s. Only its owner, an analyst or an admin may change it."
+              .formatted(kind, id, owner));
+    }
+  }
+
+  /**
+   * Who owns a watch or a view once this author has set it. Throws the refusal if it may not.
+   *
+   * @param present null if it is new
+   * @param stated null if the request names no owner
+   */
+  public String nextOwner(
+      String kind, String id, @Nullable String present, @Nullable String stated) {
+    String owner = Objects.requireNonNullElse(present, name);
+    requireMayChange(kind, id, owner);
+    if (stated != null && !mayChangeThatOf(stated)) {
+      throw new Refusal(Code.FORBIDDEN, "Only an analyst or an admin may name another owner.");
+    }
+    return Objects.requireNonNullElse(stated, owner);
   }
 
   /** The hash stays out of logs. */

@@ -31,13 +31,15 @@ public record StoredWatch(
     long[] alerted,
     long lastAlert,
     long delivered,
-    LinkProgress links) {
+    LinkProgress links,
+    String owner) {
 
   /** A change of the watch may be committed this long after its time was taken. */
   private static final long COMMIT_MILLIS = 60_000;
 
-  /** Versions before 0.3 stored no {@code links}. */
+  /** Versions before 0.3 stored no {@code links} and no owner. */
   public StoredWatch {
+    owner = Objects.requireNonNullElse(owner, setBy);
     links = Objects.requireNonNullElseGet(links, () -> LinkProgress.from(0));
   }
 
@@ -58,7 +60,8 @@ public record StoredWatch(
         isSuspended,
         lists.eachNeighbor(),
         lists.maxAlerts(),
-        alertsLeft() == 0);
+        alertsLeft() == 0,
+        owner);
   }
 
   public int alertsLeft() {
@@ -114,7 +117,17 @@ public record StoredWatch(
 
   StoredWatch with(LinkProgress progress) {
     return new StoredWatch(
-        id, revision, lists, webhook, setBy, setAtMillis, alerted, lastAlert, delivered, progress);
+        id,
+        revision,
+        lists,
+        webhook,
+        setBy,
+        setAtMillis,
+        alerted,
+        lastAlert,
+        delivered,
+        progress,
+        owner);
   }
 
   boolean owesAlerts() {
@@ -160,6 +173,16 @@ public record StoredWatch(
 
   StoredWatch withProgress(long[] names, long last, long deliveredThrough) {
     return new StoredWatch(
-        id, revision, lists, webhook, setBy, setAtMillis, names, last, deliveredThrough, links);
+        id,
+        revision,
+        lists,
+        webhook,
+        setBy,
+        setAtMillis,
+        names,
+        last,
+        deliveredThrough,
+        links,
+        owner);
   }
 }

@@ -2,6 +2,7 @@ package io.ringstream.watch;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A record in the controller's log that changes the {@link WatchState}. */
@@ -13,8 +14,13 @@ public sealed interface WatchLogRecord {
   record Upload(int part, byte[] bytes) implements WatchLogRecord {}
 
   /** Sets a watch to the lists that have just been uploaded. */
-  record Put(String id, @Nullable Webhook webhook, String by, long atMillis)
-      implements WatchLogRecord {}
+  record Put(String id, @Nullable Webhook webhook, String by, long atMillis, String owner)
+      implements WatchLogRecord {
+    /** Versions before 0.3 stored no owner. */
+    public Put {
+      owner = Objects.requireNonNullElse(owner, by);
+    }
+  }
 
   record Delete(String id) implements WatchLogRecord {}
 

@@ -100,7 +100,8 @@ public record WatchState(
             old != null && old.owesAlerts() ? old.delivered() : alerts.newest(),
             old == null
                 ? LinkProgress.from(revision + 1)
-                : old.linksFor(lists, revision + 1, put.atMillis())));
+                : old.linksFor(lists, revision + 1, put.atMillis()),
+            put.owner()));
     return new WatchState(revision + 1, all, prefixes, alerts, List.of(), readThrough);
   }
 

@@ -100,6 +100,7 @@ class WatchCoordinatorTest implements CommitBatcher.Listener, GroupLookup {
             null,
             null,
             null,
+            null,
             author));
   }
 

@@ -37,7 +37,8 @@ record FakeViews(GraphQueries graph, Function<View, CompletableFuture<View>> ans
             0,
             1,
             null,
-            null));
+            null,
+            "ann"));
   }
 
   @Override

@@ -27,7 +27,8 @@ record FakeWatches(FakeCluster cluster) implements ClusterApi.Watches {
         false,
         false,
         null,
-        false);
+        false,
+        "ann");
   }
 
   @Override

@@ -47,7 +47,7 @@ final class FakeControl implements WatchLog, GroupLookup {
     commit(
         List.of(
             new WatchLogRecord.Upload(0, CborCodec.encode(lists)),
-            new WatchLogRecord.Put(id, null, "ann", 0)));
+            new WatchLogRecord.Put(id, null, "ann", 0, "ann")));
   }
 
   /** Merges the groups of these names, under the label of the first. */

@@ -92,7 +92,7 @@ class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
         List.of(
             new WatchLogRecord.Upload(
                 0, CborCodec.encode(new WatchLists(PackedNameList.of(names), null))),
-            new WatchLogRecord.Put(id, null, "ann", 0)));
+            new WatchLogRecord.Put(id, null, "ann", 0, "ann")));
   }
 
   private void save(List<String> names) {

@@ -59,7 +59,7 @@ class WebhookBacklogTest {
         List.of(
             new WatchLogRecord.Upload(
                 0, CborCodec.encode(new WatchLists(PackedNameList.of(names), null))),
-            new WatchLogRecord.Put(id, webhook, "ann", 0),
+            new WatchLogRecord.Put(id, webhook, "ann", 0, "ann"),
             new WatchLogRecord.Matched(id, control.state.revision() + 1, all, all, 1, 0)));
   }
 

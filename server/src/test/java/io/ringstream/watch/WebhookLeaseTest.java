@@ -36,7 +36,7 @@ class WebhookLeaseTest {
                 CborCodec.encode(
                     new WatchLists(
                         PackedNameList.of(List.of("a")), PackedNameList.of(List.of("a"))))),
-            new WatchLogRecord.Put("feed", webhook, "ann", 0)));
+            new WatchLogRecord.Put("feed", webhook, "ann", 0, "ann")));
     control.join("a");
     control.loop.runFor(5_000);
     dispatcher.wake();

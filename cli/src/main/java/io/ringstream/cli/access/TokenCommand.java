@@ -67,12 +67,18 @@ public final class TokenCommand implements Callable<Integer> {
         description = "Links a second at most, over the whole cluster.")
     @Nullable Long linksPerSecond;
 
+    @Option(
+        names = "--tag-prefix",
+        paramLabel = "TEXT",
+        description = "For a hunter: every tag that it gives must begin with this.")
+    @Nullable String tagPrefix;
+
     Token.Limits limits() {
       if (noTags && !tags.isEmpty()) {
         throw new Failure("Give --tag or --no-tags, but not both.");
       }
       return new Token.Limits(
-          sensorPrefix, noTags || !tags.isEmpty() ? tags : null, linksPerSecond);
+          sensorPrefix, noTags || !tags.isEmpty() ? tags : null, linksPerSecond, tagPrefix);
     }
   }
 
@@ -98,7 +104,7 @@ public final class TokenCommand implements Callable<Integer> {
               required = true,
               paramLabel = "ROLE",
               description =
-                  "sensor (sends), viewer (asks), analyst (asks, tags, mutes, cuts) or admin.")
+                  "sensor (sends), viewer (asks), hunter (also tags, and has its own watches and views), analyst (also mutes and cuts) or admin.")
           Token.Role role,
       @Option(
               names = "--site",
@@ -120,7 +126,9 @@ public final class TokenCommand implements Callable<Integer> {
     }
   }
 
-  @Command(description = "Replace the limits of a sensor token. Any that is not given is lifted.")
+  @Command(
+      description =
+          "Replace the limits of a sensor's or a hunter's token. Any that is not given is lifted.")
   void limit(@Parameters(paramLabel = "NAME") String name, @Mixin LimitOptions options)
       throws IOException {
     Token.Limits limits = options.limits();
@@ -252,6 +260,9 @@ public final class TokenCommand implements Callable<Integer> {
     }
     if (limits.linksPerSecond() != null) {
       parts.add(Formatting.count(limits.linksPerSecond(), "link") + " a second");
+    }
+    if (limits.tagPrefix() != null) {
+      parts.add("tags " + limits.tagPrefix() + "*");
     }
     return parts.toString();
   }

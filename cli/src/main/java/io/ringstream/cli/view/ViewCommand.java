@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -47,6 +48,11 @@ public final class ViewCommand implements Callable<Integer> {
   int create(
       @Parameters(paramLabel = "ID") String id,
       @Mixin ViewOptions options,
+      @Option(
+              names = "--owner",
+              paramLabel = "NAME",
+              description = "Give it to that token, or to user:NAME.")
+          @Nullable String owner,
       @Option(names = "--no-wait", description = "Return before the view is ready.") boolean noWait)
       throws IOException {
     options.check();
@@ -57,7 +63,9 @@ public final class ViewCommand implements Callable<Integer> {
               terminal,
               options.predicate(hubs(cluster, options)),
               cel ->
-                  cluster.views().create(id, new View.Definition(cel, options.refreshSeconds())));
+                  cluster
+                      .views()
+                      .create(id, new View.Definition(cel, options.refreshSeconds(), owner)));
       if (view.refreshSeconds() == null && PredicateText.usesNow(view.where())) {
         terminal.note("Without --refresh, now stays at the time when this view was built.");
       }
@@ -141,6 +149,7 @@ public final class ViewCommand implements Callable<Integer> {
     rows.add(List.of("disk", Formatting.count(view.diskBytes(), "byte")));
     rows.add(List.of("memory", view.memoryShares() + " of " + View.MEMORY_SHARES + " shares"));
     rows.add(List.of("created", Formatting.time(view.createdAt()) + " by " + view.createdBy()));
+    rows.add(List.of("owner", view.owner()));
     return rows;
   }
 
@@ -150,7 +159,7 @@ public final class ViewCommand implements Callable<Integer> {
       return;
     }
     var rows = new ArrayList<List<String>>();
-    rows.add(List.of("ID", "STATE", "LINKS", "ENTITIES", "REFRESH", "BY", "WHERE"));
+    rows.add(List.of("ID", "STATE", "LINKS", "ENTITIES", "REFRESH", "OWNER", "WHERE"));
     for (View view : views) {
       rows.add(
           List.of(
@@ -159,7 +168,7 @@ public final class ViewCommand implements Callable<Integer> {
               Formatting.number(view.links()),
               Formatting.number(view.entities()),
               refresh(view),
-              view.createdBy(),
+              view.owner(),
               view.where()));
     }
     terminal.table(rows);

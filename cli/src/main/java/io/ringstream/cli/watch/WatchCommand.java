@@ -45,9 +45,16 @@ public final class WatchCommand implements Callable<Integer> {
   }
 
   @Command(description = "Set a watch, or replace it. Names that have alerted do not alert again.")
-  void add(@Mixin WatchOptions options) throws IOException {
+  void add(
+      @Mixin WatchOptions options,
+      @Option(
+              names = "--owner",
+              paramLabel = "NAME",
+              description = "Give it to that token, or to user:NAME.")
+          @Nullable String owner)
+      throws IOException {
     String id = options.id();
-    Watch.Definition watch = options.definition();
+    Watch.Definition watch = options.definition().ownedBy(owner);
     try (Ringstream cluster = remote.connect()) {
       Watch.Saved saved = cluster.watches().set(id, watch);
       remote.show(saved, terminal -> describe(saved, terminal));
@@ -178,7 +185,16 @@ public final class WatchCommand implements Callable<Integer> {
   private static List<List<String>> rows(List<Watch> watches) {
     return Stream.concat(
             Stream.of(
-                List.of("ID", "NAMES", "TARGETS", "ALERTING", "SET", "BY", "WEBHOOK", "NOTES")),
+                List.of(
+                    "ID",
+                    "NAMES",
+                    "TARGETS",
+                    "ALERTING",
+                    "SET",
+                    "BY",
+                    "OWNER",
+                    "WEBHOOK",
+                    "NOTES")),
             watches.stream()
                 .map(
                     watch ->
@@ -189,6 +205,7 @@ public final class WatchCommand implements Callable<Integer> {
                             Formatting.number(watch.alerting()),
                             Formatting.time(watch.setAt()),
                             watch.setBy(),
+                            watch.owner(),
                             delivery(watch.webhook()),
                             notes(watch))))
         .toList();

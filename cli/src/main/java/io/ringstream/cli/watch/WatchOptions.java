@@ -185,7 +185,8 @@ final class WatchOptions {
         eachNeighbor,
         maxAlerts,
         expiriesOf(a),
-        webhookFormat);
+        webhookFormat,
+        null);
   }
 
   static String describe(Map<String, Integer> skipped) {

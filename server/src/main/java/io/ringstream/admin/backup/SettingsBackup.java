@@ -68,7 +68,9 @@ public final class SettingsBackup {
     int auditPages = writeAudit(cluster, parts);
     List<String> watches = writeWatches(cluster.watches(), parts);
     var views = new TreeMap<String, View.Definition>();
-    call(cluster.views()::list).views().forEach(view -> views.put(view.id(), view.definition()));
+    call(cluster.views()::list)
+        .views()
+        .forEach(view -> views.put(view.id(), view.definition().ownedBy(view.owner())));
     parts.accept(
         CborCodec.encode(
             new Head(

@@ -71,6 +71,7 @@ public record WatchService(ControllerClient controller, LinkLookup links, EventL
                   watch.authorization(),
                   watch.secret(),
                   watch.format(),
+                  watch.owner(),
                   author),
               TIMEOUT_MILLIS);
         });
@@ -92,7 +93,7 @@ public record WatchService(ControllerClient controller, LinkLookup links, EventL
                 if (stored.lists().expiresMillis() != null) {
                   memory.add(stored.bytes() + BYTES_PER_EXPIRY * stored.lists().names());
                 }
-                return completedFuture(unpack(stored.lists(), stored.webhook()));
+                return completedFuture(unpack(stored.lists(), stored.webhook(), stored.owner()));
               }
               memory.add(stored.bytes() - reservedBytes);
               return read(id, memory, stored.bytes());
@@ -134,7 +135,7 @@ public record WatchService(ControllerClient controller, LinkLookup links, EventL
         .thenApply(Prefixes::prefixes);
   }
 
-  private static Watch.Definition unpack(WatchLists lists, @Nullable Webhook hook) {
+  private static Watch.Definition unpack(WatchLists lists, @Nullable Webhook hook, String owner) {
     PackedNameList b = lists.b();
     var expires = new LinkedHashMap<String, Instant>();
     for (int name = 0; name < lists.a().size(); name++) {
@@ -152,6 +153,7 @@ public record WatchService(ControllerClient controller, LinkLookup links, EventL
         lists.eachNeighbor(),
         lists.maxAlerts(),
         expires,
-        hook == null ? null : hook.format());
+        hook == null ? null : hook.format(),
+        owner);
   }
 }

@@ -1,6 +1,7 @@
 package io.ringstream.controller.job;
 
 import io.ringstream.api.Code;
+import io.ringstream.api.Identity;
 import io.ringstream.api.Job;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
@@ -27,6 +28,7 @@ import io.ringstream.metadata.JobRecord.Running;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.StoredHold;
 import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.service.Author;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -45,6 +47,9 @@ public final class JobScheduler {
 
   /** Analysts leave the rest of the queue to admins and policies. */
   private static final int MAX_WAITING_FOR_ANALYSTS = 48;
+
+  /** Hunters in turn leave some to analysts. */
+  private static final int MAX_WAITING_FOR_HUNTERS = 32;
 
   private static final long MAX_LIST_BYTES = 4 << 20;
 
@@ -127,8 +132,11 @@ public final class JobScheduler {
       if (spec.kind() == Job.Kind.MUTE && !request.isRestored()) {
         MuteCostLimit.requireCapacity(pendingState.metadata(), spec, weights);
       }
-      enqueueWithinQuota(pendingState, TaggingFailures.withFirstTry(pendingState.metadata(), spec));
-      TaggingFailures.dismissIfOrderedAgain(pendingState, spec);
+      enqueueWithinQuota(
+          pendingState,
+          TaggingFailures.withFirstTry(pendingState.metadata(), spec),
+          request.author());
+      TaggingFailures.dismissIfOrderedAgain(pendingState, spec, request.author());
     } else if (known.kind() == Job.Kind.UNMUTE && !known.hasEnded()) {
       throw new Refusal(
           Code.CONFLICT,
@@ -161,6 +169,7 @@ public final class JobScheduler {
   private void withdraw(
       NextControllerState pendingState, ControllerMessages.CancelJob request, JobRecord job) {
     JobSpec spec = job.spec();
+    request.author().requireMayChange("job", spec.id(), spec.by());
     boolean inForce =
         job.kind() == Job.Kind.UNMUTE ? job.state() instanceof Failed : job.state() instanceof Done;
     if (inForce && request.kind() == Job.Kind.MUTE) {
@@ -173,7 +182,8 @@ public final class JobScheduler {
               spec.formula(),
               null,
               request.by(),
-              request.atMillis()));
+              request.atMillis()),
+          request.author());
     } else if (inForce) {
       throw new Refusal(Code.CONFLICT, "It has taken effect, and is final.");
     } else if (!job.hasEnded() && job.kind() != Job.Kind.UNMUTE) {
@@ -237,13 +247,9 @@ public final class JobScheduler {
     }
   }
 
-  private void enqueueWithinQuota(NextControllerState pendingState, JobSpec spec) {
+  private void enqueueWithinQuota(NextControllerState pendingState, JobSpec spec, Author author) {
     ClusterMetadata metadata = pendingState.metadata();
-    if (metadata
-        .accessTokens()
-        .named(spec.by())
-        .filter(token -> token.role() == Token.Role.ANALYST)
-        .isEmpty()) {
+    if (author.role() == Token.Role.ADMIN) {
       enqueue(pendingState, spec);
       return;
     }
@@ -251,10 +257,12 @@ public final class JobScheduler {
     if (waitMillis > 0) {
       throw new Refusal(
           Code.BACKPRESSURE,
-          "The token %s has placed too many jobs. It may place the next in %d s."
-              .formatted(spec.by(), Math.ceilDiv(waitMillis, 1_000)));
+          "%s has placed too many jobs. It may place the next in %d s."
+              .formatted(Identity.describe(spec.by()), Math.ceilDiv(waitMillis, 1_000)));
     }
-    requireFewerWaiting(metadata, MAX_WAITING_FOR_ANALYSTS);
+    requireFewerWaiting(
+        metadata,
+        author.role() == Token.Role.HUNTER ? MAX_WAITING_FOR_HUNTERS : MAX_WAITING_FOR_ANALYSTS);
     enqueue(pendingState, spec);
     quotas.charge(spec.by(), CborCodec.encode(spec.formula()).length + spec.predicate().length());
   }

@@ -9,6 +9,7 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.predicate.eval.LinkPredicate;
+import io.ringstream.service.Author;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -68,9 +69,14 @@ public final class TaggingFailures {
         .orElse(spec);
   }
 
-  /** From here on, later jobs wait behind the new tagging. */
-  static void dismissIfOrderedAgain(NextControllerState pendingState, JobSpec spec) {
-    dismiss(pendingState, tagging -> replaces(spec, tagging));
+  /**
+   * From here on, later jobs wait behind the new tagging. Its author could cancel that, so it
+   * dismisses only the failures that it may dismiss anyway.
+   */
+  static void dismissIfOrderedAgain(NextControllerState pendingState, JobSpec spec, Author author) {
+    dismiss(
+        pendingState,
+        tagging -> replaces(spec, tagging) && author.mayChangeThatOf(tagging.spec().by()));
   }
 
   private static Refusal refusal(JobSpec failed) {

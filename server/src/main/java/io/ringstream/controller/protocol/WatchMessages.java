@@ -23,6 +23,7 @@ public final class WatchMessages {
       @Nullable String authorization,
       @Nullable String secret,
       Watch.@Nullable Format format,
+      @Nullable String owner,
       Author author)
       implements Change<Watch.Saved> {
     @Override
@@ -47,7 +48,8 @@ public final class WatchMessages {
   }
 
   /** It lacks the lists if their {@code bytes} on the heap are more than the request allowed. */
-  public record Definition(long bytes, @Nullable WatchLists lists, @Nullable Webhook webhook) {}
+  public record Definition(
+      long bytes, @Nullable WatchLists lists, @Nullable Webhook webhook, String owner) {}
 
   public record SetPrefixes(List<String> prefixes, Author author) implements Change<Prefixes> {}
 

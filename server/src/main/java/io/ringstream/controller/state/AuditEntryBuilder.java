@@ -204,6 +204,9 @@ public final class AuditEntryBuilder {
           if (known == null) {
             add("view.created", id, view.where());
           }
+          if (!view.owner().equals(known == null ? view.by() : known.owner())) {
+            add("view.given", id, view.owner());
+          }
           if (view.failure() != null && (known == null || known.failure() == null)) {
             add("view.failed", id, view.failure());
           }

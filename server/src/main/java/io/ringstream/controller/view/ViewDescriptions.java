@@ -98,7 +98,8 @@ public record ViewDescriptions(
         forest.generations().stream().mapToLong(liveness::bytesOf).sum(),
         view.heldShares(),
         forest.building() == null ? null : progress(forest.building()),
-        reason);
+        reason,
+        view.owner());
   }
 
   private boolean isBehind(ControllerState state, ForestGeneration view) {

@@ -2,6 +2,7 @@ package io.ringstream.controller.view;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
+import io.ringstream.api.Token;
 import io.ringstream.api.View;
 import io.ringstream.controller.protocol.ViewMessages.CreateView;
 import io.ringstream.controller.protocol.ViewMessages.RefreshView;
@@ -12,12 +13,15 @@ import io.ringstream.metadata.Forest;
 import io.ringstream.metadata.StoredView;
 import io.ringstream.metadata.ViewMemory;
 import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.service.Author;
 import io.ringstream.watch.StoredWatch;
 
 /** Creates, refreshes and deletes the definitions of views. */
 public final class ViewUpdater {
   /** Failed views count too. */
   static final int MAX_VIEWS = 64;
+
+  static final int MAX_VIEWS_OF_A_HUNTER = 2;
 
   /** Every update of the metadata carries each predicate up to three times. */
   private static final int MAX_TOTAL_KIB = 128;
@@ -28,14 +32,32 @@ public final class ViewUpdater {
     ClusterMetadata metadata = pendingState.metadata();
     View.Definition definition = request.definition();
     StoredView known = metadata.views().get(request.id());
+    String owner =
+        request
+            .author()
+            .nextOwner(
+                "view", request.id(), known == null ? null : known.owner(), definition.owner());
     if (known != null) {
-      if (!definition.equals(new View.Definition(known.where(), known.refreshSeconds()))) {
+      if (!definition
+          .ownedBy(null)
+          .equals(new View.Definition(known.where(), known.refreshSeconds()))) {
         throw new Refusal(
             Code.CONFLICT,
             "The id %s is taken by a different view: choose another, or delete that one first."
                 .formatted(request.id()));
       }
+      if (!owner.equals(known.owner())) {
+        pendingState.reviseIfItFits(
+            metadata.withView(request.id(), known.ownedBy(owner), metadata.forest(request.id())));
+      }
       return;
+    }
+    if (request.author().role() == Token.Role.HUNTER
+        && metadata.views().values().stream().filter(it -> it.owner().equals(owner)).count()
+            >= MAX_VIEWS_OF_A_HUNTER) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "A hunter may own %d views: delete one of yours.".formatted(MAX_VIEWS_OF_A_HUNTER));
     }
     var view =
         new StoredView(
@@ -48,7 +70,8 @@ public final class ViewUpdater {
             0,
             0,
             null,
-            null);
+            null,
+            owner);
     if (new ViewMemory(metadata).freeShares() == 0) {
       view = view.failed(ViewRoom.lackOfMemory(1, 0));
     }
@@ -90,7 +113,12 @@ public final class ViewUpdater {
     }
   }
 
-  public static void delete(NextControllerState pendingState, String id) {
+  public static void delete(NextControllerState pendingState, String id, Author author) {
+    StoredView view = pendingState.metadata().views().get(id);
+    if (view == null) {
+      return;
+    }
+    author.requireMayChange("view", id, view.owner());
     for (StoredWatch watch : pendingState.watches().watches().values()) {
       if (id.equals(watch.lists().view())) {
         throw new Refusal(
@@ -98,8 +126,6 @@ public final class ViewUpdater {
             "The watch %s uses the view %s: remove that watch first.".formatted(watch.id(), id));
       }
     }
-    if (pendingState.metadata().views().containsKey(id)) {
-      pendingState.revise(pendingState.metadata().withoutView(id));
-    }
+    pendingState.revise(pendingState.metadata().withoutView(id));
   }
 }

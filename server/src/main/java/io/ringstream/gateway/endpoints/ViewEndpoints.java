@@ -20,12 +20,15 @@ public record ViewEndpoints(ClusterApi cluster) {
   private static final long MAX_REFRESH_SECONDS = Duration.ofDays(3650).toSeconds();
 
   public CompletableFuture<View> create(AdmittedRequest call) {
-    JsonBody body = call.json().only("where", "refresh_seconds");
+    JsonBody body = call.json().only("where", "refresh_seconds", "owner");
     Long refreshSeconds =
         body.has("refresh_seconds") ? body.whole("refresh_seconds", 1, MAX_REFRESH_SECONDS) : null;
     return cluster
         .views()
-        .create(call.id(), new View.Definition(body.text("where"), refreshSeconds), call.author());
+        .create(
+            call.id(),
+            new View.Definition(body.text("where"), refreshSeconds, OwnerField.of(body)),
+            call.author());
   }
 
   public CompletableFuture<View> find(AdmittedRequest call) {

@@ -60,7 +60,8 @@ public record WatchEndpoints(ClusterApi cluster) {
                 "view",
                 "each_neighbor",
                 "max_alerts",
-                "expires");
+                "expires",
+                "owner");
     boolean eachNeighbor = body.isOn("each_neighbor");
     if (body.has("view") && !body.has("b")) {
       throw StrictDecoding.invalid("view", "needs targets in 'b'");
@@ -86,7 +87,8 @@ public record WatchEndpoints(ClusterApi cluster) {
                 ? (int) body.whole("max_alerts", 1, Watch.HIGHEST_MAX_ALERTS)
                 : null,
             body.has("expires") ? body.times("expires") : Map.of(),
-            format == null ? null : Watch.Format.valueOf(format.toUpperCase(Locale.ROOT)));
+            format == null ? null : Watch.Format.valueOf(format.toUpperCase(Locale.ROOT)),
+            OwnerField.of(body));
     if (!watch.expires().isEmpty()
         && !new HashSet<>(watch.a()).containsAll(watch.expires().keySet())) {
       throw StrictDecoding.invalid("expires", "has a name that is not in 'a'");

@@ -34,11 +34,12 @@ class WatchServiceTest {
     var read =
         new WatchService(controller, null, loop).definition("feed", new ReplyMemory(reserved::add));
     loop.runFor(0);
-    peers.reply(GetWatch.class, get -> get.maxBytes() == 0, new Definition(10, null, null));
+    peers.reply(GetWatch.class, get -> get.maxBytes() == 0, new Definition(10, null, null, "ann"));
     loop.runFor(0);
     assertThat(reserved).containsExactly(10L);
     var lists = new WatchLists(PackedNameList.of(List.of("a", "b")), null);
-    peers.reply(GetWatch.class, get -> get.maxBytes() == 10, new Definition(10, lists, null));
+    peers.reply(
+        GetWatch.class, get -> get.maxBytes() == 10, new Definition(10, lists, null, "ann"));
     loop.runFor(0);
 
     assertThat(read.resultNow().a()).containsExactly("a", "b");

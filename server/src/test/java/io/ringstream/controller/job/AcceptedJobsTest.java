@@ -9,6 +9,8 @@ import io.ringstream.api.Refusal;
 import io.ringstream.api.Secrets;
 import io.ringstream.api.Token;
 import io.ringstream.controller.AccessTokenUpdater;
+import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
+import io.ringstream.metadata.JobAndAuditArchive.Lookup;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.predicate.Formula;
@@ -16,6 +18,7 @@ import io.ringstream.predicate.StringExpr;
 import io.ringstream.service.Author;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -39,6 +42,38 @@ class AcceptedJobsTest extends JobQueueFixture {
   }
 
   @Test
+  void aHunterCancelsOnlyItsOwnTagging() {
+    place(spec(Job.Kind.TAGGING, "mine", "true", "x", "kim"));
+
+    assertThatThrownBy(() -> withdraw(Job.Kind.TAGGING, "mine", hunter("user:kim")))
+        .hasMessageContaining("belongs to kim");
+    withdraw(Job.Kind.TAGGING, "mine", hunter("kim"));
+    assertThat(job("mine").state()).isInstanceOf(JobRecord.Cancelled.class);
+  }
+
+  @Test
+  void aHunterCannotDismissAnothersFailedTaggingByRepeatingAndCancellingIt() {
+    place(spec(Job.Kind.TAGGING, "keep", "true", "x", "root"));
+    end("keep", new JobRecord.Failed("No room."));
+
+    var repeat =
+        new SubmitJob(
+            spec(Job.Kind.TAGGING, "again", "true", "x", "kim"),
+            Map.of(),
+            Lookup.NOTHING,
+            hunter("kim"));
+    commit(next -> scheduler.place(next, repeat));
+    withdraw(Job.Kind.TAGGING, "again", hunter("kim"));
+
+    assertThatThrownBy(() -> place(cut("rest", "!('x' in tags)")))
+        .hasMessageContaining("The tagging keep has failed");
+  }
+
+  private static Author hunter(String name) {
+    return new Author(name, Token.Role.HUNTER, null);
+  }
+
+  @Test
   void liftingAMuteCountsAgainstTheAnalystsPlaces() {
     for (String name : List.of("root", "ann")) {
       Token.Role role = name.equals("ann") ? Token.Role.ANALYST : Token.Role.ADMIN;
@@ -49,7 +84,8 @@ class AcceptedJobsTest extends JobQueueFixture {
     end("noise", DONE);
     IntStream.range(0, 48).forEach(number -> place(cut("c" + number, "true")));
 
-    assertThatThrownBy(() -> withdraw(Job.Kind.MUTE, "noise", Author.cluster("ann")))
+    assertThatThrownBy(
+            () -> withdraw(Job.Kind.MUTE, "noise", new Author("ann", Token.Role.ANALYST, null)))
         .hasMessageContaining("48 jobs are waiting");
   }
 

@@ -69,7 +69,7 @@ class ForestRebuilderTest {
     WatchState watched =
         WatchState.EMPTY
             .apply(new WatchLogRecord.Upload(0, CborCodec.encode(lists)))
-            .apply(new WatchLogRecord.Put("w", null, "ann", 0));
+            .apply(new WatchLogRecord.Put("w", null, "ann", 0, "ann"));
 
     assertThat(afterAMinuteWithoutTheServingForest(WatchState.EMPTY).isReplacingForest()).isFalse();
     assertThat(afterAMinuteWithoutTheServingForest(watched).isReplacingForest()).isTrue();

@@ -150,7 +150,11 @@ class JobLimitsTest {
     reconciler.place(
         pendingState,
         new SubmitJob(
-            spec(Job.Kind.CUT, by, id), Map.of(), JobAndAuditArchive.Lookup.NOTHING, AUTHOR));
+            spec(Job.Kind.CUT, by, id),
+            Map.of(),
+            JobAndAuditArchive.Lookup.NOTHING,
+            new Author(
+                by, pendingState.metadata().accessTokens().named(by).orElseThrow().role(), null)));
   }
 
   private static JobSpec spec(Job.Kind kind, String by, String id) {

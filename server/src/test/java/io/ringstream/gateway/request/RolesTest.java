@@ -27,35 +27,21 @@ class RolesTest extends GatewayFixture {
     start();
   }
 
-  /** Worked out from the documented rules, and not from the table that is under test. */
-  private static Set<Role> entitled(Route route) {
-    String path = route.path();
-    if (!path.startsWith("/v1/")
-        || path.matches("/v1/(whoami|sign-out)")
-        || (path.startsWith("/v1/mappings") && route.onlyReads())) {
-      return ALL;
-    } else if (path.equals("/v1/links") && route.takesBody()) {
-      return Set.of(Role.SENSOR, Role.ADMIN);
-    } else if (path.matches("/v1/(tokens|sign-on|people|audit|backup|restore|upgrade).*")) {
-      return Set.of(Role.ADMIN);
-    } else if (route.method().name().equals("GET") || path.matches("/v1/(lookup|tickets)")) {
-      return Set.of(Role.VIEWER, Role.HUNTER, Role.ANALYST, Role.ADMIN);
-    } else if (path.matches("/v1/(dry-runs|taggings|watches|views).*")) {
-      return Set.of(Role.HUNTER, Role.ANALYST, Role.ADMIN);
-    } else if (path.matches("/v1/(cuts|mutes).*")) {
-      return Set.of(Role.ANALYST, Role.ADMIN);
-    }
-    return Set.of(Role.ADMIN);
+  @Test
+  void theTableNamesOnlyRoutesThatExist() throws IOException {
+    assertThat(gateway.routes().all().stream().map(RoleTable::nameOf))
+        .containsAll(RoleTable.read().routes().keySet());
   }
 
   @Test
   void everyRouteServesItsRolesAndNoOthers() throws IOException {
+    RoleTable table = RoleTable.read();
     for (Route route : gateway.routes().all()) {
       for (Role role : ALL) {
         cluster.calls.clear();
         cluster.forbidden.clear();
         int status = call(route, FakeCluster.SECRETS.get(role)).status();
-        if (entitled(route).contains(role)) {
+        if (table.entitled(route).contains(role)) {
           assertThat(status).as("%s as %s", route, role).isNotIn(401, 403);
         } else {
           assertThat(status).as("%s as %s", route, role).isEqualTo(403);

@@ -1,0 +1,78 @@
+package io.ringstream.controller;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.Token;
+import io.ringstream.api.Watch;
+import io.ringstream.controller.protocol.WatchMessages.PutWatch;
+import io.ringstream.watch.StoredWatch;
+import io.ringstream.watch.WatchLists;
+import io.ringstream.watch.WatchState;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+
+/** One limit on all watches together, of which each hunter may take a fixed part. */
+record WatchRoom(ToLongFunction<WatchLists> size, long most, String what) {
+  private static final int HUNTERS_TO_FILL_IT = 20;
+
+  private static final List<WatchRoom> ALL =
+      List.of(
+          new WatchRoom(_ -> 1, 1_000, "watches"),
+          new WatchRoom(WatchLists::names, 1_000_000, "names in all watches"),
+          new WatchRoom(WatchLists::bytes, 40 << 20, "bytes of names in all watches"),
+          new WatchRoom(
+              lists -> lists.readsLinks() ? 0 : lists.names(),
+              Watch.MAX_NAMES,
+              "names in watches with targets"),
+          new WatchRoom(
+              lists -> lists.readsLinks() ? lists.a().likePatterns().count() : 0,
+              50_000,
+              "networks and suffixes in all watches"),
+          new WatchRoom(
+              lists -> Objects.requireNonNullElse(lists.maxAlerts(), 0),
+              1_000_000,
+              "as the sum of all watches' max_alerts"));
+
+  /** Throws the refusal if the watch does not fit. */
+  static void require(PutWatch request, WatchState state) {
+    ALL.forEach(room -> room.check(request, state));
+  }
+
+  private void check(PutWatch request, WatchState state) {
+    long wanted = size.applyAsLong(request.lists());
+    long all = wanted;
+    long own = wanted;
+    long replaced = 0;
+    for (StoredWatch watch : state.watches().values()) {
+      long taken = size.applyAsLong(watch.lists());
+      if (watch.id().equals(request.id())) {
+        replaced = taken;
+      } else {
+        all += taken;
+        own += watch.owner().equals(request.by()) ? taken : 0;
+      }
+    }
+    // A hunter that was given more than its quota may still shorten what it has.
+    long quota = most / HUNTERS_TO_FILL_IT;
+    if (request.author().role() == Token.Role.HUNTER && own > quota && wanted > replaced) {
+      throw new Refusal(
+          Code.CONFLICT,
+          String.format(
+              Locale.ROOT,
+              "A hunter may have %,d %s. Remove or shorten some of yours.",
+              quota,
+              what));
+    }
+    if (all > most) {
+      throw new Refusal(
+          Code.CONFLICT,
+          String.format(
+              Locale.ROOT,
+              "There is room for %,d %s. Remove or shorten some watches.",
+              most,
+              what));
+    }
+  }
+}
