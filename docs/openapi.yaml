@@ -1977,6 +1977,103 @@ paths:
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/backups:
+    get:
+      operationId: listBackups
+      tags: [cluster]
+      summary: The backups that this cluster's nodes have written to stores
+      responses:
+        "200":
+          description: The backups, oldest first.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/StoredBackups"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/backups/{id}:
+    put:
+      operationId: startBackup
+      tags: [cluster]
+      summary: Have the nodes write a backup to a store
+      description: |
+        Each node takes the store's credentials from its own environment.
+        The same request again returns the same backup. It gets 409 while another backup runs, or if there are 200.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [to]
+              additionalProperties: false
+              properties:
+                to: {$ref: "#/components/schemas/BackupStore"}
+                full: {type: boolean, description: Share no file with an earlier backup.}
+            example: {"to": "s3://bucket/desk"}
+      responses:
+        "202":
+          description: The backup.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/StoredBackup"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    delete:
+      operationId: deleteBackup
+      tags: [cluster]
+      summary: Delete a backup, or cancel a running one
+      description: It is listed as `deleting` until the files that no other backup needs are gone.
+      parameters:
+        - $ref: "#/components/parameters/CutId"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - name: forget
+          in: query
+          description: Only take it off the list, and leave its files.
+          schema: {type: boolean}
+      responses:
+        "202":
+          description: All backups.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/StoredBackups"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: findBackup
+      tags: [cluster]
+      summary: One backup
+      parameters:
+        - $ref: "#/components/parameters/CutId"
+        - $ref: "#/components/parameters/RevisionOnly"
+      responses:
+        "200":
+          description: The backup.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - {$ref: "#/components/schemas/StoredBackup"}
+                  - {$ref: "#/components/schemas/Revision"}
+        "404": {$ref: "#/components/responses/NoSuchSubject"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/backup:
     get:
       operationId: beginBackup
@@ -2307,6 +2404,7 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/SessionState"}
+        "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -2670,7 +2768,7 @@ components:
       name: id
       in: path
       required: true
-      description: A policy's cuts have its id, a tilde and a number. Nobody else can choose such an id.
+      description: A policy's cuts and backups have its id, a tilde and a number. Nobody else can choose such an id.
       schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}(~[0-9]{1,10})?$"}
       example: weekly~7
 
@@ -3495,6 +3593,49 @@ components:
       oneOf:
         - $ref: "#/components/schemas/Schedule"
         - $ref: "#/components/schemas/Aging"
+        - $ref: "#/components/schemas/BackupPolicy"
+
+    BackupPolicy:
+      description: Makes a backup at once, and then one in every period. After each success it deletes its backups in that store, except the newest `keep`.
+      type: object
+      required: [kind, to, every_seconds, keep]
+      additionalProperties: false
+      properties:
+        kind: {const: backup}
+        to: {$ref: "#/components/schemas/BackupStore"}
+        every_seconds: {type: integer, minimum: 1, maximum: 31622400}
+        keep: {type: integer, minimum: 1, maximum: 100}
+        at: {type: string, pattern: "^([01][0-9]|2[0-3]):[0-5][0-9]$", description: A time of day in UTC at which a period begins.}
+
+    BackupStore:
+      description: "`s3://bucket/prefix`, or `file:///path` for a folder that all nodes share."
+      type: string
+      maxLength: 300
+
+    StoredBackup:
+      description: The watermark and the counts are present once it is done.
+      type: object
+      required: [id, to, state, by, started_at, progress]
+      properties:
+        id: {type: string}
+        to: {$ref: "#/components/schemas/BackupStore"}
+        state: {enum: [running, done, failed, deleting]}
+        by: {type: string}
+        started_at: {type: string, format: date-time}
+        ended_at: {type: string, format: date-time}
+        progress: {type: number, minimum: 0, maximum: 1}
+        watermark: {type: integer}
+        links: {type: integer}
+        bytes: {type: integer, description: The size of all the files with its links.}
+        uploaded_bytes: {type: integer, description: The size of those that no earlier backup had written.}
+        dropped_links: {type: integer, description: Links that cuts have dropped and that its shared files still hold. It never restores them.}
+        problem: {type: string, description: "Why it failed, or what it is waiting for."}
+
+    StoredBackups:
+      type: object
+      required: [backups]
+      properties:
+        backups: {type: array, items: {$ref: "#/components/schemas/StoredBackup"}}
     Schedule:
       description: Orders a cut once in every period, first one period after it is set.
       type: object

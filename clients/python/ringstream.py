@@ -347,6 +347,25 @@ class Client:
         """Drops a view. No link is deleted."""
         self._call("DELETE", _path("views", id))
 
+    def backup(self, id: str, to: str, *, full: bool = False, wait: float = 3600) -> dict:
+        """Has the nodes write a backup to s3://bucket/prefix or file:///path, and returns the backup.
+
+        It waits up to `wait` seconds for the end, so look at its "state". It needs an admin's token.
+        """
+        deadline = time.monotonic() + wait
+        backup = self._call("PUT", _path("backups", id), body=_encode({"to": to, "full": full}))
+        while backup["state"] == "running" and time.monotonic() < deadline:
+            time.sleep(_POLL_SECONDS)
+            backup = self._call("GET", _path("backups", id))
+        return backup
+
+    def backups(self) -> "list[dict]":
+        return self._call("GET", "/v1/backups")["backups"]
+
+    def delete_backup(self, id: str) -> None:
+        """Starts to delete a backup, or cancels a running one. Files that other backups need stay."""
+        self._call("DELETE", _path("backups", id))
+
     def status(self):
         return self._call("GET", "/v1/status")
 

@@ -272,3 +272,13 @@ tests:
         exp_alerts:
           - exp_labels: {job: ringstream, severity: warning}
             exp_annotations: {summary: "Batches arrive with a missing, wrong or revoked token. A shipper may be dropping them."}
+  - interval: 1m
+    input_series:
+      - {series: 'ringstream_backup_policies_overdue{job="ringstream",instance="a"}', values: '0x5 1x20'}
+    alert_rule_test:
+      - {eval_time: 8m, alertname: RingstreamBackupOverdue}
+      - eval_time: 12m
+        alertname: RingstreamBackupOverdue
+        exp_alerts:
+          - exp_labels: {job: ringstream, severity: warning}
+            exp_annotations: {summary: "A policy has no recent backup. The status says why."}

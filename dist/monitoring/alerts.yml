@@ -118,6 +118,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "A policy deletes nothing, and the status says why. If it waits for the time, run: ringstream clock confirm"}
+      - alert: RingstreamBackupOverdue
+        expr: max by (job) (ringstream_backup_policies_overdue) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A policy has no recent backup. The status says why."}
       - alert: RingstreamCutFailed
         expr: max by (job) (delta(ringstream_cuts{state="failed"}[1h])) > 0
         labels: {severity: warning}

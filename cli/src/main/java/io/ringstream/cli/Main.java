@@ -8,6 +8,7 @@ import io.ringstream.cli.access.InitCommand;
 import io.ringstream.cli.access.TokenCommand;
 import io.ringstream.cli.admin.AssetsCommand;
 import io.ringstream.cli.admin.BackupCommand;
+import io.ringstream.cli.admin.BackupsCommand;
 import io.ringstream.cli.admin.CheckCommand;
 import io.ringstream.cli.admin.MappingCommand;
 import io.ringstream.cli.admin.NodesCommand;
@@ -125,6 +126,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ShardsCommand.class,
       UpgradeCommand.class,
       BackupCommand.class,
+      BackupsCommand.class,
       RestoreCommand.class,
       LoginCommand.class,
       LogoutCommand.class,

@@ -15,7 +15,6 @@ class RemotePathsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "backup --to s3://bucket/nightly",
         "backup --to GS://bucket",
         "backup --to ops@vault.example:/backups",
         "backup --to sftp://ops:hunter2@vault.example/backups",

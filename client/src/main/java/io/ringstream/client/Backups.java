@@ -3,18 +3,66 @@ package io.ringstream.client;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Job;
 import io.ringstream.api.Receipt;
+import io.ringstream.api.StoredBackup;
 import io.ringstream.api.Watch;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
-/** The steps of a backup, and of a restore. Each is harmless to repeat. */
+/**
+ * The backups that nodes write to stores, and the steps of a backup or a restore that goes through
+ * a client. Each call is harmless to repeat.
+ */
 public final class Backups {
+  private static final String STORED = "/v1/backups";
+
   private final Transport transport;
   private final Duration timeout;
 
   Backups(Transport transport, Duration timeout) {
     this.transport = transport;
     this.timeout = timeout;
+  }
+
+  /**
+   * Has the nodes write a backup, and returns at once.
+   *
+   * @param to {@code s3://bucket/prefix}, or {@code file:///path} for a folder that all nodes share
+   * @param full it then shares no file with an earlier backup
+   */
+  public StoredBackup start(String id, String to, boolean full) {
+    Request request = new Request("PUT", STORED, id).json(Map.of("to", to, "full", full));
+    return transport.call(request, StoredBackup.class, timeout);
+  }
+
+  public StoredBackup find(String id) {
+    return transport.call(new Request("GET", STORED, id), StoredBackup.class, timeout);
+  }
+
+  /** Waits until the backup no longer runs. Look at its state, since it may have failed. */
+  public StoredBackup await(String id, Consumer<StoredBackup> onProgress) {
+    return Polling.asLongAs(
+        backup -> backup.state() == StoredBackup.State.RUNNING, () -> find(id), onProgress);
+  }
+
+  /** The backups that this cluster has written to stores, oldest first. */
+  public List<StoredBackup> list() {
+    return listing(new Request("GET", STORED));
+  }
+
+  /** Starts to delete a backup, which may still be running. Returns the list. */
+  public List<StoredBackup> delete(String id) {
+    return listing(new Request("DELETE", STORED, id));
+  }
+
+  /** Takes a backup off the list, and leaves its files in the store. */
+  public List<StoredBackup> forget(String id) {
+    return listing(new Request("DELETE", STORED, id).query("forget", true));
+  }
+
+  private List<StoredBackup> listing(Request request) {
+    return transport.call(request, StoredBackup.Listing.class, timeout).backups();
   }
 
   public Backup begin() {

@@ -13,6 +13,7 @@ import io.ringstream.controller.build.BuildReconciler;
 import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.job.JobLogger;
 import io.ringstream.controller.job.JobScheduler;
+import io.ringstream.controller.protocol.BackupMessages.BackupsResponse;
 import io.ringstream.controller.protocol.ControllerMessages.AddNode;
 import io.ringstream.controller.protocol.ControllerMessages.AddStage;
 import io.ringstream.controller.protocol.ControllerMessages.AuditPage;
@@ -415,6 +416,12 @@ final class ActiveController implements CommitBatcher.Listener {
   CompletableFuture<CurrentRestore> restore(Author author, Consumer<NextControllerState> change) {
     return rounds.pendingRequest(
         by(author, change), state -> new CurrentRestore(state.metadata().restore()));
+  }
+
+  CompletableFuture<BackupsResponse> backups(Author author, Consumer<NextControllerState> change) {
+    return rounds.pendingRequest(
+        by(author, change),
+        state -> new BackupsResponse(state.metadata().backups(), state.metadata().shards().size()));
   }
 
   CompletableFuture<View.Listing> views(Author author, Consumer<NextControllerState> change) {

@@ -226,6 +226,7 @@ public final class ControllerReplica {
     endpoint.serve(ListNodes.class, _ -> activeController().changeMembers(READER, (_, _) -> {}));
     new IngestFileUpdater(this::activeController).serve(endpoint);
     new RestoreUpdater(this::activeController).serve(endpoint);
+    new BackupUpdater(this::activeController).serve(endpoint);
     new RealmUpdater(this::activeController).serve(endpoint);
     new SignOnUpdater(this::activeController).serve(endpoint);
     new ViewRequests(this::activeController).serve(endpoint);

@@ -118,6 +118,7 @@ final class TimeGuard {
     boolean isInDispute = calendar.isSet() && !calendar.isAgreed();
     Collection<String> holds = StoredHold.predicates(state.metadata().holds()).values();
     return state.metadata().policies().entrySet().stream()
+        .filter(policy -> !(policy.getValue().policy() instanceof Policy.Backup))
         .filter(policy -> isInDispute || trust.stops(policy.getValue().policy(), holds))
         .map(Map.Entry::getKey)
         .toList();

@@ -40,6 +40,7 @@ import io.ringstream.gateway.endpoints.LoginTicketEndpoints;
 import io.ringstream.gateway.endpoints.MembershipEndpoints;
 import io.ringstream.gateway.endpoints.RealmEndpoints;
 import io.ringstream.gateway.endpoints.RestoreEndpoints;
+import io.ringstream.gateway.endpoints.StoredBackupEndpoints;
 import io.ringstream.gateway.endpoints.TokenEndpoints;
 import io.ringstream.gateway.endpoints.ViewEndpoints;
 import io.ringstream.gateway.endpoints.WatchEndpoints;
@@ -253,6 +254,12 @@ public final class Routes {
     add(POST, "/v1/tickets", ASK, 200, LIGHT, NONE, tickets::issue);
     add(DELETE, "/tickets/{id}", RoutePermission.OPEN, 200, LIGHT, NONE, tickets::redeem);
     add(GET, "/v1/audit", ADMINISTER, 200, COSTLY, List.of("after"), new AuditEndpoint(cluster));
+
+    StoredBackupEndpoints stored = new StoredBackupEndpoints(cluster);
+    add(GET, "/v1/backups", ADMINISTER, 200, LISTING, NONE, _ -> cluster.storedBackups().list());
+    add(PUT, "/v1/backups/{id}", ADMINISTER, 202, LIGHT, NONE, stored::start);
+    addSubject("/v1/backups/{id}", ADMINISTER, LISTING, stored::find);
+    add(DELETE, "/v1/backups/{id}", ADMINISTER, 202, LISTING, List.of("forget"), stored::delete);
 
     BackupEndpoints backups = new BackupEndpoints(cluster);
     add(GET, "/v1/backup", ADMINISTER, 200, LIGHT, NONE, backups::begin);

@@ -115,6 +115,7 @@ public final class PolicyRunner {
       case Policy.Aging aging
           when isShare(aging.threshold()) && isShare(aging.keep()) && aging.keep() < 1 ->
           AgingPlanner.unspared(aging);
+      case Policy.Backup _ -> "true";
       case Policy.Schedule _ ->
           throw new Refusal(
               Code.INVALID_REQUEST, "every_seconds must be at least 1, and less than a lifetime.");
@@ -202,6 +203,7 @@ public final class PolicyRunner {
       return completedFuture(false);
     }
     return switch (standing.policy()) {
+      case Policy.Backup _ -> completedFuture(false);
       case Policy.Schedule schedule -> {
         long now = calendar.millis();
         yield isDue(standing, schedule, earlier, now)

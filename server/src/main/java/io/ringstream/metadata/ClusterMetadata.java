@@ -85,6 +85,7 @@ public record ClusterMetadata(
     Map<String, StoredPolicy> policies,
     Map<String, StoredRealm> realms,
     Map<String, IngestFile> ingestFiles,
+    BackupCatalog backups,
     @JsonProperty("keyring") AccessTokens accessTokens,
     SignOnState signOn,
     List<SlowNode> slow,
@@ -116,6 +117,7 @@ public record ClusterMetadata(
     slow = slow == null ? List.of() : slow;
     zones = Objects.requireNonNullElse(zones, Zones.NONE);
     signOn = Objects.requireNonNullElse(signOn, SignOnState.OFF);
+    backups = Objects.requireNonNullElse(backups, BackupCatalog.EMPTY);
     featureLevel = Math.max(featureLevel, FeatureLevels.FIRST);
     FeatureLevels.SUPPORTED.require(featureLevel);
     migration = Objects.requireNonNullElse(migration, Migration.NOT_BEGUN);
@@ -159,6 +161,7 @@ public record ClusterMetadata(
         Map.of(),
         Map.of(),
         Map.of(),
+        BackupCatalog.EMPTY,
         AccessTokens.EMPTY,
         SignOnState.OFF,
         List.of(),
@@ -376,6 +379,11 @@ public record ClusterMetadata(
     return jobsBefore(job -> !job.hasEnded());
   }
 
+  /** How many of those the replicas may purge. A running backup holds it back. It never falls. */
+  public int purgeableJobs() {
+    return Math.min(endedJobs(), backups.pinnedJobs());
+  }
+
   /**
    * How many of the first jobs had ended by that watermark, which this metadata must have seen.
    * Later taggings may be in effect too; see {@link AppliedJobs}.
@@ -502,6 +510,7 @@ public record ClusterMetadata(
           copy.policies = Map.of();
           copy.realms = Map.of();
           copy.ingestFiles = Map.of();
+          copy.backups = BackupCatalog.EMPTY;
         });
   }
 
@@ -702,6 +711,10 @@ public record ClusterMetadata(
 
   public ClusterMetadata withIngestFiles(Map<String, IngestFile> all) {
     return edit(copy -> copy.ingestFiles = all);
+  }
+
+  public ClusterMetadata withBackups(BackupCatalog catalog) {
+    return edit(copy -> copy.backups = catalog);
   }
 
   public ClusterMetadata withRealms(Map<String, StoredRealm> all) {

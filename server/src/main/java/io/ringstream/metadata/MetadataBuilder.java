@@ -29,6 +29,7 @@ final class MetadataBuilder {
   Map<String, StoredPolicy> policies;
   Map<String, StoredRealm> realms;
   Map<String, IngestFile> ingestFiles;
+  BackupCatalog backups;
   AccessTokens accessTokens;
   SignOnState signOn;
   List<SlowNode> slow;
@@ -61,6 +62,7 @@ final class MetadataBuilder {
     policies = from.policies();
     realms = from.realms();
     ingestFiles = from.ingestFiles();
+    backups = from.backups();
     accessTokens = from.accessTokens();
     signOn = from.signOn();
     slow = from.slow();
@@ -117,6 +119,7 @@ final class MetadataBuilder {
         policies,
         realms,
         ingestFiles,
+        backups,
         accessTokens,
         signOn,
         slow,

@@ -51,6 +51,8 @@ public sealed interface MetadataChange {
 
   record IngestFileOfKey(String key, @Nullable IngestFile file) implements MetadataChange {}
 
+  record Backups(BackupCatalog catalog) implements MetadataChange {}
+
   record Tokens(AccessTokens tokens) implements MetadataChange {}
 
   record SignOnRegistration(@Nullable Registration registration) implements MetadataChange {}

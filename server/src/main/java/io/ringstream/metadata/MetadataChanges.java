@@ -87,6 +87,7 @@ public final class MetadataChanges {
       case MetadataChange.RealmName it -> next.realms = with(next.realms, it.realm(), it.entry());
       case MetadataChange.IngestFileOfKey it ->
           next.ingestFiles = with(next.ingestFiles, it.key(), it.file());
+      case MetadataChange.Backups it -> next.backups = it.catalog();
       case MetadataChange.Tokens it -> next.accessTokens = it.tokens();
       case MetadataChange.SignOnRegistration it ->
           next.signOn = new SignOnState(it.registration(), signOn.sessions(), signOn.shutOut());
@@ -131,6 +132,7 @@ public final class MetadataChanges {
     compareById(ClusterMetadata::policies, MetadataChange.Policy::new);
     compareById(ClusterMetadata::realms, MetadataChange.RealmName::new);
     compareById(ClusterMetadata::ingestFiles, MetadataChange.IngestFileOfKey::new);
+    compareWhole(it -> new MetadataChange.Backups(it.backups()));
     compareWhole(it -> new MetadataChange.Tokens(it.accessTokens()));
     compareWhole(it -> new MetadataChange.SignOnRegistration(it.signOn().registration()));
     compareById(it -> it.signOn().sessions(), MetadataChange.SessionOfSecret::new);

@@ -109,6 +109,7 @@ public final class Main {
             folder::disk,
             folder.ledger(),
             new HttpWebhookSender(),
+            ThreadEventLoop::deferring,
             BackupStore.Factory.of(System.getenv()),
             machine(folder),
             peers.counters(),

@@ -7,12 +7,18 @@ import io.ringstream.admin.RealmService;
 import io.ringstream.admin.SignOnService;
 import io.ringstream.admin.TokenService;
 import io.ringstream.admin.UpgradeService;
+import io.ringstream.admin.backup.BackupHealth;
 import io.ringstream.admin.backup.BackupRestoreService;
+import io.ringstream.admin.backup.StoredBackupService;
+import io.ringstream.admin.backup.write.BackupContext;
+import io.ringstream.admin.backup.write.BackupCoordinator;
+import io.ringstream.admin.backup.write.BackupWorker;
 import io.ringstream.admin.restore.RestoreContext;
 import io.ringstream.admin.restore.RestoreService;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
+import io.ringstream.backup.store.BackupStore;
 import io.ringstream.build.BuildWorker;
 import io.ringstream.controller.ControllerReplica;
 import io.ringstream.controller.client.ArchiveFollower;
@@ -40,6 +46,7 @@ import io.ringstream.migration.ClusterMigration;
 import io.ringstream.migration.LocalMigrations;
 import io.ringstream.model.Label;
 import io.ringstream.platform.config.NodeConfig;
+import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.loop.FatalExit;
 import io.ringstream.platform.loop.LoopRpc;
@@ -55,13 +62,16 @@ import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ClusterApi.LinkQueries;
 import io.ringstream.service.FencingToken;
 import io.ringstream.service.SignOnApi;
+import io.ringstream.service.StoredBackups;
 import io.ringstream.shard.LocalShardReplicas;
 import io.ringstream.view.ViewRefresher;
 import io.ringstream.view.ViewService;
 import io.ringstream.watch.WatchEnvironment;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -229,7 +239,13 @@ public final class Node implements ClusterApi {
             replicaHandle::isActive,
             replicaHandle::waitsForTime);
     replicaHandle.reportWarnings(
-        () -> Stream.concat(migration.warnings().stream(), policies.warnings().stream()).toList());
+        () ->
+            Stream.of(
+                    migration.warnings(),
+                    policies.warnings(),
+                    backupHealth().map(BackupHealth::warnings).orElse(List.of()))
+                .flatMap(List::stream)
+                .toList());
     metadataCache.watch(loops.main(), this::advise);
     this.ingestFiles = new IngestFileService(main, metadataCache, controller);
     this.realms = new RealmService(metadataCache, controller);
@@ -254,7 +270,33 @@ public final class Node implements ClusterApi {
                 this, groupQueries, main, metadataCache, controller, world.backupStores(), clock),
             dispatch,
             replicaHandle::isActive);
+    startBackups(main);
     controller.startHeartbeats(this::nodeReport, clock);
+  }
+
+  private void startBackups(LoopRpc main) {
+    BackupStore.Factory stores = world.backupStores();
+    Function<String, EventLoop> newLoop = world.newBlockingLoop();
+    new BackupWorker(
+        main, () -> newLoop.apply("backup"), metadataCache, shards.backupSource(), stores);
+    var context = new BackupContext(world.peers(), metadataCache, controller, this, clock, stores);
+    new BackupCoordinator(context, () -> newLoop.apply("backup-plan"), replicaHandle::isActive)
+        .start();
+    world
+        .counters()
+        .gauge(
+            Metric.BACKUP_POLICIES_OVERDUE,
+            () -> backupHealth().map(it -> it.overduePolicies().size()).orElse(0));
+    world
+        .counters()
+        .gauge(
+            Metric.BACKUP_LAST_SUCCESS_TIMESTAMP_SECONDS,
+            () -> backupHealth().map(it -> it.lastGoodMillis() / 1e3).orElse(0.0));
+  }
+
+  private Optional<BackupHealth> backupHealth() {
+    return Optional.ofNullable(metadataCache.latest())
+        .map(it -> new BackupHealth(it, clock.millis()));
   }
 
   /** Has other nodes take over this one's work. The process should end when this completes. */
@@ -332,6 +374,11 @@ public final class Node implements ClusterApi {
   @Override
   public SignOnApi signOn() {
     return signOn;
+  }
+
+  @Override
+  public StoredBackups storedBackups() {
+    return asMember(new StoredBackupService(controller, this::nowMillis));
   }
 
   @Override

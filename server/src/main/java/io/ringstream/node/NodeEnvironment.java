@@ -5,12 +5,14 @@ import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.forest.ForestMemoryLimits;
 import io.ringstream.platform.disk.DiskLedger;
+import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.metrics.Counters;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.shard.dedup.DedupSettings;
 import io.ringstream.watch.WebhookSender;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -19,6 +21,7 @@ import java.util.random.RandomGenerator;
  *
  * @param random for the main loop alone; it must be fit to make secrets
  * @param calendar the time of day, which dates jobs, tokens and the audit log, and times policies
+ * @param newBlockingLoop makes a loop of that name, for work that waits for a store
  */
 public record NodeEnvironment(
     Rpc peers,
@@ -29,6 +32,7 @@ public record NodeEnvironment(
     Supplier<NodeReport.Disk> disk,
     DiskLedger ledger,
     WebhookSender webhooks,
+    Function<String, EventLoop> newBlockingLoop,
     BackupStore.Factory backupStores,
     LatencyProbes.Machine machine,
     Counters counters,

@@ -54,6 +54,8 @@ public interface ClusterApi extends GraphQueries {
 
   Backups backups();
 
+  StoredBackups storedBackups();
+
   Restores restores();
 
   Tokens tokens();

@@ -29,6 +29,7 @@ import io.ringstream.shard.protocol.BatchCoalescer;
 import io.ringstream.shard.protocol.ShardMessages.Save;
 import io.ringstream.shard.protocol.ShardMessages.SaveAll;
 import io.ringstream.shard.protocol.ShardMessages.Saved;
+import io.ringstream.shard.read.BackupSource;
 import io.ringstream.shard.read.GenerationLinks;
 import io.ringstream.shard.read.ShardReadService;
 import io.ringstream.shard.read.WatermarkLinkReader;
@@ -148,6 +149,10 @@ public final class LocalShardReplicas {
             config.scrubEvery().toMillis(),
             () -> replicas.values().forEach(replica -> replica.replicaHandle.scrub()));
     main.loop().every(TICK_MILLIS, () -> replicas.forEach(this::tick));
+  }
+
+  public BackupSource backupSource() {
+    return reads.backupSource();
   }
 
   public GenerationLinks.Reader generationLinks() {

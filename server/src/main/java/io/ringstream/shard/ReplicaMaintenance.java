@@ -145,7 +145,7 @@ final class ReplicaMaintenance {
       }
     } else if (pendingEnd > 0) {
       migrate(metadata, pendingEnd);
-    } else if (log.isCaughtUp() && machine.purgedThrough() < metadata.endedJobs()) {
+    } else if (log.isCaughtUp() && machine.purgedThrough() < metadata.purgeableJobs()) {
       try {
         purge(metadata);
       } catch (RpcException archiveIncomplete) {
@@ -275,7 +275,7 @@ final class ReplicaMaintenance {
     }
     // The source replica may not have purged as far as this replica says it has.
     List<StoredChunk> chunks = rangeResponse.chunks();
-    for (int purged = rangeResponse.purgedThrough(); purged < metadata.endedJobs(); ) {
+    for (int purged = rangeResponse.purgedThrough(); purged < metadata.purgeableJobs(); ) {
       try {
         ReadFilter rules =
             ReadFilter.toPurge(metadata, metadataCache.archive(), shard, purged)

@@ -38,6 +38,7 @@ import io.ringstream.service.ClusterApi.LinkQueries.Options;
 import io.ringstream.service.FencingToken;
 import io.ringstream.service.ReplyMemory;
 import io.ringstream.service.SignOnApi;
+import io.ringstream.service.StoredBackups;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
@@ -691,6 +692,11 @@ public final class FakeCluster
         return answer(restore, "findRestore");
       }
     };
+  }
+
+  @Override
+  public StoredBackups storedBackups() {
+    return new FakeStoredBackups(() -> answer(true, "storedBackups"));
   }
 
   @Override

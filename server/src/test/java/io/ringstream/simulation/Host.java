@@ -135,6 +135,7 @@ final class Host implements ReplicatedLog.Factory {
                 () -> measureDisk(ledger),
                 ledger,
                 fleet.webhooks(),
+                name -> life.newLoop(name, this::latenessMicros),
                 BackupStore.Factory.of(Map.of()),
                 new LatencyProbes.Machine(life.newLoop("probes", () -> 0), () -> 0, this::sync),
                 new Counters(),

@@ -4,13 +4,16 @@ import io.ringstream.api.Answer;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
+import io.ringstream.api.View;
 import io.ringstream.cli.admin.BackupFolder.Contents;
 import io.ringstream.cli.admin.BackupFolder.Slot;
 import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Formatting;
 import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.client.Ringstream;
+import io.ringstream.platform.config.LocalPath;
 import io.ringstream.platform.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,9 +32,9 @@ import picocli.CommandLine.Option;
 @Command(
     name = "backup",
     description = {
-      "Copy the stored links, mutes, holds and realm table, as they stand at one watermark, into a new folder.",
-      "Mappings, assets and the definitions of views are copied too, and watches with the secrets of their webhooks.",
-      "The cluster goes on serving. If a cut takes effect meanwhile, this exits with 3."
+      "Back up the stored links and the settings, as they stand at one watermark. The cluster goes on serving.",
+      "To a store, the nodes write in parallel, and upload only what is new. If that fails, this exits with 3.",
+      "To a plain path, this command copies everything but tokens, policies and the audit log. If a cut takes effect meanwhile, it exits with 3."
     })
 public final class BackupCommand implements Callable<Integer> {
   static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -40,14 +44,32 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Mixin private Remote remote;
 
-  @Option(names = "--to", required = true, paramLabel = "FOLDER", description = "Must not exist.")
-  private Path to;
+  @Option(
+      names = "--to",
+      required = true,
+      paramLabel = "PLACE",
+      description =
+          "s3://bucket/prefix, file:///path for a folder that all nodes share, or a new folder on this machine.")
+  private String to;
+
+  @Option(
+      names = "--id",
+      paramLabel = "ID",
+      description = "For a store: the backup's id. The same id again waits for that backup.")
+  private @Nullable String storedId;
+
+  @Option(names = "--full", description = "For a store: share no file with an earlier backup.")
+  private boolean full;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (to.startsWith("s3://") || to.startsWith("file://")) {
+      return StoreBackup.run(remote, to, storedId, full);
+    }
+    Path folder = localFolder();
     Terminal terminal = remote.terminal();
     try (Ringstream cluster = remote.locate(TIMEOUT).connect()) {
-      Contents contents = fill(BackupFolder.create(to), cluster, terminal);
+      Contents contents = fill(BackupFolder.create(folder), cluster, terminal);
       String sentence =
           "Backed up %s and %s at watermark %s."
               .formatted(
@@ -60,6 +82,17 @@ public final class BackupCommand implements Callable<Integer> {
       throw refusal.code() == Code.CONFLICT ? Refusal.unavailable(refusal.detail()) : refusal;
     } finally {
       terminal.endProgress();
+    }
+  }
+
+  private Path localFolder() {
+    if (storedId != null) {
+      throw new Failure("--id is only for a store: s3://bucket/prefix or file:///path.");
+    }
+    try {
+      return LocalPath.parse(to);
+    } catch (IllegalArgumentException remotePlace) {
+      throw new Failure("Besides s3:// and file://, " + remotePlace.getMessage() + ".");
     }
   }
 
@@ -81,7 +114,8 @@ public final class BackupCommand implements Callable<Integer> {
               links.get(),
               summary,
               true,
-              ViewRestore.definitionsOf(cluster.views()));
+              cluster.views().list().stream()
+                  .collect(Collectors.toMap(View::id, View::definition)));
       folder.finish(contents);
       return contents;
     } catch (RuntimeException | InterruptedException failure) {

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,9 +25,10 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "policy",
     description = {
-      "List or set the policies by which the cluster cuts by itself.",
+      "List or set the policies by which the cluster cuts, or makes backups, by itself.",
       "There are none at first.%n",
       "  ringstream policy schedule weekly --every 7d --older-than 30d",
+      "  ringstream policy backup nightly --to s3://bucket/desk --every 1d --keep 14",
       "  ringstream policy aging safety --threshold 85 --keep 50 --min-age 30d%n"
     })
 public final class PolicyCommand implements Callable<Integer> {
@@ -111,6 +113,34 @@ public final class PolicyCommand implements Callable<Integer> {
     run(cluster -> cluster.setPolicy(id, policy), options.exceptTags);
   }
 
+  @Command(description = "Have the nodes write a backup now, and then once in every period.")
+  void backup(
+      @Parameters(paramLabel = "ID") String id,
+      @Option(
+              names = "--to",
+              required = true,
+              paramLabel = "STORE",
+              description =
+                  "s3://bucket/prefix, or file:///path for a folder that all nodes share.")
+          String to,
+      @Option(names = "--every", required = true, paramLabel = "TIME", description = "Such as 1d.")
+          Duration every,
+      @Option(
+              names = "--at",
+              paramLabel = "HH:MM",
+              description =
+                  "A time of day in UTC at which a period begins. Without it, one begins now.")
+          @Nullable String at,
+      @Option(
+              names = "--keep",
+              required = true,
+              paramLabel = "COUNT",
+              description = "How many of its newest backups to keep, from 1 to 100.")
+          int keep)
+      throws IOException {
+    run(cluster -> cluster.setPolicy(id, new Policy.Backup(to, every.toSeconds(), keep, at)));
+  }
+
   @Command(description = "Remove a policy. Its cut is cancelled, unless that has taken effect.")
   void remove(@Parameters(paramLabel = "ID") String id) throws IOException {
     run(
@@ -150,6 +180,13 @@ public final class PolicyCommand implements Callable<Integer> {
 
   private static String describe(Policy policy) {
     return switch (policy) {
+      case Policy.Backup backup ->
+          "every %s%s, back up to %s, and keep the newest %d"
+              .formatted(
+                  Formatting.period(Duration.ofSeconds(backup.everySeconds())),
+                  backup.at() == null ? "" : " from " + backup.at() + " UTC",
+                  backup.to(),
+                  backup.keep());
       case Policy.Schedule(String drop, long seconds) ->
           "every " + Formatting.period(Duration.ofSeconds(seconds)) + ", drop " + drop;
       case Policy.Aging(double threshold, double keep, List<String> tags, Long minAge) ->

@@ -12,6 +12,7 @@ import io.ringstream.platform.disk.NewerFormatException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Reads and writes the backups in one store, which several clusters may share.
@@ -110,6 +111,18 @@ public record BackupRepository(BackupStore store) implements AutoCloseable {
       throw unusable(key, "is damaged");
     } catch (NewerFormatException _) {
       throw unusable(key, "was written by a later release");
+    }
+  }
+
+  /** Empty if the file is missing, damaged or forbidden. */
+  public <T> Optional<T> readIfSound(String key, Class<T> type) {
+    try {
+      return Optional.of(read(key, type));
+    } catch (BackupStoreException failure) {
+      if (failure.isPermanent()) {
+        return Optional.empty();
+      }
+      throw failure;
     }
   }
 

@@ -3,7 +3,6 @@ package io.ringstream.controller.state;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
-import io.ringstream.metadata.JobRecord;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -102,7 +101,7 @@ public final class StallTracker {
       }
     }
     metadata.jobs().stream()
-        .filter(JobRecord::awaitsPurge)
+        .filter(cut -> cut.awaitsPurge() && cut.number() <= metadata.purgeableJobs())
         .findFirst()
         .ifPresent(
             cut -> {

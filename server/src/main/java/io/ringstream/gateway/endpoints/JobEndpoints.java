@@ -120,7 +120,9 @@ public final class JobEndpoints {
           case "schedule" -> schedule(body.only("kind", "drop", "every_seconds"));
           case "aging" ->
               aging(body.only("kind", "threshold", "keep", "except_tags", "min_age_seconds"));
-          default -> throw StrictDecoding.invalid("kind", "must be schedule or aging");
+          case "backup" ->
+              StoredBackupEndpoints.policy(body.only("kind", "to", "every_seconds", "keep", "at"));
+          default -> throw StrictDecoding.invalid("kind", "must be schedule, aging or backup");
         };
     return cluster.jobs().setPolicy(call.id(), policy, call.author()).thenApply(Policies::new);
   }

@@ -49,7 +49,8 @@ public final class ThreadEventLoop implements EventLoop {
         cores);
   }
 
-  private static ThreadEventLoop deferring(String name) {
+  /** A loop with a low priority. */
+  public static ThreadEventLoop deferring(String name) {
     return new ThreadEventLoop(name, ThreadPriorities.low(Thread.ofPlatform().name(name)), null);
   }
 

@@ -29,6 +29,10 @@ public enum Metric {
   PRODUCER_FILL_RATIO(
       "The share of its limit of producer names that this node's fullest shard has used."),
   PRODUCER_DISK_BYTES("The size of the files in which this node's replicas remember producers."),
+  BACKUP_POLICIES_OVERDUE(
+      "Backup policies whose last good backup is over one and a half periods old."),
+  BACKUP_LAST_SUCCESS_TIMESTAMP_SECONDS(
+      "When the newest finished backup in a store began, or 0 if there is none."),
   CONTROLLER_REACHABLE(
       "1 if this node hears from the controller. If not, it leaves out all metrics below."),
   DISK_FILL_RATIO(

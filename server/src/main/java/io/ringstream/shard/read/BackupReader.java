@@ -7,48 +7,128 @@ import io.ringstream.metadata.AppliedJobs;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.MetadataCache;
+import io.ringstream.model.Chunk;
 import io.ringstream.model.ChunkMerger;
+import io.ringstream.model.PackedChunk;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.shard.protocol.ShardMessages.Export;
 import io.ringstream.shard.protocol.ShardMessages.Exported;
 import io.ringstream.shard.state.ShardStateMachine;
 import io.ringstream.shard.store.PositionRange;
 import io.ringstream.shard.store.StoredChunk;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.LongStream;
 
 /** Reads links for a backup: tagged and cut as they were at its watermark, muted ones too. */
 record BackupReader(
-    EventLoop clock, MetadataCache metadataCache, IntFunction<ShardStateMachine> replicas) {
+    EventLoop clock, MetadataCache metadataCache, IntFunction<ShardStateMachine> replicas)
+    implements BackupSource {
   private static final int PAGE_LINKS = 131_072;
+  private static final int STEP_LINKS = 32_768;
+
+  /** A smaller chunk is worth packing again with its neighbours. */
+  private static final int MIN_COPIED_LINKS = 256;
+
+  private record Read(
+      ReadFilter rules, AppliedJobs jobs, PositionRange span, List<StoredChunk> chunks) {
+    long reached() {
+      return Math.min(span.to(), chunks.getLast().to());
+    }
+
+    List<StoredChunk> withLinks() {
+      return chunks.stream().filter(chunk -> chunk.links() > 0).toList();
+    }
+  }
 
   Exported export(Export request) {
-    ClusterMetadata metadata = metadataCache.atLeast(request.metadataVersion());
-    requireNoLaterCut(request.watermark());
-    ShardStateMachine replica = replicas.apply(request.shard());
-    var rules =
-        new ReadFilter(
-            metadata,
-            request.shard(),
-            AppliedJobs.at(metadata, request.watermark()),
-            replica.purgedThrough());
-    var span = new PositionRange(request.from(), request.to());
-    List<StoredChunk> chunks = ShardReadService.read(replica.store(), span, PAGE_LINKS);
-    requireNoLaterCut(request.watermark());
+    Read read = read(request, PAGE_LINKS);
     var survivors = new ChunkMerger();
     long reached =
-        rules.applyFilterBriefly(
-            clock,
-            chunks,
-            span,
-            filtered ->
-                filtered.rows().stream().forEach(row -> survivors.add(filtered.chunk(), row)));
+        read.rules()
+            .applyFilterBriefly(
+                clock,
+                read.chunks(),
+                read.span(),
+                filtered ->
+                    filtered.rows().stream().forEach(row -> survivors.add(filtered.chunk(), row)));
     return new Exported(reached, survivors.finish());
   }
 
+  @Override
+  public BackupSource.Links links(Export request) {
+    Read read = read(request, STEP_LINKS);
+    LongStream.Builder positions = LongStream.builder();
+    var chunks = new ArrayList<PackedChunk>();
+    ChunkMerger changed = null;
+    for (StoredChunk stored : read.withLinks()) {
+      Chunk links = stored.chunk().unpack();
+      ReadFilter.Filtered filtered = read.rules().applyFilter(stored, links, read.span(), _ -> {});
+      positionsOf(filtered, filtered.rows()).forEach(positions);
+      if (filtered.chunk().equals(links)
+          && filtered.rows().cardinality() == links.size()
+          && links.size() >= MIN_COPIED_LINKS) {
+        chunks.addAll(changed == null ? List.of() : changed.finish());
+        changed = null;
+        chunks.add(stored.chunk());
+      } else {
+        changed = changed == null ? new ChunkMerger() : changed;
+        for (int row : filtered.rows().stream().toArray()) {
+          changed.add(filtered.chunk(), row);
+        }
+      }
+    }
+    chunks.addAll(changed == null ? List.of() : changed.finish());
+    return new BackupSource.Links(read.reached(), positions.build().toArray(), chunks);
+  }
+
+  @Override
+  public BackupSource.Survivors survivors(Export request, int knownTaggings) {
+    Read read = read(request, STEP_LINKS);
+    LongStream.Builder positions = LongStream.builder();
+    var tagged = new ArrayList<BackupSource.Tagged>();
+    for (StoredChunk stored : read.withLinks()) {
+      Chunk links = stored.chunk().unpack();
+      var additions =
+          new ArrayList<>(
+              new MaterializedTags(links)
+                  .addedBetween(knownTaggings, read.jobs().taggingsThrough()));
+      ReadFilter.Filtered filtered =
+          read.rules().applyFilter(stored, links, read.span(), additions::add);
+      positionsOf(filtered, filtered.rows()).forEach(positions);
+      for (ReadFilter.Addition added : additions) {
+        long[] at = positionsOf(filtered, added.rows()).toArray();
+        if (added.order() > knownTaggings && at.length > 0) {
+          tagged.add(new BackupSource.Tagged(added.order(), added.tag(), at));
+        }
+      }
+    }
+    return new BackupSource.Survivors(read.reached(), positions.build().toArray(), tagged);
+  }
+
+  /** The positions of those rows that survive. */
+  private static LongStream positionsOf(ReadFilter.Filtered filtered, BitSet rows) {
+    return rows.stream().filter(filtered.rows()::get).mapToLong(row -> filtered.positions()[row]);
+  }
+
+  private Read read(Export request, int maxLinks) {
+    ClusterMetadata metadata = metadataCache.atLeast(request.metadataVersion());
+    requireNoLaterCut(request.watermark());
+    ShardStateMachine replica = replicas.apply(request.shard());
+    AppliedJobs jobs = AppliedJobs.at(metadata, request.watermark());
+    var rules = new ReadFilter(metadata, request.shard(), jobs, replica.purgedThrough());
+    var span = new PositionRange(request.from(), request.to());
+    List<StoredChunk> chunks = ShardReadService.read(replica.store(), span, maxLinks);
+    requireNoLaterCut(request.watermark());
+    return new Read(rules, jobs, span, chunks);
+  }
+
+  /** A later cut does no harm while a backup that the nodes write keeps it from being purged. */
   private void requireNoLaterCut(long watermark) {
     JobRecord cut = metadataCache.metadata().cutAfter(watermark).orElse(null);
-    if (cut != null) {
+    if (cut != null && cut.number() <= metadataCache.metadata().purgeableJobs()) {
       throw new Refusal(
           Code.CONFLICT,
           (cut.kind() == Job.Kind.CUT ? "The cut " : "A long series of jobs, up to ")

@@ -104,6 +104,32 @@ public final class MaterializedTags {
     return rows;
   }
 
+  /** What the taggings numbered above {@code after}, up to {@code through}, have added. */
+  List<ReadFilter.Addition> addedBetween(int after, int through) {
+    if (highest <= after) {
+      return List.of();
+    }
+    return stored.tagSets().stream()
+        .flatMap(tags -> entries(tags).stream())
+        .distinct()
+        .filter(entry -> number(entry) > after && number(entry) <= through)
+        .map(
+            entry ->
+                new ReadFilter.Addition(
+                    number(entry),
+                    tag(entry),
+                    rowsWhere(stored, tags -> entries(tags).contains(entry))))
+        .toList();
+  }
+
+  private static List<String> entries(List<String> tags) {
+    return tags.subList(Math.min(sent(tags).size() + 1, tags.size()), tags.size());
+  }
+
+  private static String tag(String entry) {
+    return entry.substring(entry.indexOf(' ') + 1);
+  }
+
   private static List<String> with(List<String> tags, int number, String tag) {
     var all = new ArrayList<>(tags);
     if (!all.contains(SEPARATOR)) {
@@ -132,7 +158,7 @@ public final class MaterializedTags {
     var visible = new LinkedHashSet<>(tags.subList(0, separator));
     for (String added : tags.subList(separator + 1, tags.size())) {
       if (number(added) <= jobs) {
-        visible.add(added.substring(added.indexOf(' ') + 1));
+        visible.add(tag(added));
       }
     }
     return List.copyOf(visible);

@@ -158,13 +158,13 @@ public final class ReadFilter {
       ClusterMetadata metadata, JobAndAuditArchive archive, int shard, int purgedThrough) {
     int applied = Math.max(purgedThrough, metadata.migratedJobs());
     if (applied >= metadata.retiredJobs()) {
-      return Optional.of(new ReadFilter(metadata, shard, metadata.endedJobs(), applied));
+      return Optional.of(new ReadFilter(metadata, shard, metadata.purgeableJobs(), applied));
     }
     try {
       // The archive may be ahead of the metadata, and a replica must never be.
       List<JobRecord> page =
           archive.jobsAfter(applied, ARCHIVE_PAGE_BYTES).stream()
-              .filter(job -> job.number() <= metadata.endedJobs())
+              .filter(job -> job.number() <= metadata.purgeableJobs())
               .toList();
       return page.isEmpty()
           ? Optional.empty()

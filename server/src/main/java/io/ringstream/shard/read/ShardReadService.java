@@ -96,6 +96,10 @@ public final class ShardReadService {
     metadataCache.watch(feed.loop(), this::forgetOutdated);
   }
 
+  public BackupSource backupSource() {
+    return new BackupReader(clock, metadataCache, replicas);
+  }
+
   private void forgetOutdated(ClusterMetadata metadata) {
     rulesCache.clear();
     viewsCache.clear();

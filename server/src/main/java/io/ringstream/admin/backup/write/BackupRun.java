@@ -1,0 +1,202 @@
+package io.ringstream.admin.backup.write;
+
+import io.ringstream.admin.backup.SettingsBackup;
+import io.ringstream.api.Backup;
+import io.ringstream.backup.format.BackupManifest;
+import io.ringstream.backup.format.BackupRepository;
+import io.ringstream.backup.format.BackupSettings;
+import io.ringstream.metadata.BackupCatalog;
+import io.ringstream.metadata.BackupRecord;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a running backup through its three steps: the settings, the shards and the manifest. The
+ * controller has the outcome of each, so any node can take over.
+ */
+final class BackupRun {
+  /** A backup holds up purges, so it must not wait for ever. */
+  private static final Duration MAX_STALL = Duration.ofMinutes(10);
+
+  /** Each report is a new version of the metadata. */
+  private static final long REPORT_EVERY_MILLIS = 5_000;
+
+  private final BackupContext context;
+  private final LongSupplier nowMillis;
+  private final long startedMillis;
+  private @Nullable ShardTasks uploads;
+  private long totalWork = 1;
+  private long work;
+  private long advancedMillis;
+  private long reportedMillis;
+  private @Nullable BackupProblem problem;
+
+  BackupRun(BackupContext context, LongSupplier nowMillis, BackupRecord backup) {
+    this.context = context;
+    this.nowMillis = nowMillis;
+    this.startedMillis = backup.startedMillis();
+    this.advancedMillis = nowMillis.getAsLong();
+    this.reportedMillis = advancedMillis;
+  }
+
+  boolean isOf(BackupRecord backup) {
+    return backup.startedMillis() == startedMillis;
+  }
+
+  void step(BackupCatalog catalog, BackupRecord backup, BackupRecord.Running state) {
+    try {
+      Optional<BackupRecord.State> next = nextState(catalog, backup, state);
+      if (next.isPresent()) {
+        context.advance(backup, next.get());
+        noteProgress();
+        return;
+      }
+    } catch (RuntimeException failure) {
+      problem = BackupProblem.of(failure);
+      if (problem.isPermanent()) {
+        fail(backup, state, problem.sentence());
+        return;
+      }
+    }
+    reportProgress(backup, state);
+  }
+
+  private Optional<BackupRecord.State> nextState(
+      BackupCatalog catalog, BackupRecord backup, BackupRecord.Running state) {
+    String settings = state.settings();
+    if (settings == null) {
+      return Optional.of(state.withSettings(writeSettings(catalog, backup)));
+    } else if (!state.shards().isEmpty()) {
+      return Optional.of(writeManifest(backup, settings, state.shards()));
+    }
+    if (uploads == null) {
+      uploads = planUploads(catalog, backup, settings);
+    }
+    uploads.poll();
+    return uploads.areDone() ? Optional.of(state.withShards(uploads.written())) : Optional.empty();
+  }
+
+  /** The watermark is read after the pin was committed, so no replica has purged beyond it. */
+  private String writeSettings(BackupCatalog catalog, BackupRecord backup) {
+    try (BackupRepository files = context.open(backup.to())) {
+      String folder = BackupRepository.settingsFolder(context.cluster());
+      Set<String> present = files.store().list(folder).keySet();
+      var sharedBySuffix = new HashMap<String, String>();
+      base(catalog, backup, files)
+          .flatMap(base -> files.readIfSound(base.settings(), BackupSettings.class))
+          .stream()
+          .flatMap(base -> base.parts().stream())
+          .filter(present::contains)
+          .forEach(key -> sharedBySuffix.put(key.substring(key.lastIndexOf('-')), key));
+
+      Backup point = context.node().backups().begin(backup.by()).join();
+      var parts = new ArrayList<String>();
+      SettingsBackup.write(
+          context.node(),
+          point,
+          bytes -> {
+            var part = new BackupSettings.Part(bytes);
+            String suffix = BackupRepository.hashedSuffix(part, "part");
+            parts.add(sharedBySuffix.computeIfAbsent(suffix, _ -> write(files, suffix, part)));
+          });
+      var settings = new BackupSettings(point, parts);
+      return write(files, BackupRepository.hashedSuffix(settings, "settings"), settings);
+    }
+  }
+
+  private String write(BackupRepository files, String suffix, Object content) {
+    String key = BackupRepository.settingsFolder(context.cluster()) + startedMillis + suffix;
+    files.write(key, content);
+    return key;
+  }
+
+  private ShardTasks planUploads(BackupCatalog catalog, BackupRecord backup, String settings) {
+    try (BackupRepository files = context.open(backup.to())) {
+      Backup point = files.read(settings, BackupSettings.class).point();
+      Optional<BackupManifest> base = base(catalog, backup, files);
+      List<BackupManifest.Shard> baseShards = base.map(BackupManifest::shards).orElse(List.of());
+      var orders = new ArrayList<ShardTask.UploadShard>();
+      for (int shard = 0; shard < point.ends().size(); shard++) {
+        orders.add(
+            new ShardTask.UploadShard(
+                backup.to(),
+                context.cluster(),
+                startedMillis,
+                settings,
+                shard,
+                point.ends().get(shard),
+                point.watermark(),
+                point.planVersion(),
+                shard < baseShards.size() ? baseShards.get(shard).index() : null,
+                base.map(BackupManifest::watermark).orElse(0L)));
+      }
+      totalWork = Math.max(1, point.ends().stream().mapToLong(Long::longValue).sum());
+      return new ShardTasks(context, orders);
+    }
+  }
+
+  /** The newest finished backup in the same store. No sweep is planned while this one runs. */
+  private Optional<BackupManifest> base(
+      BackupCatalog catalog, BackupRecord backup, BackupRepository files) {
+    return catalog.inState(BackupRecord.Done.class).reversed().stream()
+        .filter(earlier -> !backup.full() && earlier.to().equals(backup.to()))
+        .findFirst()
+        .map(earlier -> BackupRepository.manifestKey(context.cluster(), earlier.startedMillis()))
+        .flatMap(key -> files.readIfSound(key, BackupManifest.class));
+  }
+
+  private BackupRecord.Done writeManifest(
+      BackupRecord backup, String settings, List<BackupManifest.Shard> shards) {
+    try (BackupRepository files = context.open(backup.to())) {
+      long watermark = files.read(settings, BackupSettings.class).point().watermark();
+      var manifest =
+          new BackupManifest(
+              context.cluster(), backup.id(), startedMillis, watermark, settings, shards);
+      files.write(BackupRepository.manifestKey(context.cluster(), startedMillis), manifest);
+      return new BackupRecord.Done(
+          context.calendar().millis(),
+          watermark,
+          manifest.links(),
+          shards.stream().mapToLong(BackupManifest.Shard::bytes).sum(),
+          shards.stream().mapToLong(BackupManifest.Shard::uploadedBytes).sum(),
+          shards.stream().mapToLong(BackupManifest.Shard::droppedLinks).sum());
+    }
+  }
+
+  private void noteProgress() {
+    advancedMillis = nowMillis.getAsLong();
+    problem = null;
+  }
+
+  private void reportProgress(BackupRecord backup, BackupRecord.Running state) {
+    if (uploads != null && uploads.work() > work) {
+      work = uploads.work();
+      noteProgress();
+    }
+    String obstacle = problem == null ? null : problem.sentence();
+    if (nowMillis.getAsLong() - advancedMillis > MAX_STALL.toMillis()) {
+      String stall = "It made no progress for " + MAX_STALL.toMinutes() + " minutes.";
+      fail(backup, state, obstacle == null ? stall : stall + " " + obstacle);
+    } else if (nowMillis.getAsLong() - reportedMillis >= REPORT_EVERY_MILLIS) {
+      reportedMillis = nowMillis.getAsLong();
+      int percent = Math.max(state.percent(), (int) (100 * work / totalWork));
+      context.advance(backup, state.withProgress(percent, obstacle));
+    }
+  }
+
+  private void fail(BackupRecord backup, BackupRecord.Running state, String reason) {
+    context.advance(
+        backup,
+        new BackupRecord.Failed(context.calendar().millis(), reason, state.settings() != null));
+  }
+
+  boolean hasProblem() {
+    return problem != null;
+  }
+}

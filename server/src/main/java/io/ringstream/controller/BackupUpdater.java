@@ -1,0 +1,185 @@
+package io.ringstream.controller;
+
+import io.ringstream.api.Code;
+import io.ringstream.api.Policy;
+import io.ringstream.api.Refusal;
+import io.ringstream.controller.protocol.BackupMessages.AdvanceBackup;
+import io.ringstream.controller.protocol.BackupMessages.BackupsResponse;
+import io.ringstream.controller.protocol.BackupMessages.DeleteBackup;
+import io.ringstream.controller.protocol.BackupMessages.ListBackups;
+import io.ringstream.controller.protocol.BackupMessages.StartBackup;
+import io.ringstream.controller.protocol.BackupMessages.StartPolicyBackup;
+import io.ringstream.controller.state.AuditEntryBuilder;
+import io.ringstream.metadata.BackupCatalog;
+import io.ringstream.metadata.BackupRecord;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.StoredPolicy;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.service.Author;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Commits and audits the changes to the catalog of backups. */
+record BackupUpdater(Supplier<ActiveController> controller) {
+  private static final int MAX_BACKUPS = 200;
+  private static final Author CLUSTER = Author.cluster(AuditEntryBuilder.CLUSTER);
+
+  void serve(LoopRpc endpoint) {
+    endpoint.serve(ListBackups.class, _ -> commit(CLUSTER, ClusterMetadata::backups));
+    endpoint.serve(StartBackup.class, ask -> commit(ask.author(), it -> start(it, ask)));
+    endpoint.serve(StartPolicyBackup.class, ask -> commit(CLUSTER, it -> startIfDue(it, ask)));
+    endpoint.serve(DeleteBackup.class, ask -> commit(ask.author(), it -> delete(it, ask)));
+    endpoint.serve(AdvanceBackup.class, ask -> commit(CLUSTER, it -> advance(it, ask)));
+  }
+
+  static BackupCatalog start(ClusterMetadata metadata, StartBackup ask) {
+    BackupCatalog catalog = metadata.backups();
+    BackupRecord known = catalog.find(ask.id()).orElse(null);
+    if (known != null) {
+      if (!known.to().equals(ask.to()) || known.full() != ask.full()) {
+        throw new Refusal(Code.CONFLICT, "Another backup has the id " + ask.id() + ".");
+      }
+      return catalog;
+    }
+    requireThatOneMayStart(metadata);
+    var backup =
+        new BackupRecord(
+            ask.id(),
+            ask.to(),
+            ask.full(),
+            ask.by(),
+            nextStartMillis(catalog, ask.nowMillis()),
+            new BackupRecord.Running(metadata.endedJobs(), null, List.of(), 0, null));
+    return new BackupCatalog(
+        Stream.concat(catalog.all().stream(), Stream.of(backup)).toList(),
+        backup.startedMillis(),
+        catalog.policyRuns());
+  }
+
+  static BackupCatalog startIfDue(ClusterMetadata metadata, StartPolicyBackup ask) {
+    String name = ask.policy();
+    StoredPolicy stored = metadata.policies().get(name);
+    if (stored == null
+        || !(stored.policy() instanceof Policy.Backup policy)
+        || !metadata.backups().isDue(name, stored, ask.nowMillis())) {
+      return metadata.backups();
+    }
+    long startMillis = nextStartMillis(metadata.backups(), ask.nowMillis());
+    String id = name + "~" + startMillis / 1_000;
+    Author author = Author.cluster(StoredPolicy.author(name));
+    BackupCatalog started =
+        start(metadata, new StartBackup(id, policy.to(), false, ask.nowMillis(), author));
+    var runs = new TreeMap<>(started.policyRuns());
+    runs.keySet().retainAll(metadata.policies().keySet());
+    runs.put(name, new BackupCatalog.PolicyRun(stored.sinceMillis(), ask.nowMillis()));
+    return new BackupCatalog(started.all(), started.lastStartedMillis(), runs);
+  }
+
+  static BackupCatalog delete(ClusterMetadata metadata, DeleteBackup ask) {
+    BackupCatalog catalog = metadata.backups();
+    return catalog
+        .find(ask.id())
+        .map(backup -> ask.forget() ? catalog.with(backup, null) : deleting(catalog, backup))
+        .orElse(catalog);
+  }
+
+  static BackupCatalog advance(ClusterMetadata metadata, AdvanceBackup ask) {
+    BackupRecord backup = ask.expected();
+    if (!metadata.backups().all().contains(backup)) {
+      return metadata.backups();
+    }
+    BackupCatalog catalog = metadata.backups().with(backup, ask.next());
+    List<BackupRecord> earlierFailures =
+        metadata.backups().inState(BackupRecord.Failed.class).stream()
+            .filter(it -> it.to().equals(backup.to()))
+            .toList();
+    if (ask.next() instanceof BackupRecord.Done || ask.next() instanceof BackupRecord.Failed) {
+      for (BackupRecord failure : earlierFailures) {
+        catalog = deleting(catalog, failure);
+      }
+    }
+    if (ask.next() instanceof BackupRecord.Done) {
+      for (BackupRecord old : expiredBy(backup, catalog, metadata.policies())) {
+        catalog = deleting(catalog, old);
+      }
+    }
+    return catalog;
+  }
+
+  /** Only a policy's success makes its older backups expire. */
+  private static List<BackupRecord> expiredBy(
+      BackupRecord newest, BackupCatalog catalog, Map<String, StoredPolicy> policies) {
+    for (var named : policies.entrySet()) {
+      if (named.getValue().policy() instanceof Policy.Backup policy
+          && newest.belongsTo(named.getKey(), policy)) {
+        return catalog.inState(BackupRecord.Done.class).reversed().stream()
+            .filter(it -> it.belongsTo(named.getKey(), policy))
+            .skip(policy.keep())
+            .toList();
+      }
+    }
+    return List.of();
+  }
+
+  private static BackupCatalog deleting(BackupCatalog catalog, BackupRecord backup) {
+    boolean isEmpty = backup.state() instanceof BackupRecord.Failed failed && !failed.hasFiles();
+    return catalog.with(backup, isEmpty ? null : new BackupRecord.Deleting(null));
+  }
+
+  private static void requireThatOneMayStart(ClusterMetadata metadata) {
+    metadata.requireNoUnfinishedRestore();
+    BackupRecord running = metadata.backups().running().orElse(null);
+    if (running != null) {
+      throw new Refusal(
+          Code.CONFLICT, "The backup " + running.id() + " is running: wait for it, or delete it.");
+    } else if (metadata.backups().all().size() >= MAX_BACKUPS) {
+      throw new Refusal(
+          Code.CONFLICT, "There are " + MAX_BACKUPS + " backups already: delete one.");
+    } else if (!metadata.migration().areLinksFinal()) {
+      throw Refusal.unavailable("The upgrade is still comparing the replicas: see the status.");
+    }
+  }
+
+  /** Starts are a second apart, because the ids of a policy's backups name the second. */
+  private static long nextStartMillis(BackupCatalog catalog, long nowMillis) {
+    return Math.max(nowMillis, catalog.lastStartedMillis() + 1_000);
+  }
+
+  private CompletableFuture<BackupsResponse> commit(
+      Author author, Function<ClusterMetadata, BackupCatalog> change) {
+    return controller
+        .get()
+        .backups(
+            author,
+            pendingState -> {
+              ClusterMetadata before = pendingState.metadata();
+              BackupCatalog after = change.apply(before);
+              if (!after.equals(before.backups())) {
+                pendingState.revise(before.withBackups(after));
+                audit(pendingState.audit(), author.name(), before.backups(), after);
+              }
+            });
+  }
+
+  private static void audit(
+      AuditEntryBuilder audit, String by, BackupCatalog before, BackupCatalog after) {
+    for (BackupRecord backup : after.all()) {
+      BackupRecord known = before.find(backup.id()).orElse(null);
+      if (known == null) {
+        audit.record(backup.by(), "backup.ordered", backup.id(), backup.to());
+      } else if (known.describe().state() != backup.describe().state()) {
+        String state = backup.describe().state().name().toLowerCase(Locale.ROOT);
+        audit.record(by, "backup." + state, backup.id(), backup.to());
+      }
+    }
+    before.all().stream()
+        .filter(backup -> after.find(backup.id()).isEmpty())
+        .forEach(backup -> audit.record(by, "backup.removed", backup.id(), backup.to()));
+  }
+}

@@ -1,0 +1,78 @@
+package io.ringstream.metadata;
+
+import io.ringstream.api.Policy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The backups that this cluster has written to stores, oldest first. At most one is running.
+ *
+ * @param lastStartedMillis of the newest backup ever, which may have been deleted
+ * @param policyRuns when each policy last began a backup, by its name
+ */
+public record BackupCatalog(
+    List<BackupRecord> all, long lastStartedMillis, Map<String, PolicyRun> policyRuns) {
+  public static final BackupCatalog EMPTY = new BackupCatalog(List.of(), 0, Map.of());
+
+  private static final long RETRY_MILLIS = Duration.ofMinutes(10).toMillis();
+
+  /** {@code sinceMillis} tells a policy from an earlier one of the same name. */
+  public record PolicyRun(long sinceMillis, long atMillis) {}
+
+  public Optional<BackupRecord> find(String id) {
+    return all.stream().filter(it -> it.id().equals(id)).findFirst();
+  }
+
+  public List<BackupRecord> inState(Class<? extends BackupRecord.State> state) {
+    return all.stream().filter(it -> state.isInstance(it.state())).toList();
+  }
+
+  public Optional<BackupRecord> running() {
+    return inState(BackupRecord.Running.class).stream().findFirst();
+  }
+
+  /** The number of the last job that may be purged, as far as backups are concerned. */
+  int pinnedJobs() {
+    return !all.isEmpty() && all.getLast().state() instanceof BackupRecord.Running running
+        ? running.pinnedJobs()
+        : Integer.MAX_VALUE;
+  }
+
+  /** Gives a backup another state, or removes it if that is null. */
+  public BackupCatalog with(BackupRecord backup, BackupRecord.@Nullable State next) {
+    var changed = new ArrayList<>(all);
+    if (next == null) {
+      changed.remove(backup);
+    } else {
+      changed.set(all.indexOf(backup), backup.in(next));
+    }
+    return new BackupCatalog(List.copyOf(changed), lastStartedMillis, policyRuns);
+  }
+
+  /** A policy is due when it is set, once in every period, and a while after a failure. */
+  public boolean isDue(String name, StoredPolicy stored, long nowMillis) {
+    if (!(stored.policy() instanceof Policy.Backup policy)
+        || stored.mustBeSetAgain()
+        || running().isPresent()) {
+      return false;
+    }
+    PolicyRun last = policyRuns.get(name);
+    if (last == null || last.sinceMillis() != stored.sinceMillis()) {
+      return true;
+    }
+    long originMillis = policy.originMillis(stored.sinceMillis());
+    long periodMillis = policy.everySeconds() * 1_000;
+    boolean wasClockPutBack = nowMillis < last.atMillis() - RETRY_MILLIS;
+    List<BackupRecord> own = all.stream().filter(it -> it.belongsTo(name, policy)).toList();
+    return wasClockPutBack
+        || Math.floorDiv(nowMillis - originMillis, periodMillis)
+            > Math.floorDiv(last.atMillis() - originMillis, periodMillis)
+        || (!own.isEmpty()
+            && own.getLast().state() instanceof BackupRecord.Failed failed
+            && nowMillis - failed.endedMillis() >= RETRY_MILLIS);
+  }
+}

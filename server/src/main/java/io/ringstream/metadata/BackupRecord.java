@@ -1,0 +1,114 @@
+package io.ringstream.metadata;
+
+import io.ringstream.api.Policy;
+import io.ringstream.api.StoredBackup;
+import io.ringstream.backup.format.BackupManifest;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A backup that the nodes write, as the controller keeps it.
+ *
+ * @param to the URL of its store
+ * @param startedMillis no two backups of a cluster share it
+ */
+public record BackupRecord(
+    String id, String to, boolean full, String by, long startedMillis, State state) {
+
+  /** How far a backup has got. */
+  public sealed interface State {}
+
+  /**
+   * A file's key is committed here before another file names it, so that two nodes that both think
+   * they lead write the same backup.
+   *
+   * @param pinnedJobs no replica purges a later job, so the links stay readable as they were
+   * @param settings the key of the file that fixes its watermark, once that is written
+   * @param shards empty until all are written
+   */
+  public record Running(
+      int pinnedJobs,
+      @Nullable String settings,
+      List<BackupManifest.Shard> shards,
+      int percent,
+      @Nullable String problem)
+      implements State {
+    public Running withSettings(String key) {
+      return new Running(pinnedJobs, key, shards, percent, null);
+    }
+
+    public Running withShards(List<BackupManifest.Shard> all) {
+      return new Running(pinnedJobs, settings, all, 100, null);
+    }
+
+    public Running withProgress(int reached, @Nullable String obstacle) {
+      return new Running(pinnedJobs, settings, shards, reached, obstacle);
+    }
+  }
+
+  public record Done(
+      long endedMillis,
+      long watermark,
+      long links,
+      long bytes,
+      long uploadedBytes,
+      long droppedLinks)
+      implements State {}
+
+  public record Failed(long endedMillis, String reason, boolean hasFiles) implements State {}
+
+  public record Deleting(@Nullable String problem) implements State {}
+
+  public BackupRecord in(State next) {
+    return new BackupRecord(id, to, full, by, startedMillis, next);
+  }
+
+  public boolean belongsTo(String policyName, Policy.Backup policy) {
+    return by.equals(StoredPolicy.author(policyName)) && to.equals(policy.to());
+  }
+
+  public StoredBackup describe() {
+    return switch (state) {
+      case Running it -> unfinished(StoredBackup.State.RUNNING, null, it.percent(), it.problem());
+      case Deleting it -> unfinished(StoredBackup.State.DELETING, null, 0, it.problem());
+      case Failed it ->
+          unfinished(
+              StoredBackup.State.FAILED, Instant.ofEpochMilli(it.endedMillis()), 0, it.reason());
+      case Done it ->
+          new StoredBackup(
+              id,
+              to,
+              StoredBackup.State.DONE,
+              by,
+              Instant.ofEpochMilli(startedMillis),
+              Instant.ofEpochMilli(it.endedMillis()),
+              1,
+              it.watermark(),
+              it.links(),
+              it.bytes(),
+              it.uploadedBytes(),
+              it.droppedLinks(),
+              null);
+    };
+  }
+
+  private StoredBackup unfinished(
+      StoredBackup.State shown, @Nullable Instant endedAt, int percent, @Nullable String problem) {
+    Instant startedAt = Instant.ofEpochMilli(startedMillis);
+    return new StoredBackup(
+        id,
+        to,
+        shown,
+        by,
+        startedAt,
+        endedAt,
+        percent / 100.0,
+        null,
+        null,
+        null,
+        null,
+        null,
+        problem);
+  }
+}

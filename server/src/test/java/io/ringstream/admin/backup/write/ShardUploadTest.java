@@ -1,0 +1,351 @@
+package io.ringstream.admin.backup.write;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ringstream.api.Backup;
+import io.ringstream.api.Job;
+import io.ringstream.api.Link;
+import io.ringstream.backup.format.BackupManifest;
+import io.ringstream.backup.format.BackupPage;
+import io.ringstream.backup.format.BackupRepository;
+import io.ringstream.backup.format.BackupSettings;
+import io.ringstream.backup.store.FolderStore;
+import io.ringstream.forest.ForestMemoryLimits;
+import io.ringstream.metadata.BackupCatalog;
+import io.ringstream.metadata.BackupRecord;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.JobSpec;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.MetadataUpdate;
+import io.ringstream.metadata.TestMetadata;
+import io.ringstream.model.Chunks;
+import io.ringstream.model.PackedChunk;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.loop.ManualEventLoop;
+import io.ringstream.platform.rpc.ManualRpc;
+import io.ringstream.predicate.compile.PredicateCompiler;
+import io.ringstream.shard.read.BackupSource;
+import io.ringstream.shard.read.ReadFilter;
+import io.ringstream.shard.read.ShardReadService;
+import io.ringstream.shard.state.ShardStateMachine;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Backs up one real replica to a folder, and compares what comes back with a list of links. */
+class ShardUploadTest {
+  private static final String CLUSTER = "c1";
+  private static final String STORE = "file:///store";
+  private static final Instant DAY_0 = Instant.parse("2026-01-01T00:00:00Z");
+
+  private final Random random = new Random(51);
+  private final List<Link> model = new ArrayList<>();
+  private final List<BackupRecord> catalog = new ArrayList<>();
+  private long watermark;
+  private long nowMillis = DAY_0.toEpochMilli();
+  private ShardStateMachine replica;
+  private MetadataCache cache;
+  private BackupSource source;
+  private BackupRepository files;
+
+  @BeforeEach
+  void open(@TempDir Path data, @TempDir Path store) {
+    replica = new ShardStateMachine(data, 1);
+    replica.open(null);
+    cache = TestMetadata.metadataCache(data, TestMetadata.founding(1));
+    var idle = new LoopRpc(new ManualRpc(), new ManualEventLoop());
+    var limits = new ForestMemoryLimits(4, 0, 0, 1_000);
+    source =
+        new ShardReadService(idle, idle.loop(), idle, cache, _ -> replica, limits).backupSource();
+    files = new BackupRepository(new FolderStore(store));
+  }
+
+  @AfterEach
+  void close() {
+    replica.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void everyBackupKeepsTheLinksOfItsWatermarkWhileOthersComeAndGo(int seed) {
+    random.setSeed(seed);
+    var expected = new LinkedHashMap<BackupManifest, List<Link>>();
+    for (int day = 0; day < 10; day++) {
+      save(day, 1 + random.nextInt(3_000));
+      someJobs();
+      ShardTask.UploadShard order = begin();
+      List<Link> then = List.copyOf(model);
+      save(day, 100);
+      someJobs();
+      expected.put(finish(order), then);
+      if (random.nextBoolean()) {
+        BackupManifest doomed = List.copyOf(expected.keySet()).get(random.nextInt(expected.size()));
+        delete(doomed);
+        expected.remove(doomed);
+      }
+
+      expected.forEach((backup, links) -> assertThat(restored(backup)).isEqualTo(links));
+    }
+
+    expected.keySet().forEach(this::delete);
+    assertThat(files.store().list("data/")).isEmpty();
+  }
+
+  @Test
+  void aDayAndAWeeklyCutUploadUnderATenthThoughLateLinksAreInEveryPage() {
+    IntStream.range(0, 37)
+        .forEach(
+            day -> {
+              save(day, 4_000);
+              finish(begin());
+            });
+    save(37, 4_000);
+    tag("case", "src.endsWith('77')", link -> link.src().endsWith("77"));
+    Instant limit = DAY_0.plus(Duration.ofDays(7));
+    cut(
+        "time < timestamp('" + limit + "') && !('case' in tags)",
+        link -> link.time().isBefore(limit) && !link.tags().contains("case"));
+    purge();
+
+    BackupManifest backup = finish(begin());
+
+    BackupManifest.Shard shard = backup.shards().getFirst();
+    assertThat(shard.droppedLinks()).isPositive();
+    assertThat(shard.uploadedBytes()).isLessThan(shard.bytes() / 10);
+    assertThat(restored(backup)).isEqualTo(model);
+  }
+
+  @Test
+  void anInterruptedUploadGoesOnAfterItsLastPage() {
+    save(0, BackupPage.MAX_LINKS + 50_000);
+    ShardTask.UploadShard order = begin();
+    ShardTask first = upload(order);
+    while (pageKeys().isEmpty()) {
+      assertThat(first.step().done()).isFalse();
+    }
+
+    assertThat(upload(order).step().work()).isGreaterThan(BackupPage.MAX_LINKS / 2);
+    assertThat(restored(finish(order))).isEqualTo(model);
+    assertThat(pageKeys()).hasSize(2);
+  }
+
+  @Test
+  void theBytesOfADroppedLinkLeaveNewBackupsInTheEnd() {
+    save(0, 1_000);
+    finish(begin());
+    cut("sensor == 's1'", link -> link.sensor().equals("s1"));
+    assertThat(finish(begin()).shards().getFirst().droppedLinks()).isPositive();
+
+    nowMillis += ShardUpload.MAX_AGE_OF_DROPPED.toMillis();
+
+    assertThat(finish(begin()).shards().getFirst().droppedLinks()).isZero();
+  }
+
+  @Test
+  void aPageThatTheStoreHasLostIsWrittenAgain() {
+    save(0, 1_000);
+    BackupManifest first = finish(begin());
+    files.store().delete(pageKeys());
+
+    assertThatThrownBy(() -> restored(first)).hasMessageContaining("is missing");
+    assertThat(restored(finish(begin()))).isEqualTo(model);
+  }
+
+  @Test
+  void aLateSweepSparesNewerBackupsAndOtherClusters() {
+    String foreign = BackupRepository.shardFolder("c2", 0) + "1-0-1-1.page";
+    files.store().put(foreign, new byte[1]);
+    save(0, 1_000);
+    ShardTask.SweepShard late = planSweep(finish(begin()));
+    BackupManifest newer = finish(begin());
+
+    complete(new ShardSweep(late, files));
+
+    assertThat(restored(newer)).isEqualTo(model);
+    assertThat(pageKeys()).hasSize(2).contains(foreign);
+  }
+
+  @Test
+  void aFolderThatIsNotSharedIsRefused() {
+    ShardTask.UploadShard order = begin();
+    files.store().delete(List.of(order.settings()));
+
+    assertThatThrownBy(() -> upload(order)).hasMessageContaining("All nodes must share");
+  }
+
+  /** One link in a hundred is up to 30 days late. */
+  private void save(int day, int count) {
+    for (int left = count; left > 0; ) {
+      var links = new ArrayList<Link>();
+      for (int size = Math.min(left, 1 + random.nextInt(1_000)); links.size() < size; left--) {
+        int late = random.nextInt(100) == 0 ? random.nextInt(31) : 0;
+        links.add(
+            new Link(
+                "host:" + random.nextInt(100_000),
+                "host:" + random.nextInt(1_000),
+                DAY_0.plus(Duration.ofDays(day - late)).plusMillis(random.nextInt(60_000)),
+                "s" + random.nextInt(8),
+                List.of()));
+      }
+      PackedChunk chunk = Chunks.pack(links);
+      replica.store().append(chunk);
+      replica.store().commit();
+      model.addAll(Chunks.linksOf(chunk));
+    }
+    watermark++;
+  }
+
+  private void someJobs() {
+    for (int left = random.nextInt(5); left > 0; left--) {
+      String sensor = "s" + random.nextInt(8);
+      String tag = "t" + random.nextInt(3);
+      String seen = "sensor == '" + sensor + "'";
+      switch (random.nextInt(3)) {
+        case 0 -> tag(tag, seen, link -> link.sensor().equals(sensor));
+        case 1 ->
+            cut(
+                seen + " && !('" + tag + "' in tags)",
+                link -> link.sensor().equals(sensor) && !link.tags().contains(tag));
+        default -> purge();
+      }
+    }
+  }
+
+  private void cut(String cel, Predicate<Link> drops) {
+    done(Job.Kind.CUT, cel, null);
+    model.removeIf(drops);
+  }
+
+  private void tag(String tag, String cel, Predicate<Link> matches) {
+    done(Job.Kind.TAGGING, cel, tag);
+    model.replaceAll(link -> matches.test(link) ? tagged(link, tag) : link);
+  }
+
+  private static Link tagged(Link it, String tag) {
+    List<String> tags = Stream.concat(it.tags().stream(), Stream.of(tag)).distinct().toList();
+    return new Link(
+        it.src(), it.dst(), it.time(), it.sensor(), tags, it.kind(), it.sender(), it.received());
+  }
+
+  private void done(Job.Kind kind, String cel, @Nullable String tag) {
+    int number = cache.metadata().placedJobs() + 1;
+    var spec =
+        new JobSpec(kind, "j" + number, cel, PredicateCompiler.compile(cel, DAY_0), tag, "ann", 0);
+    long scope = watermark++;
+    var state = new JobRecord.Done(watermark, 0, 0, false);
+    hear(
+        cache
+            .metadata()
+            .with(new JobRecord(number, spec, scope, new long[] {replica.store().end()}, state)));
+  }
+
+  private void purge() {
+    ReadFilter rules =
+        ReadFilter.toPurge(cache.metadata(), cache.archive(), 0, replica.purgedThrough())
+            .orElseThrow();
+    replica.store().closeSegment();
+    replica.store().segments().forEach(it -> replica.store().replaceChunks(it, rules::purged));
+    replica.notePurged(rules.jobsThrough());
+  }
+
+  private ShardTask.UploadShard begin() {
+    nowMillis += 1_000;
+    var running = new BackupRecord.Running(cache.metadata().endedJobs(), null, List.of(), 0, null);
+    catalog.add(new BackupRecord("b" + nowMillis, STORE, false, "ann", nowMillis, running));
+    hearCatalog();
+    String settings = BackupRepository.settingsFolder(CLUSTER) + nowMillis + "-0.settings";
+    var point =
+        new Backup(watermark, 0, List.of(), List.of(), Map.of(), List.of(), Map.of(), Map.of(), "");
+    files.write(settings, new BackupSettings(point, List.of()));
+    Optional<BackupManifest> base = files.manifests().reversed().stream().findFirst();
+    return new ShardTask.UploadShard(
+        STORE,
+        CLUSTER,
+        nowMillis,
+        settings,
+        0,
+        replica.store().end(),
+        watermark,
+        cache.metadata().version(),
+        base.map(it -> it.shards().getFirst().index()).orElse(null),
+        base.map(BackupManifest::watermark).orElse(0L));
+  }
+
+  private ShardTask upload(ShardTask.UploadShard order) {
+    return new ShardUpload(order, cache::metadata, source, files);
+  }
+
+  private BackupManifest finish(ShardTask.UploadShard order) {
+    BackupManifest.Shard shard = requireNonNull(complete(upload(order)).written());
+    var manifest =
+        new BackupManifest(
+            CLUSTER,
+            "b",
+            order.startedMillis(),
+            order.watermark(),
+            order.settings(),
+            List.of(shard));
+    files.write(BackupRepository.manifestKey(CLUSTER, order.startedMillis()), manifest);
+    catalog.add(catalog.removeLast().in(new BackupRecord.Done(0, 0, 0, 0, 0, 0)));
+    hearCatalog();
+    return manifest;
+  }
+
+  private void delete(BackupManifest backup) {
+    complete(new ShardSweep(planSweep(backup), files));
+  }
+
+  private ShardTask.SweepShard planSweep(BackupManifest backup) {
+    Predicate<BackupRecord> isDoomed = it -> it.startedMillis() == backup.startedMillis();
+    catalog.replaceAll(it -> isDoomed.test(it) ? it.in(new BackupRecord.Deleting(null)) : it);
+    hearCatalog();
+    catalog.removeIf(isDoomed);
+    return StoreSweep.begin(files, CLUSTER, cache.metadata().backups(), STORE, 1).getFirst();
+  }
+
+  private static ShardTask.Report complete(ShardTask task) {
+    return Stream.generate(task::step).filter(ShardTask.Report::done).findFirst().orElseThrow();
+  }
+
+  private List<Link> restored(BackupManifest backup) {
+    assertThat(files.settings(backup).point().watermark()).isEqualTo(backup.watermark());
+    return files.pages(backup.shards().getFirst()).stream()
+        .flatMap(page -> files.links(page).stream())
+        .flatMap(chunk -> Chunks.linksOf(chunk).stream())
+        .toList();
+  }
+
+  private List<String> pageKeys() {
+    return files.store().list("data/").keySet().stream()
+        .filter(it -> it.endsWith(".page"))
+        .toList();
+  }
+
+  private void hearCatalog() {
+    hear(
+        cache.metadata().withBackups(new BackupCatalog(List.copyOf(catalog), nowMillis, Map.of())));
+  }
+
+  private void hear(ClusterMetadata metadata) {
+    cache.adopt(MetadataUpdate.of(metadata.withVersion(metadata.version() + 1), 0));
+  }
+}

@@ -1,0 +1,68 @@
+package io.ringstream.backup.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BackupStoreTest {
+  @ParameterizedTest
+  @CsvSource({
+    "s3://bucket, s3://bucket",
+    "s3://bucket//a/b/, s3://bucket/a/b",
+    "file:///mnt/my backups/, file:///mnt/my backups"
+  })
+  void aLocationHasOneSpelling(String given, String url) {
+    assertThat(BackupLocation.parse(given).url()).isEqualTo(url);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "s3://ann:hunter2@bucket/a",
+        "s3://bucket/a?key=hunter2",
+        "file://a/b",
+        "file:///a/../b",
+        "file:///",
+        "/a"
+      })
+  void aBadLocationIsRefusedAndNotRepeated(String given) {
+    assertThatThrownBy(() -> BackupLocation.parse(given))
+        .hasMessageContaining("s3://bucket/prefix")
+        .hasMessageNotContaining("hunter2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"})
+  void aMissingCredentialIsNamed(String name) {
+    var environment =
+        new HashMap<>(
+            Map.of(
+                "AWS_ACCESS_KEY_ID",
+                "a",
+                "AWS_SECRET_ACCESS_KEY",
+                "b",
+                "AWS_ENDPOINT_URL",
+                "none"));
+    environment.remove(name);
+
+    assertThatThrownBy(
+            () -> BackupStore.Factory.of(environment).open(BackupLocation.parse("s3://bucket")))
+        .hasMessageStartingWith(name + " is not set");
+  }
+
+  @Test
+  void aFolderThatIsNotMountedIsNotCreated(@TempDir Path dir) {
+    var store = new FolderStore(dir.resolve("mount"));
+
+    assertThatThrownBy(() -> store.put("a/b", new byte[1])).hasMessageContaining("no folder");
+    assertThat(dir).isEmptyDirectory();
+  }
+}

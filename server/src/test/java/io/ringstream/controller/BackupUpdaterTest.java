@@ -1,0 +1,140 @@
+package io.ringstream.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ringstream.admin.backup.BackupHealth;
+import io.ringstream.api.Policy;
+import io.ringstream.controller.protocol.BackupMessages.AdvanceBackup;
+import io.ringstream.controller.protocol.BackupMessages.DeleteBackup;
+import io.ringstream.controller.protocol.BackupMessages.StartBackup;
+import io.ringstream.controller.protocol.BackupMessages.StartPolicyBackup;
+import io.ringstream.metadata.BackupCatalog;
+import io.ringstream.metadata.BackupRecord;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.MetadataChanges;
+import io.ringstream.metadata.StoredPolicy;
+import io.ringstream.metadata.TestMetadata;
+import io.ringstream.service.Author;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class BackupUpdaterTest {
+  private static final String STORE = "s3://bucket";
+  private static final Author ANN = Author.cluster("ann");
+  private static final long HOUR = Duration.ofHours(1).toMillis();
+  private static final long NOON = Instant.parse("2026-03-01T12:00:00Z").toEpochMilli();
+  private static final BackupRecord.Done DONE = new BackupRecord.Done(0, 1, 1, 1, 1, 0);
+
+  private ClusterMetadata metadata =
+      TestMetadata.founding(3)
+          .withPolicies(
+              Map.of(
+                  "nightly",
+                  new StoredPolicy(new Policy.Backup(STORE, 86_400, 2, "02:00"), "ann", NOON, 0)));
+
+  @Test
+  void aPolicyRunsAtOnceAndThenAtItsTimeOfDay() {
+    var hours = new ArrayList<Integer>();
+    for (int hour = 0; hour < 72; hour++) {
+      if (tick(NOON + hour * HOUR)) {
+        hours.add(hour);
+        end(DONE);
+      }
+    }
+
+    assertThat(hours).containsExactly(0, 14, 38, 62);
+  }
+
+  @Test
+  void aPolicyDeletesOnlyItsOwnOldestBackupsAndOnlyAfterASuccess() {
+    start("by-hand");
+    end(DONE);
+    for (int day = 0; day < 3; day++) {
+      tick(NOON + day * 24 * HOUR);
+      end(day < 2 ? DONE : new BackupRecord.Failed(0, "No.", false));
+    }
+    assertThat(states()).isEqualTo("[DONE, DONE, DONE, FAILED]");
+
+    tick(NOON + 72 * HOUR);
+    end(DONE);
+
+    assertThat(states()).isEqualTo("[DONE, DELETING, DONE, DONE]");
+  }
+
+  @Test
+  void aFailureIsShownAndTriedAgainUntilThePolicyIsOverdue() {
+    tick(NOON);
+    end(new BackupRecord.Failed(NOON, "The store is gone.", true));
+
+    assertThat(new BackupHealth(metadata, NOON).warnings())
+        .singleElement()
+        .asString()
+        .contains("is gone");
+    assertThat(tick(NOON + HOUR / 60)).isFalse();
+    assertThat(new BackupHealth(metadata, NOON + 35 * HOUR).overduePolicies()).isEmpty();
+    assertThat(new BackupHealth(metadata, NOON + 37 * HOUR).overduePolicies())
+        .containsExactly("nightly");
+    assertThat(tick(NOON + 2 * HOUR)).isTrue();
+    end(DONE);
+    assertThat(new BackupHealth(metadata, NOON + 37 * HOUR).warnings()).isEmpty();
+  }
+
+  @Test
+  void oneBackupRunsAtATimeAndItsOrderMayBeRepeated() {
+    start("a");
+    start("a");
+
+    assertThat(states()).isEqualTo("[RUNNING]");
+    assertThatThrownBy(() -> start("b")).hasMessageContaining("The backup a is running");
+    assertThat(tick(NOON)).isFalse();
+  }
+
+  @Test
+  void deletingARunningBackupFreesThePurgeAndALateReportDoesNotReviveIt() {
+    start("a");
+    BackupRecord running = metadata.backups().running().orElseThrow();
+    var done = new JobRecord.Done(9, 1, 1, false);
+    metadata = metadata.with(new JobRecord(1, TestMetadata.largeCut(1), 8, new long[3], done));
+    assertThat(metadata.purgeableJobs()).isZero();
+
+    commit(BackupUpdater.delete(metadata, new DeleteBackup("a", false, ANN)));
+    commit(BackupUpdater.advance(metadata, new AdvanceBackup(running, DONE)));
+
+    assertThat(metadata.purgeableJobs()).isOne();
+    assertThat(states()).isEqualTo("[DELETING]");
+  }
+
+  private void start(String id) {
+    commit(BackupUpdater.start(metadata, new StartBackup(id, STORE, false, NOON, ANN)));
+  }
+
+  /** Returns whether the policy has started a backup. */
+  private boolean tick(long nowMillis) {
+    BackupCatalog before = metadata.backups();
+    commit(BackupUpdater.startIfDue(metadata, new StartPolicyBackup("nightly", nowMillis)));
+    return !metadata.backups().equals(before);
+  }
+
+  private void end(BackupRecord.State state) {
+    BackupRecord running = metadata.backups().running().orElseThrow();
+    commit(BackupUpdater.advance(metadata, new AdvanceBackup(running, state)));
+  }
+
+  private void commit(BackupCatalog next) {
+    metadata =
+        MetadataChanges.apply(
+            MetadataChanges.between(metadata, metadata.withBackups(next)), metadata);
+  }
+
+  private String states() {
+    return metadata.backups().all().stream()
+        .map(it -> it.describe().state().name())
+        .toList()
+        .toString();
+  }
+}
