@@ -19,7 +19,8 @@ const provider = new Provider(`http://127.0.0.1:${port}`, {
 // Its pages would load a font from the internet.
 provider.use(async (context, next) => {
   await next();
-  if (typeof context.body === "string") context.body = context.body.replace(/@import url.*?\);/g, "");
+  if (typeof context.body === "string")
+    context.body = context.body.replace(/@import url.*?\);/g, "");
 });
 
 provider.listen(port, "127.0.0.1");
