@@ -124,6 +124,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [A confirmed cut is bound to its number and to its holds](confirmed-cuts.md) | Yes | Tests |
 | [The console's canvas grows as a tree](console.md) | Yes | Before and after |
 | [Every node has the tokens' hashes, under a lease](tokens.md) | Yes | Reasoned |
+| [A sign-in becomes a session that the controller commits](sign-on.md) | Yes | Reasoned |
 | [BoringSSL handles TLS](tls.md) | Yes | Rivals |
 | [The Prometheus client exports the metrics](metrics.md) | Yes | Measured |
 | [A node is one process](launcher.md) | Yes | Reasoned |

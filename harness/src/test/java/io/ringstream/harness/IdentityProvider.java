@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.openqa.selenium.WebDriverException;
 
 /** A real OpenID provider on loopback: npm's oidc-provider, which {@code bin/test} installs. */
 final class IdentityProvider implements AutoCloseable {
@@ -61,8 +62,7 @@ final class IdentityProvider implements AutoCloseable {
 
   /** Fills in the provider's own pages, and returns once it has sent the browser away. */
   void signIn(Browser browser, String account) {
-    browser.await("input[name=login]", found -> !found.isEmpty());
-    browser.await("form button", "Sign-in");
+    awaitPage(browser, "return document.readyState === 'complete' && !!document.forms[0]?.login");
     browser.run(
         "const [form] = document.forms; form.login.value = form.password.value = arguments[0];",
         account);
@@ -74,9 +74,24 @@ final class IdentityProvider implements AutoCloseable {
           window.isSubmitted = true;
           setTimeout(() => form.submit());
         }
-        return location.origin;
-        """;
-    Await.until("the provider's redirect", () -> browser.run(submitOnce), at -> !issuer.equals(at));
+        return location.origin !== "%s";
+        """
+            .formatted(issuer);
+    awaitPage(browser, submitOnce);
+  }
+
+  /** Waits until a script returns true. It fails whenever a redirect takes its page away. */
+  static void awaitPage(Browser browser, String script) {
+    Await.until(
+        script,
+        () -> {
+          try {
+            return browser.run(script);
+          } catch (WebDriverException betweenPages) {
+            return betweenPages;
+          }
+        },
+        Boolean.TRUE::equals);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.ringstream.harness;
 import static io.ringstream.harness.Handmade.line;
 import static io.ringstream.harness.IdentityProvider.CLIENT_ID;
 import static io.ringstream.harness.IdentityProvider.CLIENT_SECRET;
+import static io.ringstream.harness.IdentityProvider.awaitPage;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -122,6 +123,7 @@ class SignOnIT {
 
     browser.click("#sign-out");
 
+    awaitPage(browser, "return !document.getElementById('sign-out')");
     awaitOnEveryNode(secret, 401);
     leaveForTheProvider();
     provider.signIn(browser, "eve");
@@ -141,7 +143,7 @@ class SignOnIT {
     browser.await("dialog[open]", "Your session has ended");
     browser.await("dialog[open]", "single sign-on");
     browser.click("#sign-on button");
-    browser.await("dialog[open]", "has been shut out");
+    awaitPage(browser, "return document.body.innerText.includes('has been shut out')");
 
     asAdmin("people let-in user:bob@soc.example");
 
@@ -243,7 +245,7 @@ class SignOnIT {
   private void leaveForTheProvider() {
     browser.await("dialog[open]", "single sign-on");
     browser.click("#sign-on button");
-    Await.until("the provider", browser::address, at -> at.startsWith(provider.issuer()));
+    awaitPage(browser, "return location.origin === '" + provider.issuer() + "'");
   }
 
   private String secretOfTheBrowser() {

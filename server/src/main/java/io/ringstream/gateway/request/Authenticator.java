@@ -96,7 +96,8 @@ public final class Authenticator {
     if (authorization.size() != 1
         || !authorization.getFirst().regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       throw new Refusal(
-          Code.UNAUTHENTICATED, "This needs a token, sent as Authorization: Bearer TOKEN.");
+          Code.UNAUTHENTICATED,
+          "This needs a token, sent as Authorization: Bearer TOKEN. With single sign-on, run \"ringstream login\".");
     }
     String secret = authorization.getFirst().substring(SCHEME.length()).strip();
     if (!Secrets.isWellFormed(secret)) {
