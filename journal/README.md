@@ -152,5 +152,6 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [Messages at 16, 64 and 256 nodes](many-nodes.md) | Yes | Measured |
 | [The measurements of version 0.3](performance-0.3.md) | Yes | Before and after |
 | [How far the operations guide has been followed](trying-the-guide.md) | History | Tests |
+| [Seeded faults on the real Ratis](random-raft-faults.md) | Yes | Tests |
 | [The checks of version 0.1](checks-0.1.md) | History | Tests |
 | [The measurements of version 0.1](performance-0.1.md) | History | Before and after |

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ final class InProcessGroup implements AutoCloseable {
   private final Map<Integer, ReplicatedLog<String>> logs = new ConcurrentHashMap<>();
 
   volatile Network network = Network.SOUND;
+
+  /** Off by default, so that a test can hold a call for as long as it likes. */
+  volatile boolean callsTimeOut;
 
   /** The log in this folder has a megabyte of room. */
   volatile Path fullDisk = Path.of("none");
@@ -183,9 +187,11 @@ final class InProcessGroup implements AutoCloseable {
     @SuppressWarnings("unchecked") // A Request<R> is answered with an R.
     public <R> CompletableFuture<R> call(int node, RpcRequest<R> request, long timeoutMillis) {
       var handler = handlers.get(List.of(node, request.getClass()));
-      return handler == null || !network.delivers(self, node, request)
-          ? failedFuture(RpcException.declined("out of reach"))
-          : (CompletableFuture<R>) handler.apply(request);
+      if (handler == null || !network.delivers(self, node, request)) {
+        return failedFuture(RpcException.declined("out of reach"));
+      }
+      var reply = (CompletableFuture<R>) handler.apply(request);
+      return callsTimeOut ? reply.orTimeout(timeoutMillis, TimeUnit.MILLISECONDS) : reply;
     }
   }
 }
