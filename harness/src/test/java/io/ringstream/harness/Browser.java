@@ -19,6 +19,7 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.Point;
@@ -104,6 +105,16 @@ final class Browser implements AutoCloseable {
   void open(String address) {
     driver.get("about:blank");
     driver.get(address);
+  }
+
+  void inWindowOf(int width, int height, Runnable work) {
+    Dimension usual = driver.manage().window().getSize();
+    driver.manage().window().setSize(new Dimension(width, height));
+    try {
+      work.run();
+    } finally {
+      driver.manage().window().setSize(usual);
+    }
   }
 
   String address() {

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.api.Job;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Io;
+import io.ringstream.harness.http.Request;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -34,9 +36,11 @@ class ConsoleInTroubleIT extends ConsoleFixture {
 
     showsTheStagesAndTheRate();
     showsBothGenerationsUntilACutIsCancelled();
+    saysWhichHoldCancelledACut();
     explainsAFullDiskAndStillAnswers();
     offersAStaleAnswerWhenTheRingIsBehind();
     namesANodeThatIsDown();
+    namesBothNodesWithoutAController();
     saysSoWhenItsOwnNodeIsSilent();
   }
 
@@ -63,6 +67,16 @@ class ConsoleInTroubleIT extends ConsoleFixture {
     browser.click("[aria-label='Cancel cut slow']");
     browser.await("[data-order='cut/slow']", "cancelled");
     assertThat(client.cut("slow").state()).isEqualTo(Job.State.CANCELLED);
+    browser.press("3");
+    browser.await("h2", "Next generation");
+  }
+
+  private void saysWhichHoldCancelledACut() {
+    client.jobCut("overtaken", LABORIOUS);
+    client.send(Request.put("/v1/holds/case-4", Map.of("keep", "false")));
+    client.send(Request.delete("/v1/holds/case-4"));
+    browser.press("2");
+    browser.await("[data-order='cut/overtaken']", "The hold case-4 was set");
     browser.press("3");
     browser.await("h2", "Next generation");
   }
@@ -105,11 +119,19 @@ class ConsoleInTroubleIT extends ConsoleFixture {
     browser.press("3");
     browser.await("[aria-label=Nodes] tbody tr:first-child", "down");
     browser.await(".warning", "Node 2 is down");
+    browser.await("#restart", "--node 2");
+  }
+
+  private void namesBothNodesWithoutAController() {
+    cluster.kill(1);
+    browser.await(".alerts", "Node 1 does not answer");
+    browser.await(".alerts", "Node 2 does not answer");
   }
 
   private void saysSoWhenItsOwnNodeIsSilent() {
     cluster.kill(0);
-    browser.await(".refusal", "This node is silent");
+    assertThat(browser.await(".refusal", "This node is silent")).doesNotContain("job");
+    browser.await(".refusal a[href^='" + cluster.endpoint(1).url() + "']", "Open on node 1");
     browser.await("#pulse", "no answer");
   }
 

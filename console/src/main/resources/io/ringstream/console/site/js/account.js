@@ -1,10 +1,11 @@
 // Shows in the masthead who is signed in, and offers to sign out.
 import { call } from "./api.js";
 import { el } from "./dom.js";
+import { adoptRole } from "./permissions.js";
 import { disarm } from "./text.js";
 import { signOut, token } from "./token.js";
 
-/** @typedef {{name: string, kind: string, role: string, expires_at?: string}} Identity */
+/** @typedef {import("./permissions.js").Identity} Identity */
 
 /**
  * Asks now, and again at a heartbeat if that failed or the tab has another token.
@@ -21,7 +22,10 @@ export function followAccount(heartbeat) {
     /** @type {Identity | null} */
     const identity = await call("GET", "whoami", undefined, 1).catch(() => null);
     if (!identity) askedWith = undefined;
-    else if (used === askedWith) show(identity);
+    else if (used === askedWith) {
+      show(identity);
+      adoptRole(identity);
+    }
   };
   heartbeat.addEventListener("status", read);
   read();

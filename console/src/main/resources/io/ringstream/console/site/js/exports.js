@@ -1,7 +1,7 @@
 // Files that the console saves. An export is whole, or it is refused: it is never cut short.
 import { Refusal } from "./api.js";
 import { el } from "./dom.js";
-import { button } from "./parts.js";
+import { button, inform } from "./parts.js";
 import { explain } from "./refusal.js";
 import { csv, number } from "./text.js";
 
@@ -17,6 +17,14 @@ export function tooLarge(command) {
   });
 }
 
+export function incomplete(advice) {
+  return new Refusal({
+    title: "This list is not complete",
+    code: "incomplete",
+    detail: `A file would lack some entities. ${advice}`,
+  });
+}
+
 /** `produce` may take its time, and gives a Blob. */
 export function exportButton(label, file, produce) {
   const save = async ({ currentTarget: self }) => {
@@ -26,7 +34,7 @@ export function exportButton(label, file, produce) {
       el("a", { href, download: file }).click();
       setTimeout(() => URL.revokeObjectURL(href), 10_000);
     } catch (refusal) {
-      tell(explain(refusal));
+      inform("Nothing was saved", explain(refusal));
     } finally {
       self.removeAttribute("aria-disabled");
     }
@@ -67,15 +75,4 @@ function escapeXml(text) {
   return text
     .replace(/[\0-\x1f\ufffe\uffff]/g, "\ufffd")
     .replace(/[^ -~]|[<>&]/gu, (char) => `&#${char.codePointAt(0)};`);
-}
-
-function tell(content) {
-  const close = el("div.actions", {}, el("button", {}, "Close"));
-  const dialog = el(
-    "dialog",
-    { onclose: () => dialog.remove(), "aria-label": "Nothing was saved" },
-    el("form", { method: "dialog" }, content, close),
-  );
-  document.querySelector("main").append(dialog);
-  dialog.showModal();
 }

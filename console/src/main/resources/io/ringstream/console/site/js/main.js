@@ -37,8 +37,10 @@ function show() {
   if (view === "look") tab.href = location.hash;
   document.title = `${disarm((view === "look" && terms.a) || tab.firstChild.textContent)} · Ringstream`;
 
+  // A change of the filter asks again, and whoever is typing there keeps the focus.
+  const field = main.querySelector(".filter input:focus")?.name;
   fill(main, VIEWS.get(view)(terms, showing.signal));
-  main.focus({ preventScroll: true });
+  (main.querySelector(`.filter [name=${field}]`) ?? main).focus({ preventScroll: true });
   scrollTo(0, 0);
 }
 
@@ -59,6 +61,7 @@ document.getElementById("theme").onclick = () => {
 document.getElementById("show-keys").onclick = () => document.getElementById("keys").showModal();
 addEventListener("keydown", onKey);
 addEventListener("hashchange", show);
+addEventListener("rolechange", show);
 
 show();
 startMasthead();

@@ -68,6 +68,18 @@ export function confirm(question, consequence, verb, ...subject) {
   });
 }
 
+/** Shows something in a dialog that can only be closed. */
+export function inform(label, ...content) {
+  const close = el("div.actions", {}, el("button", {}, "Close"));
+  const dialog = el(
+    "dialog",
+    { onclose: () => dialog.remove(), "aria-label": label },
+    el("form", { method: "dialog" }, content, close),
+  );
+  document.querySelector("main").append(dialog);
+  dialog.showModal();
+}
+
 /** `tone` is good, warn, bad, busy or plain. The word always says as much as the colour. */
 export function badge(tone, word, title) {
   return el(`span.badge.${tone}`, { title }, word);

@@ -3,13 +3,14 @@ import { address, go, here } from "./address.js";
 import { Refusal } from "./api.js";
 import { el } from "./dom.js";
 import { button } from "./parts.js";
+import { otherNodeLinks } from "./ring/remedies.js";
 import { disarm } from "./text.js";
 import { askForToken } from "./token.js";
 
 const MEANINGS = {
   no_reply: [
     "This node is silent",
-    "Every node serves this console, so another may answer. A job may or may not have arrived: sending it again under the same id is safe.",
+    "Every node serves this console, so another may answer. You will have to sign in there.",
   ],
   unavailable: [
     "No sure answer now",
@@ -24,11 +25,38 @@ const MEANINGS = {
     "These pages are gone",
     "All pages are of one watermark, and that graph has been replaced.",
   ],
-  invalid_predicate: ["This predicate cannot be used", "Nothing was ordered."],
+  invalid_predicate: ["This predicate cannot be used", "Nothing was done."],
   invalid_request: ["This cannot succeed as written", "Nothing was done."],
   conflict: ["This conflicts with what is set already", "Nothing was changed."],
   precondition_failed: ["This was changed meanwhile", "That newer change stands."],
   forbidden: ["Your token may not do this", "Nothing was done."],
+};
+
+/** What each page calls the fields that the API names in its refusals. */
+const LABELS = {
+  look: {
+    a: "the first entity",
+    b: "the second entity",
+    entity: "the entity",
+    entities: "each name",
+    other: "the other entity",
+    q: "the search",
+    where: "the filter",
+    view: "the view's name",
+    id: "the view's name",
+  },
+  orders: { drop: "the predicate", where: "the predicate", tag: "the tag", id: "the id" },
+  holds: { drop: "the predicate", keep: "the predicate", id: "the id" },
+  watches: {
+    a: "“Names”",
+    b: "“Targets”",
+    view: "a view",
+    webhook: "the webhook",
+    format: "the webhook's receiver",
+    each_neighbor: "an alert for each neighbour",
+    max_alerts: "the number of alerts",
+    id: "the id",
+  },
 };
 
 const IN_DOUBT =
@@ -37,18 +65,25 @@ const IN_DOUBT =
 /** Anything but a Refusal is a bug, and is thrown on. */
 export function explain(refusal, retry) {
   if (!(refusal instanceof Refusal)) throw refusal;
-  const { code, status, title, detail } = refusal.problem;
+  const { code, status, title } = refusal.problem;
   const [heading, usual] = MEANINGS[code] ?? [title];
-  const saysEnough = code === "no_reply" || code === "precondition_failed";
-  const meaning = refusal.afterDoubt && !saysEnough ? IN_DOUBT : usual;
+  const meaning = refusal.afterDoubt && code !== "precondition_failed" ? IN_DOUBT : usual;
   return el(
     "div.refusal",
     { role: "alert", "data-code": code },
     el("h3", {}, heading, el("code", {}, status && `${status} ${code}`)),
-    el("p", {}, disarm(detail ?? "")),
+    el("p", {}, disarm(inPageWords(refusal.problem))),
     meaning && el("p.hint", {}, meaning),
     el("div.actions", {}, remedies(code, status, retry)),
   );
+}
+
+function inPageWords({ detail = "", field }) {
+  if (!field) return detail;
+  const labels = new Map(Object.entries(LABELS[here().view] ?? {}));
+  return detail
+    .replace(/'(\w+)'/g, (quoted, name) => labels.get(name) ?? quoted)
+    .replace(/^./, (first) => first.toUpperCase());
 }
 
 function remedies(code, status, retry) {
@@ -57,6 +92,7 @@ function remedies(code, status, retry) {
   const acceptStale = () => go(address("look", { ...terms, stale: "1" }));
   return [
     retry && mayPass && button("Try again", retry),
+    code === "no_reply" && otherNodeLinks(),
     code === "cursor_expired" && button("Start from the first page", retry),
     code === "forbidden" && button("Use another token", () => askForToken("").then(retry)),
     code?.startsWith("ring_") &&

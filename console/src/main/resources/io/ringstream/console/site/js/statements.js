@@ -21,12 +21,12 @@ export function statement(correction, ...content) {
  * the read may be newer than the list, so it waits for the next one.
  *
  * @template List
- * @param {Element} form
+ * @param {Element | null} form
  * @param {() => Promise<List>} read
  * @returns {Promise<List>}
  */
 export async function readAndCorrect(form, read) {
-  const element = form.querySelector(".preview");
+  const element = form?.querySelector(".preview");
   const list = await read();
   const correction = element && corrections.get(element)?.(list);
   if (correction) element.replaceWith(el("p.warning", {}, correction));

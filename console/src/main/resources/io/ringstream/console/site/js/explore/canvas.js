@@ -158,7 +158,14 @@ export function growingCanvas(on, signal) {
     find(name).select();
     isRedrawing = false;
   };
-  return { ...frame, show, picture, select, positionOf: (name) => find(name).position() };
+  /** Picks the edge between two entities as a click would. A leaf's edge is drawn once it is picked. */
+  const pickEdge = (from, to) => {
+    select(to);
+    const edge = find(from).edgesWith(find(to));
+    find(to).unselect();
+    return edge.select().length > 0;
+  };
+  return { ...frame, show, picture, select, pickEdge, positionOf: (name) => find(name).position() };
 }
 
 /** Faint edges can be followed once one of their ends is picked, unless that end is a hub. */

@@ -118,6 +118,7 @@ function tabs(work, views) {
   );
   const open = (title) => {
     work.tab = title;
+    work.updateAddress();
     choices.forEach((it) => it.setAttribute("aria-pressed", String(it.dataset.tab === title)));
     fill(body, views[title]());
   };

@@ -1,23 +1,34 @@
 // One investigation: its state, the steps that can be undone, and the answers that it has had.
+import { stayAt } from "../address.js";
 import { toggled, where } from "../look/filter.js";
 import { Listing } from "../look/listing.js";
-import { MOST_EXPANDED } from "./state.js";
+import { MOST_EXPANDED, readReach, readState, stateAddress } from "./state.js";
 
 const FIRST_NEIGHBOURS = 10_000;
 const MOST_LISTINGS = 3 * MOST_EXPANDED;
 
 export class Investigation {
   // What the side panel keeps from one entity to the next.
-  tab = "Neighbours";
+  tab;
   sorting = { by: "first", sign: -1 };
-  reach = { hops: 2, max_degree: 50 };
+  reach;
 
+  #address;
   #earlier = [];
   #listings = new Map();
 
   /** `changed` is called after each step, with the entity that should stay in view. */
-  constructor(state, freshness, signal, changed) {
-    Object.assign(this, { state, freshness, signal, changed });
+  constructor(terms, freshness, signal, changed) {
+    Object.assign(this, { state: readState(terms), freshness, signal, changed });
+    this.tab = terms.reach ? "Reach" : "Neighbours";
+    this.reach = readReach(terms);
+  }
+
+  /** Only a change is written, so that a late answer cannot take back a move to another page. */
+  updateAddress() {
+    const address = stateAddress(this.state, this.tab === "Reach" && this.reach);
+    if (!this.signal.aborted && address !== this.#address) stayAt(address);
+    this.#address = address;
   }
 
   get canUndo() {

@@ -1,6 +1,7 @@
 // What the chosen entity reaches within a few hops, along the links that pass the filter.
 import { lookAt } from "../address.js";
 import { el, fill } from "../dom.js";
+import { csvButton, incomplete } from "../exports.js";
 import { readRule, ruleBoxes } from "../look/chain-rule.js";
 import { where } from "../look/filter.js";
 import { investigate } from "../look/listing.js";
@@ -10,6 +11,7 @@ import { count } from "../text.js";
 import { drawButton } from "./neighbours.js";
 
 const MOST_ENTITIES = 500;
+const MOST_EXPORTED = 10_000;
 
 export function reachTable(work, signal) {
   const { pick, filter } = work.state;
@@ -30,19 +32,21 @@ export function reachTable(work, signal) {
     });
     return el("label.check", {}, label, input);
   };
+  const reach = (limit) => {
+    const terms = { entity: pick, limit, ...work.reach, ...where(filter), ...work.freshness };
+    return investigate("reach", terms, signal);
+  };
+  const everyRow = async () => {
+    const { entities, complete } = await reach(MOST_EXPORTED);
+    if (!complete) throw incomplete("Ask for fewer hops, or narrow the filter.");
+    const cells = (row) => [row.entity, String(row.hops), row.via ?? ""];
+    return [["entity", "hops", "via"], ...entities.map(cells)];
+  };
   const show = async () => {
     const asked = work.reach;
+    work.updateAddress();
     fill(body, note("Asking…"));
-    const terms = {
-      entity: pick,
-      limit: MOST_ENTITIES,
-      ...asked,
-      ...where(filter),
-      ...work.freshness,
-    };
-    const content = await investigate("reach", terms, signal).then(describe, (refusal) =>
-      explain(refusal, show),
-    );
+    const content = await reach(MOST_ENTITIES).then(describe, (refusal) => explain(refusal, show));
     if (asked === work.reach) fill(body, content);
   };
   const describe = ({ entities, complete }) => {
@@ -62,6 +66,7 @@ export function reachTable(work, signal) {
     return [
       note(
         `It reaches ${complete ? "" : "at least "}${count(rows.length, "entity")} without passing a hub.`,
+        rows.length > 0 && csvButton("reach.csv", everyRow),
       ),
       rows.length > 0 && table(columns, rows),
     ];

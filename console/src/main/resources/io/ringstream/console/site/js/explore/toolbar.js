@@ -4,6 +4,7 @@ import { el } from "../dom.js";
 import { kindName, toggled } from "../look/filter.js";
 import { muteLink, orderLink } from "../look/links.js";
 import { button, name } from "../parts.js";
+import { may } from "../permissions.js";
 import { count, time, touching } from "../text.js";
 
 const MOST_KINDS = 4;
@@ -34,7 +35,7 @@ export function entityTools(work, positionOf) {
         ),
         el("a.button.quiet", { id: "path-here", href: lookAt(subject, pick) }, "Path to here"),
       ],
-      el("a.button.quiet", { href: address("watches", { a: pick }) }, "Watch…"),
+      may("watch") && el("a.button.quiet", { href: address("watches", { a: pick }) }, "Watch…"),
       orderLink("Tag", { kind: "tagging", where: touching(pick) }),
       muteLink(pick),
     ),

@@ -1,5 +1,5 @@
 // One entity's surroundings: a canvas that grows, a panel for the chosen entity, and stored links.
-import { go, here, lookAt, stayAt } from "../address.js";
+import { go, here, lookAt } from "../address.js";
 import { ask } from "../api.js";
 import { el, fill } from "../dom.js";
 import { csvButton, exportButton, graphml } from "../exports.js";
@@ -18,7 +18,6 @@ import { growingCanvas } from "./canvas.js";
 import { details } from "./details.js";
 import { Investigation } from "./investigation.js";
 import { arrange } from "./layout.js";
-import { readState, stateAddress } from "./state.js";
 import { edgeSummary, entityTools, foldTools } from "./toolbar.js";
 
 /** An investigation keeps its answers, so it starts again from its address if links are dropped. */
@@ -38,7 +37,7 @@ export function explore(terms, freshness, signal) {
 function investigation(terms, freshness, signal) {
   return answered("Group", async () => {
     const found = await ask("group", { entity: terms.a, ...freshness });
-    if (found.group !== null) return workspace(readState(here().terms), found, freshness, signal);
+    if (found.group !== null) return workspace(here().terms, found, freshness, signal);
     const muted = await mutedPanels(terms.a, found, freshness, signal);
     if (muted.length > 0) return muted;
     // It may be a bare address, or the beginning of several names.
@@ -47,10 +46,11 @@ function investigation(terms, freshness, signal) {
   });
 }
 
-function workspace(state, group, freshness, signal) {
+function workspace(terms, group, freshness, signal) {
   const [filter, status, trouble] = [el("div"), el("span.stamp"), el("div")];
   const [side, below] = [el("div.side"), el("div.side")];
-  const work = new Investigation(state, freshness, signal, redraw);
+  const work = new Investigation(terms, freshness, signal, redraw);
+  const { state } = work;
   const canvas = growingCanvas(
     {
       pick: (place) => pick(place.fold ?? place.name, place.fold && place),
@@ -69,7 +69,7 @@ function workspace(state, group, freshness, signal) {
   async function redraw(focus) {
     const [step, now] = [++steps, work.state];
     if (signal.aborted) return;
-    stayAt(stateAddress(now));
+    work.updateAddress();
     refill(
       filter,
       filterBar(now.filter, (next) => work.change({ filter: next }, null)),
@@ -93,7 +93,8 @@ function workspace(state, group, freshness, signal) {
       pick(chosen, null, isDescribed);
       await shown;
       if (step !== steps || signal.aborted) return;
-      canvas.select(work.state.pick);
+      const isShared = step === 1 && now.edge.length === 2;
+      if (!(isShared && canvas.pickEdge(...now.edge))) canvas.select(work.state.pick);
       canvas.element.removeAttribute("aria-busy");
     } catch (refusal) {
       if (step === steps)
@@ -105,9 +106,9 @@ function workspace(state, group, freshness, signal) {
   }
 
   function pick(entity, fold, isDescribed) {
-    work.state = { ...work.state, pick: entity };
+    work.state = { ...work.state, pick: entity, edge: [] };
     if (fold) work.tab = "Neighbours";
-    stayAt(stateAddress(work.state));
+    work.updateAddress();
     refill(canvas.picked, fold ? foldTools(work, fold) : entityTools(work, canvas.positionOf));
     if (isDescribed) return;
     described = work.state;
@@ -122,6 +123,8 @@ function workspace(state, group, freshness, signal) {
     const summary = el("span.summary", {}, edgeSummary(edge));
     const read = (links) => fill(summary, edgeSummary(edge, links));
     described = null;
+    work.state = { ...work.state, edge: [entity, other] };
+    work.updateAddress();
     fill(canvas.picked, summary);
     const about = [name(entity), " and ", name(other)];
     fill(below, storedLinks(linksOf({ entity, other }), about, read));

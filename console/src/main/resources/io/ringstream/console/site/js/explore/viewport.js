@@ -4,7 +4,7 @@ import { zoomToFit } from "../look/drawing.js";
 import { boxAround } from "./layout.js";
 
 /** Below this, names cannot be read, so the view moves instead of showing all. */
-const LEAST_USEFUL_ZOOM = 0.7;
+const LEAST_USEFUL_ZOOM = 0.65;
 const MARGIN = 16;
 
 /** Shows all `places` if they can be read. Otherwise it shows `focus` and what hangs from it. */

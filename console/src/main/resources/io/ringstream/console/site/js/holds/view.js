@@ -1,7 +1,10 @@
 // Holds: the predicates whose links no cut may drop. Only an admin sets or lifts one.
 import { call, poll } from "../api.js";
 import { el, fill, patch } from "../dom.js";
+import { NAMES_HAVE_PREFIXES } from "../orders/form.js";
 import { bar, button, confirm, idField, note, panel, table } from "../parts.js";
+import { may } from "../permissions.js";
+import { predicateFault } from "../predicate-fault.js";
 import { explain } from "../refusal.js";
 import { readAndCorrect, statement } from "../statements.js";
 import { count, disarm, legible, number, percent, time, typedPredicate } from "../text.js";
@@ -28,7 +31,9 @@ export function holdsView(terms, signal) {
     const read = readAndCorrect(form, () => call("GET", "holds"));
     patch(list, await read.then(({ holds }) => holdsTable(holds, lift), explain));
   });
-  return el("div.columns.orders", {}, form, panel("Holds", null, trouble, list));
+  const remark = !may("administer") && el("span.stamp", {}, "only an admin sets or lifts one");
+  const holds = panel("Holds", remark, trouble, list);
+  return el("div.columns.orders", {}, may("administer") && form, holds);
 }
 
 function holdsTable(holds, lift) {
@@ -40,7 +45,9 @@ function holdsTable(holds, lift) {
     ["Set at (UTC)", (hold) => time(hold.set_at), "tight"],
     [
       "",
-      (hold) => button("Lift", () => lift(hold.id), { "aria-label": `Lift hold ${hold.id}` }),
+      (hold) =>
+        may("administer") &&
+        button("Lift", () => lift(hold.id), { "aria-label": `Lift hold ${hold.id}` }),
       "number",
     ],
   ];
@@ -65,7 +72,10 @@ function holdForm(terms) {
     event.preventDefault();
     const hold = draft();
     fill(result, el("p.hint", {}, "Counting…"));
-    const outcome = await preview(hold, result).catch(explain);
+    const outcome = await preview(hold, result).catch((refusal) => [
+      predicateFault(hold.keep, refusal),
+      explain(refusal, () => form.requestSubmit()),
+    ]);
     // The form may have changed meanwhile, and a preview must never stand for another hold.
     if (JSON.stringify(hold) === JSON.stringify(draft())) fill(result, outcome);
   };
@@ -119,6 +129,13 @@ async function preview(hold, result) {
       ` of ${number(all)} (${percent(share)})`,
     ),
     bar(share, "good"),
+    matched === 0 &&
+      el(
+        "p.warning",
+        {},
+        `It matches no ${run.exact ? "stored link" : "link that was read"}, so check its spelling. `,
+        `${NAMES_HAVE_PREFIXES} It would still keep links that match later.`,
+      ),
     !run.exact && el("p.hint", {}, `Only ${percent(run.progress)} of the store was read.`),
     replaces &&
       el("div.warning", {}, "It replaces this hold:", el("pre", {}, legible(holds[hold.id].keep))),

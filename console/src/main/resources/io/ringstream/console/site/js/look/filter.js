@@ -52,8 +52,11 @@ export function kindName(kind) {
 /** `change` gets the next filter. */
 export function filterBar(filter, change) {
   const trouble = el("p.warning", { role: "alert", hidden: true });
+  let isEdited = false;
   // Both fields are read, since either may hold a time that was refused because of the other.
-  const onchange = () => {
+  const apply = () => {
+    if (!isEdited || !from.isConnected) return;
+    isEdited = false;
     const { range, problem } = readRange({ from: typed(from), to: typed(to) });
     trouble.hidden = !problem;
     if (problem) fill(trouble, problem, " The results below still use the previous filter.");
@@ -69,7 +72,10 @@ export function filterBar(filter, change) {
       placeholder: "any time",
       title: "In UTC, as 2026-03-01 12:00. A date alone includes that whole day.",
       autocomplete: "off",
-      onchange,
+      oninput: () => (isEdited = true),
+      onkeydown: ({ key }) => key === "Enter" && apply(),
+      // The bar is then built again, so this waits until the focus has left both fields.
+      onblur: ({ relatedTarget }) => [from, to].includes(relatedTarget) || setTimeout(apply),
     }),
   );
   const chip = (list, item, ...words) =>

@@ -2,7 +2,9 @@
 import { address } from "../address.js";
 import { el } from "../dom.js";
 import { csvButton } from "../exports.js";
+import { permissionFor } from "../orders/form.js";
 import { entity, name, panel, table } from "../parts.js";
+import { may } from "../permissions.js";
 import { disarm, time, touching } from "../text.js";
 
 /** `point` is told which row is pointed at, and `everyLink` gives those beyond the table too. */
@@ -50,7 +52,8 @@ export function linksPanel(links, { point = () => {}, everyLink = () => links, a
 
 /** Leads to the form, filled in. Nothing is ordered until someone has read it there. */
 export function orderLink(label, terms) {
-  return el("a.button.quiet", { href: address("orders", terms) }, `${label}…`);
+  const href = address("orders", terms);
+  return may(permissionFor(terms.kind)) && el("a.button.quiet", { href }, `${label}…`);
 }
 
 export function muteLink(hub) {

@@ -2,8 +2,9 @@
 import { address, here, lookAt } from "../address.js";
 import { ask, call, lookup } from "../api.js";
 import { el } from "../dom.js";
-import { csvButton } from "../exports.js";
+import { csvButton, incomplete } from "../exports.js";
 import { badge, entity, name, note, panel, stamp, table } from "../parts.js";
+import { may } from "../permissions.js";
 import { count, number } from "../text.js";
 import { answered } from "./answered.js";
 import { investigate } from "./listing.js";
@@ -21,6 +22,7 @@ import {
   spellings,
   wholeNamesIn,
 } from "./spellings.js";
+import { inRealms, mayHaveRealm } from "./users.js";
 
 const MOST_MATCHES = 1000;
 const OUT_OF_TIME = "The search ran out of time, so entities may match all the same. Try again.";
@@ -28,8 +30,8 @@ const OUT_OF_TIME = "The search ran out of time, so entities may match all the s
 const MOST_INDICATORS = 2500;
 const NAMES_A_LOOKUP = 10_000;
 
-/** Each private address takes a search of its own. */
-const MOST_SITE_SEARCHES = 50;
+/** Each private address, and each user without a realm, takes a search of its own. */
+const MOST_SEARCHES = 50;
 
 export function matches(q, freshness) {
   return answered("Search", () => matchesPanel(q, freshness));
@@ -59,7 +61,7 @@ export async function matchesPanel(q, freshness, unknown = null) {
   const rows = groups.entities.filter((row) => row.group);
   return panel(
     `${found.complete ? "" : "At least "}${count(rows.length, "matching entity")}`,
-    stamp(found),
+    el("span.stamp", {}, rows.length > 0 && searchExport(rows, found), stamp(found)),
     unknown &&
       el("p.warning", {}, "No entity is named exactly ", name(q), ". These have similar names."),
     rows.length > 0
@@ -75,6 +77,14 @@ export async function matchesPanel(q, freshness, unknown = null) {
   );
 }
 
+function searchExport(rows, { complete }) {
+  const cells = (row) => [row.entity, row.group, String(row.size)];
+  return csvButton("search.csv", () => {
+    if (!complete) throw incomplete("Narrow the search.");
+    return [["entity", "group", "size"], ...rows.map(cells)];
+  });
+}
+
 export function indicators(text, freshness) {
   return answered("Indicators", async () => {
     const { true: patterns = [], false: pasted = [] } = Object.groupBy(
@@ -86,8 +96,10 @@ export function indicators(text, freshness) {
       return panel("Indicators", null, notChecked(patterns) || note("The list has no names."));
     const readings = otherReadingsOf(text);
     await readRealms(text);
-    const sited = await searchSites(surely, freshness);
-    const namesOf = (indicator) => spellings(indicator).flatMap((it) => [it, ...(sited.hosts.get(it) ?? [])]);
+    const sited = await searchEach(surely, mayHaveSite, (host) => atSites(host, freshness));
+    const users = await searchEach(surely, mayHaveRealm, (user) => inRealms(user, freshness));
+    const fuller = (it) => sited.found.get(it) ?? users.found.get(it) ?? [];
+    const namesOf = (indicator) => spellings(indicator).flatMap((it) => [it, ...fuller(it)]);
     const { answer, known } = await lookUpAll([...surely, ...readings].flatMap(namesOf), freshness);
     const checked = withKnownReadings(surely, readings, known);
     const rows = checked
@@ -95,7 +107,7 @@ export function indicators(text, freshness) {
         const hits = namesOf(indicator).filter((spelling) => known.has(spelling));
         return hits.length > 0
           ? hits.map((hit) => ({ indicator, ...known.get(hit) }))
-          : { indicator, entity: spellings(indicator)[0] ?? "", group: null, size: 0 };
+          : { indicator, entity: "", group: null, size: 0 };
       })
       .sort((a, b) => b.size - a.size || (a.group ?? "").localeCompare(b.group ?? ""));
     const seen = new Set(rows.filter((row) => row.group).map((row) => row.indicator)).size;
@@ -103,11 +115,15 @@ export function indicators(text, freshness) {
     const absent = isMuting ? "no unmuted link" : "not seen";
     return panel(
       `${number(seen)} of ${count(checked.length, "indicator")} known`,
-      el("span.stamp", {}, indicatorActions(rows, text), stamp(answer)),
+      el("span.stamp", {}, indicatorActions(rows, text, absent), stamp(answer)),
       notChecked(patterns),
       !sited.complete &&
         note(
           "Not every private address was looked for under the names of sites, as in host:oslo/10.0.0.5. If you use sites, search for the network.",
+        ),
+      !users.complete &&
+        note(
+          "Not every plain word was looked for as a user in every realm, as in account:ann@corp. Add the realm, or paste fewer words.",
         ),
       isMuting &&
         seen < checked.length &&
@@ -143,13 +159,13 @@ async function readRealms(text) {
   if (/[@\\/]/.test(text)) await call("GET", "realms", undefined, 1).then(rememberRealms, () => {});
 }
 
-/** The hosts at sites that have the indicators' private addresses, by the name without a site. */
-async function searchSites(indicators, freshness) {
-  const all = [...new Set(indicators.flatMap(spellings))].filter(mayHaveSite);
-  const asked = all.slice(0, MOST_SITE_SEARCHES);
-  const found = await Promise.all(asked.map((host) => atSites(host, freshness).catch(() => null)));
+/** Searches for the fuller names of those spellings that may lack a part, such as a site. */
+async function searchEach(indicators, mayLackPart, searchFor) {
+  const all = [...new Set(indicators.flatMap(spellings))].filter(mayLackPart);
+  const asked = all.slice(0, MOST_SEARCHES);
+  const found = await Promise.all(asked.map((it) => searchFor(it).catch(() => null)));
   return {
-    hosts: new Map(asked.map((host, at) => [host, found[at]?.entities ?? []])),
+    found: new Map(asked.map((it, at) => [it, found[at]?.entities ?? []])),
     complete: asked.length === all.length && found.every((it) => it?.complete),
   };
 }
@@ -203,20 +219,22 @@ export async function entityMeant(text) {
   return known.length === 1 ? known[0].entity : text;
 }
 
-function indicatorActions(rows, text) {
-  const cells = (row) => [row.indicator, row.entity, row.group ?? "", String(row.size)];
+function indicatorActions(rows, text, absent) {
+  const known = (row) => (row.group ? "known" : absent);
+  const cells = (row) => [row.indicator, row.entity, row.group ?? "", String(row.size), known(row)];
   const toWatch = (row) => (row.group ? row.entity : namesToWatch(row.indicator));
   const names = [...new Set([...rows.flatMap(toWatch), ...wholeNamesIn(text)])].join("\n");
   return el(
     "span.actions",
     {},
-    el(
-      "a.button.quiet",
-      { id: "watch-these", href: address("watches", { a: names }) },
-      "Watch these…",
-    ),
+    may("watch") &&
+      el(
+        "a.button.quiet",
+        { id: "watch-these", href: address("watches", { a: names }) },
+        "Watch these…",
+      ),
     csvButton("indicators.csv", () => [
-      ["indicator", "entity", "group", "size"],
+      ["indicator", "entity", "group", "size", "known"],
       ...rows.map(cells),
     ]),
   );

@@ -83,7 +83,7 @@ function mutesPanel(entity, mutes, answer) {
     stamp(answer),
     note(
       name(entity),
-      " is in no group, because all of its links are muted. They are listed below. You can lift a mute under ",
+      " is in no group, because all of its links are muted. They are listed below. The mutes are under ",
       el("a", { href: address("orders", { kind: "mute" }) }, "Jobs"),
       ".",
     ),

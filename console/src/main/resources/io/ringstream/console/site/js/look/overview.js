@@ -2,6 +2,7 @@
 import { ask } from "../api.js";
 import { el } from "../dom.js";
 import { bar, entity, figure, note, panel, stamp, table } from "../parts.js";
+import { may } from "../permissions.js";
 import { count, number, percent } from "../text.js";
 import { answered } from "./answered.js";
 import { muteLink } from "./links.js";
@@ -24,7 +25,7 @@ export function overview(freshness) {
   );
   const totals = answered("The graph", async () => {
     const answer = await ask("summary", freshness);
-    if (answer.links > 0 || answer.stale || answer.view)
+    if (answer.links > 0 || answer.stale || answer.view || !may("send"))
       return panel("The graph", stamp(answer), summary(answer));
     details.remove();
     return welcome();

@@ -1,5 +1,6 @@
 // Reads indicators as feeds and reports write them, and says which entities they may stand for.
 import { rearm } from "../text.js";
+import { withoutFraming } from "./list-framing.js";
 import { nameOfRealm } from "./realms.js";
 
 const MOST_NAME_BYTES = 512;
@@ -60,7 +61,12 @@ export function inAscii(domain) {
  * and its other words are dropped. Any other line is one name, since names may hold spaces and commas.
  */
 export function indicatorsIn(text) {
-  return [...new Set(linesOf(text).flatMap(indicatorsOfLine).map(rearm))];
+  const lines = withoutFraming(linesOf(text), hasIndicator);
+  return [...new Set(lines.flatMap(indicatorsOfLine).map(rearm))];
+}
+
+function hasIndicator(line) {
+  return [indicatorsOfLine(line)].flat().some((it) => isSure(it) || ACCOUNT.test(it));
 }
 
 /**

@@ -1,5 +1,5 @@
 // Investigate: the shape of the graph, a search, one entity's surroundings, or a path between two.
-import { address, go, lookAt } from "../address.js";
+import { address, go, here, lookAt } from "../address.js";
 import { el } from "../dom.js";
 import { explore } from "../explore/view.js";
 import { disarm, rearm } from "../text.js";
@@ -68,6 +68,10 @@ function question(terms, freshness) {
     );
     if (!a.isConnected) return;
     const more = { view: terms.view, stale: stale.checked && "1" };
+    const shown = here().terms;
+    // Asking again about the entity on the canvas keeps what has been drawn around it.
+    if (first && first === shown.a && !second && !shown.b)
+      return go(address("look", { ...shown, ...more }));
     const isSearch = first && !second && isPattern(first);
     go(isSearch ? address("look", { q: refang(first), ...more }) : lookAt(first, second, more));
   };

@@ -2,7 +2,8 @@
 import { address, go, here } from "../address.js";
 import { call, poll } from "../api.js";
 import { el, fill } from "../dom.js";
-import { button, idField, note, panel } from "../parts.js";
+import { button, confirm, idField, inform, note, panel } from "../parts.js";
+import { may, mayChange } from "../permissions.js";
 import { explain } from "../refusal.js";
 import { disarm, legible, percent } from "../text.js";
 
@@ -10,6 +11,7 @@ import { disarm, legible, percent } from "../text.js";
  * @typedef {object} View
  * @property {string} id
  * @property {"building" | "ready" | "failed"} state
+ * @property {string} owner
  * @property {string} where
  * @property {number | null} refresh_seconds
  * @property {number | null} progress
@@ -66,12 +68,7 @@ export function onceReady(id, signal, answers) {
       const view = await find(id);
       if (signal.aborted) return;
       if (view.state !== "building") waiting.abort();
-      const predicate = el("code", {}, legible(view.where));
-      fill(
-        place,
-        el("p.hint", { id: "view-predicate" }, `The view ${id} has the links where `, predicate),
-        view.state === "ready" ? answers() : describe(view),
-      );
+      fill(place, heading(view), view.state === "ready" ? answers() : describe(view));
     } catch (refusal) {
       waiting.abort();
       const retry = () => go(location.hash);
@@ -81,14 +78,36 @@ export function onceReady(id, signal, answers) {
   return place;
 }
 
+/** @param {View} view */
+function heading({ id, owner, where }) {
+  const drop = async () => {
+    const consequence = "Nobody can choose it any longer. No link is deleted.";
+    if (!(await confirm(`Drop the view ${id}?`, consequence, "Drop it"))) return;
+    await call("DELETE", `views/${id}`, undefined).then(
+      () => line.isConnected && go(address("look", { ...here().terms, view: null })),
+      (refusal) => inform("The view was not dropped", explain(refusal, null)),
+    );
+  };
+  const line = el(
+    "p.hint",
+    { id: "view-predicate" },
+    `The view ${id} belongs to ${disarm(owner)}, and has the links where `,
+    el("code", {}, legible(where)),
+    mayChange("create_views", owner) &&
+      button("Drop it…", drop, { class: "quiet", id: "drop-view" }),
+  );
+  return line;
+}
+
 /**
  * Makes a view of the links that the page shows, and goes on with the same question in that view.
  *
  * @param {string} where the filter's predicate
  * @param {object} cleared the terms of an address that take the filter out
- * @returns {Element}
+ * @returns {Element | null}
  */
 export function makeViewButton(where, cleared) {
+  if (!may("create_views")) return null;
   const open = () => {
     const id = idField("", { required: true });
     const trouble = el("div", {});

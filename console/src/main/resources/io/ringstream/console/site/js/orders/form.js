@@ -4,6 +4,8 @@ import { call } from "../api.js";
 import { el, fill } from "../dom.js";
 import { countExactly } from "../dry-run.js";
 import { badge, bar, button, idField, panel } from "../parts.js";
+import { may, tagPrefix } from "../permissions.js";
+import { predicateFault } from "../predicate-fault.js";
 import { explain } from "../refusal.js";
 import { statement } from "../statements.js";
 import { count, disarm, legible, number, percent, rearm, typedPredicate } from "../text.js";
@@ -43,11 +45,23 @@ const EXAMPLES = {
   "One sensor": 'sensor == "s-17"',
 };
 
+/** The permission that it takes to order or cancel a job of that kind. */
+export function permissionFor(kind) {
+  return kind === "tagging" ? "tag" : kind;
+}
+
+function allowedKinds() {
+  return Object.keys(KINDS).filter((kind) => may(permissionFor(kind)));
+}
+
+/** Null if the caller may order no job. */
 export function orderForm(terms) {
+  if (allowedKinds().length === 0) return null;
   const result = el("div.result", { "aria-live": "polite" });
   const form = el("form.order", {}, fields(terms), result);
   const { kind, where, tag, id } = form.elements;
-  kind.value = Object.hasOwn(KINDS, terms.kind) ? terms.kind : "cut";
+  const first = allowedKinds().includes(terms.kind) ? terms.kind : allowedKinds()[0];
+  form.querySelector(`[name=kind][value=${first}]`).checked = true;
 
   const draft = () => ({
     kind: kind.value,
@@ -72,7 +86,7 @@ export function orderForm(terms) {
     const order = draft();
     fill(result, el("p.hint", {}, "Counting…"));
     const outcome = await preview(order, { result, renewId, showPreview }).catch((refusal) => [
-      fault(where, refusal),
+      predicateFault(order.where, refusal),
       explain(refusal, () => form.requestSubmit()),
     ]);
     // The form may have changed meanwhile, and a preview must never stand for another order.
@@ -101,13 +115,13 @@ function fields(terms) {
     where.dispatchEvent(new Event("input", { bubbles: true }));
     where.focus();
   };
-  const choice = ([value, { title }]) =>
-    el("label", {}, el("input", { type: "radio", name: "kind", value }), title);
+  const choice = (value) =>
+    el("label", {}, el("input", { type: "radio", name: "kind", value }), KINDS[value].title);
   return [
     el(
       "div.choices",
       { role: "radiogroup", "aria-label": "Kind" },
-      Object.entries(KINDS).map(choice),
+      allowedKinds().map(choice),
     ),
     el("p.meaning"),
     el("label", {}, "Which links", where),
@@ -126,8 +140,13 @@ function fields(terms) {
     el(
       "label",
       {},
-      "Tag to add",
-      el("input", { name: "tag", required: true, value: disarm(terms.tag ?? ""), ...plain }),
+      tagPrefix() ? `Tag to add, which must begin with ${disarm(tagPrefix())}` : "Tag to add",
+      el("input", {
+        name: "tag",
+        required: true,
+        value: disarm(terms.tag ?? tagPrefix()),
+        ...plain,
+      }),
     ),
     el("label", {}, "Id of the job", idField(terms.id)),
     el(
@@ -252,19 +271,5 @@ function receipt(placed, isNew) {
       el("a", { href: address("ring") }, "watch the ring"),
       ".",
     ),
-  );
-}
-
-/** The line that the cluster objects to, with the place marked. */
-function fault(where, refusal) {
-  const { line, column } = refusal.problem ?? {};
-  if (!line || !column) return null;
-  const chars = [...(typedPredicate(where.value).split("\n")[line - 1] ?? "")];
-  return el(
-    "pre.fault",
-    {},
-    chars.slice(0, column - 1),
-    el("mark", {}, chars[column - 1] ?? " "),
-    chars.slice(column),
   );
 }

@@ -2,10 +2,11 @@
 import { call, poll } from "../api.js";
 import { el, fill, patch } from "../dom.js";
 import { badge, bar, button, name, note, panel, table } from "../parts.js";
+import { mayChange } from "../permissions.js";
 import { explain } from "../refusal.js";
 import { readAndCorrect } from "../statements.js";
 import { count, disarm, legible, number, percent, time } from "../text.js";
-import { NAMES_HAVE_PREFIXES, orderForm } from "./form.js";
+import { NAMES_HAVE_PREFIXES, orderForm, permissionFor } from "./form.js";
 
 const PERIOD_MILLIS = 700;
 const MOST_SHOWN = 100;
@@ -121,7 +122,7 @@ function outcome(order) {
   if (order.state === "running") return progress(order);
   if (order.state === "failed") return disarm(order.reason ?? "");
   if (order.state === "queued") return "Waiting its turn";
-  if (order.state === "cancelled") return "Nothing was changed";
+  if (order.state === "cancelled") return `Nothing was changed. ${disarm(order.reason ?? "")}`;
   const since = `At watermark ${number(order.watermark)}`;
   if (order.matched === 0) {
     return [badge("bad", "Matched no link"), el("div.hint", {}, NAMES_HAVE_PREFIXES)];
@@ -140,6 +141,7 @@ function undoing(order, isInForce, withdraw) {
   const verb = isInForce ? "Lift" : isUnderWay && "Cancel";
   return (
     verb &&
+    mayChange(permissionFor(order.kind), order.ordered_by) &&
     button(verb, () => withdraw(order.path), { "aria-label": `${verb} ${order.kind} ${order.id}` })
   );
 }

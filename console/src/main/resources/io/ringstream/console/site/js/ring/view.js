@@ -7,6 +7,7 @@ import { badge, bar, figure, note, panel, table } from "../parts.js";
 import { explain } from "../refusal.js";
 import { count, disarm, number, percent } from "../text.js";
 import { dial, sparkline } from "./charts.js";
+import { restartCommands } from "./remedies.js";
 
 /** The rate is taken over this many samples, since batches come in lumps. */
 const RATE_SAMPLES = 4;
@@ -31,6 +32,7 @@ export function ringView(_, signal) {
         {},
         refusal && explain(refusal),
         status?.warnings.map((text) => el("p.warning", {}, disarm(text))),
+        status && restartCommands(status),
       ),
       status?.generations.length > 0 &&
         el(refusal ? "div.stack.outdated" : "div.stack", {}, describe(status, orders)),

@@ -2,6 +2,7 @@
 import { call } from "../api.js";
 import { el, fill } from "../dom.js";
 import { confirm, idField, panel } from "../parts.js";
+import { mayChange } from "../permissions.js";
 import { explain } from "../refusal.js";
 import { statement } from "../statements.js";
 import { count, disarm, rearm } from "../text.js";
@@ -101,6 +102,8 @@ async function save(form) {
     max_alerts: most.value === "" ? null : Number(most.value),
   };
   const old = (await call("GET", "watches")).watches.find((watch) => watch.id === id);
+  if (old && !mayChange("watch", old.owner))
+    return el("p.warning", {}, `${id} belongs to ${disarm(old.owner)}. Choose another id.`);
   const agreed =
     !old ||
     (await confirm(

@@ -2,11 +2,13 @@
 import { address, lookAt } from "../address.js";
 import { call, poll } from "../api.js";
 import { el, fill, patch } from "../dom.js";
-import { badge, button, confirm, entity, note, panel, table } from "../parts.js";
+import { badge, button, confirm, entity, name, note, panel, table } from "../parts.js";
+import { may, mayChange } from "../permissions.js";
 import { explain } from "../refusal.js";
 import { readAndCorrect } from "../statements.js";
 import { count, disarm, number, time } from "../text.js";
 import { watchForm } from "./form.js";
+import { showNames } from "./names.js";
 import { markSeen } from "./unseen.js";
 
 const PERIOD_MILLIS = 700;
@@ -38,7 +40,7 @@ export function watchesView(terms, signal) {
   return el(
     "div.columns.orders.watches",
     {},
-    form,
+    may("watch") && form,
     el("div.stack", {}, alerts, panel("Watches", null, trouble, watches)),
   );
 }
@@ -57,7 +59,7 @@ function alertsPanel({ alerts, oldest, newest, after, last }) {
   const columns = [
     ["#", (alert) => number(alert.number), "number"],
     ["Raised (UTC)", (alert) => time(alert.at), "tight"],
-    ["Watch", (alert) => alert.watch, "tight"],
+    ["Watch", (alert) => el("span.watch-id", { title: alert.watch }, alert.watch), "tight"],
     ["Name", (alert) => [entity(alert.a), alert.link && linkOf(alert.link)]],
     ["Connected to", (alert) => (alert.b === null ? el("span.hint", {}, "–") : entity(alert.b))],
     ["", evidence, "number"],
@@ -103,12 +105,17 @@ function watchesTable(watches, remove) {
   if (watches.length === 0) return note("Nothing is watched yet.");
   const columns = [
     ["Watch", describe, "wide"],
+    ["Owner", (watch) => name(watch.owner)],
     ["Alerting", (watch) => badge(watch.alerting ? "warn" : "plain", number(watch.alerting))],
     ["Webhook", (watch) => delivery(watch.webhook)],
     [
       "",
-      (watch) =>
-        button("Remove", () => remove(watch), { "aria-label": `Remove watch ${watch.id}` }),
+      (watch) => [
+        button("Names", () => showNames(watch.id), { "aria-label": `Names of watch ${watch.id}` }),
+        " ",
+        mayChange("watch", watch.owner) &&
+          button("Remove", () => remove(watch), { "aria-label": `Remove watch ${watch.id}` }),
+      ],
       "number",
     ],
   ];
@@ -126,7 +133,7 @@ function describe(watch) {
     watch.each_neighbor && ", for each neighbour",
     watch.suspended && el("div", {}, badge("warn", "suspended until its view is ready")),
     watch.limited && el("div", {}, badge("bad", `stopped at ${count(watch.max_alerts, "alert")}`)),
-    el("div.hint", {}, `${disarm(watch.set_by)} · ${time(watch.set_at)} UTC`),
+    el("div.hint", {}, `Set by ${disarm(watch.set_by)} · ${time(watch.set_at)} UTC`),
   ];
 }
 
