@@ -78,10 +78,26 @@ An address with a port, a URL without a scheme, a row of CSV, two addresses on a
 The first four are now parsed, and a network is reported as not checked. A search that finds nothing is
 tried again in lower case, and as a parent domain.
 
+## What got in an analyst's way
+
+A study of 0.2.1 on the demo listed ten groups of obstacles. Only one part had been fixed since: the filter took RFC 3339.
+`ConsoleEverydayIT`, `ConsoleInTroubleIT`, `SlipAdviceTest` and `TypedCommandsTest` cover the rest. These choices were reasoned, not measured.
+
+- **Roles.** A page is drawn at once with everything, and drawn again when `/v1/whoami` says that the role may do less. So a viewer
+  sees a form for one round trip. Waiting for the answer first would leave the page blank when the node is in trouble, which is when the ring's page is needed.
+- **Advice for predicates** is matched against the text around the place that the compiler refused. The compiler's message is no guide:
+  `and`, `=`, `30d` and an unquoted address all get "unexpected token after expression". Accepting the slips would have made a second language, in which a wrong guess deletes links.
+- **The filter** applied each field as it lost the focus, which rebuilt the field that was about to get it. It now waits for Enter, or until the focus has left both.
+- **A cancelled cut** stores the id of its hold. Each hold already lists the cuts that it cancelled, but that list goes when the hold is lifted.
+- **Without a controller,** nobody knows which nodes are down. A node already asks the others for metadata in turn, so it reports those that do not answer, with no new message.
+- **The demo's client waits for a year,** and is never closed. Closing waits for unsaved links, so Ctrl-C would hang while nodes are down.
+- **The demo's path** just missed the least zoom of 0.7 at 1,280 pixels. The side panel is now 30 pixels narrower there, and the least zoom is 0.65.
+- **A list's header** is known by a usual title, such as `indicator`. Any other first line still counts as a name, since a wrong guess would hide an indicator.
+
 ## What remains
 
 - NTLM logs hold passwords that users typed into the field for their name. They become entities, which every viewer can find.
-- A pasted domain is "not seen" if only its subdomains were. The table says that it compares whole names.
+- A pasted domain is "not seen" if only its subdomains were, and so is a short host name if only its full name was. The table says that it compares whole names.
 - The form for a watch takes names as they are typed, and warns of missing prefixes only afterwards. **Watch these…** adds them.
 - An alert opens the path in the graph as it is now. After a cut or a mute, there may be none.
 - The histogram is computed in the browser from at most 10,000 links, of the chosen range if there is one. An exact one needs a question of its own.
