@@ -21,18 +21,12 @@ final class BlockFetcher {
   /** The others in the window get one short reply each, which in a small step is all they have. */
   private static final int NEAR_SOURCES = 8;
 
-  private static final int SHORT_REPLIES_PER_REPLY = 8;
-  private static final int MIN_REPLY_BYTES = 1024;
-  private static final int MAX_REPLY_BYTES = 1 << 20;
   private static final long TIMEOUT_MILLIS = 10_000;
   private static final long RETRY_MILLIS = 100;
 
-  /** Replies shrink when they take longer than this, to leave a slow network to the ring. */
-  private static final long SLOW_REPLY_MILLIS = 1_000;
-
   private final LoopRpc endpoint;
   private final int receiver;
-  private final int maxReplyBytes;
+  private final ReplySize replySize;
   private final Runnable onArrival;
   private final List<Pull> pulls;
 
@@ -40,7 +34,6 @@ final class BlockFetcher {
   private final Deque<Pull> turns = new ArrayDeque<>();
 
   private int admitted;
-  private int replyBytes;
   private boolean closed;
 
   /** Whole records of one channel. */
@@ -61,13 +54,12 @@ final class BlockFetcher {
     }
   }
 
-  BlockFetcher(LoopRpc endpoint, RunTask task, Runnable onArrival) {
+  BlockFetcher(LoopRpc endpoint, RunTask task, ReplySize replySize, Runnable onArrival) {
     this.endpoint = endpoint;
     this.receiver = task.step().gathers() ? ReadBlocks.ALL : task.id().task();
     this.onArrival = onArrival;
     this.pulls = task.sources().stream().map(Pull::new).toList();
-    this.maxReplyBytes = Math.clamp(task.spec().memoryBytes(), MIN_REPLY_BYTES, MAX_REPLY_BYTES);
-    this.replyBytes = Math.max(MIN_REPLY_BYTES, maxReplyBytes / SHORT_REPLIES_PER_REPLY);
+    this.replySize = replySize;
   }
 
   /** The same sources, some of which may have moved to other nodes. */
@@ -125,11 +117,10 @@ final class BlockFetcher {
   }
 
   private void requestMore() {
-    turns.forEach(pull -> requestIfShort(pull, replyBytes));
-    int shortBytes = Math.max(MIN_REPLY_BYTES, replyBytes / SHORT_REPLIES_PER_REPLY);
+    turns.forEach(pull -> requestIfShort(pull, replySize.bytes()));
     pulls
         .subList(admitted, Math.min(pulls.size(), admitted + WINDOW_SOURCES - turns.size()))
-        .forEach(pull -> requestIfShort(pull, shortBytes));
+        .forEach(pull -> requestIfShort(pull, replySize.shortBytes()));
   }
 
   private void requestIfShort(Pull pull, int bytes) {
@@ -146,13 +137,13 @@ final class BlockFetcher {
     loop.when(
         endpoint.peers().call(pull.source.node(), request, TIMEOUT_MILLIS),
         reply -> {
-          adaptTo(askedMillis);
+          replySize.adaptTo(loop.nowMillis() - askedMillis);
           if (request.equals(pull.inFlight)) {
             received(pull, reply);
           }
         },
         _ -> {
-          adaptTo(askedMillis);
+          replySize.adaptTo(loop.nowMillis() - askedMillis);
           loop.after(RETRY_MILLIS, () -> failed(pull, request));
         });
   }
@@ -177,14 +168,5 @@ final class BlockFetcher {
       requestMore();
       onArrival.run();
     }
-  }
-
-  private void adaptTo(long askedMillis) {
-    boolean wasSlow = endpoint.loop().nowMillis() - askedMillis > SLOW_REPLY_MILLIS;
-    replyBytes =
-        Math.clamp(
-            wasSlow ? replyBytes / 2 : replyBytes + replyBytes / 4L,
-            MIN_REPLY_BYTES,
-            maxReplyBytes);
   }
 }

@@ -24,6 +24,7 @@ import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.shard.read.GenerationLinks;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -52,6 +53,10 @@ public final class BuildWorker {
   private final BuildMemory memory;
   private final SharedScan scan;
   private final Map<Long, TaskAttempt> attempts = new TreeMap<>();
+  private final Map<Build, ReplySize> replySizes = new HashMap<>();
+
+  /** A generation's build starts again if a node has less memory for it. */
+  private record Build(long generation, long memoryBytes) {}
 
   /** See {@link io.ringstream.directory.DirectoryServer#handOver}. */
   public interface BaseReceiver {
@@ -136,7 +141,13 @@ public final class BuildWorker {
                 ? readLinks(request, output, onArrival)
                 : new BlockTaskDriver(
                     BuildTask.create(request.spec(), request.step(), id.task(), output),
-                    new BlockFetcher(endpoint, request, onArrival)));
+                    new BlockFetcher(endpoint, request, replySize(request), onArrival)));
+  }
+
+  private ReplySize replySize(RunTask request) {
+    return replySizes.computeIfAbsent(
+        new Build(request.id().generation(), request.spec().memoryBytes()),
+        build -> new ReplySize(build.memoryBytes()));
   }
 
   private TaskDriver readLinks(RunTask request, OutputWriter output, Runnable wake) {
@@ -214,6 +225,7 @@ public final class BuildWorker {
       }
     }
     attempts.values().removeIf(TaskAttempt::hasEnded);
+    replySizes.keySet().removeIf(build -> !building.contains(build.generation()));
     store.retain(building);
     memory.retain(building);
     return building;
