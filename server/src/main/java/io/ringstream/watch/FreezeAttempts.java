@@ -30,7 +30,7 @@ public final class FreezeAttempts {
 
   /**
    * Whether the rings are to be frozen now. Their lag must leave half of the attempt for the check.
-   * If it never does, the attempts get longer all the same.
+   * If it never does, the next attempt is four times as long: where rings lag, checks are slow too.
    */
   public boolean beginAttempt(LongPredicate lagAtMost) {
     long now = loop.nowMillis();
@@ -43,7 +43,7 @@ public final class FreezeAttempts {
     if (begins || now >= nextAttemptMillis + REST_MILLIS) {
       attemptEndMillis = begins ? now + attemptMillis : now;
       nextAttemptMillis = begins ? attemptEndMillis + REST_MILLIS : now;
-      attemptMillis = Math.min(LONGEST_ATTEMPT_MILLIS, 2 * attemptMillis);
+      attemptMillis = Math.min(LONGEST_ATTEMPT_MILLIS, (begins ? 2 : 4) * attemptMillis);
     }
     return begins;
   }

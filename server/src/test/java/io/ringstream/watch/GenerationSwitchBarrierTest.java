@@ -99,6 +99,17 @@ class GenerationSwitchBarrierTest {
     assertThat(runRounds(FIRST_ATTEMPT_MILLIS)).isPresent();
   }
 
+  @Test
+  void ringsThatLagAreFrozenOnlyOnceThoughTheCheckIsSlow() {
+    control.put("w", List.of("a"), List.of("b"));
+    control.loop.runFor(1_000);
+    lagMillis = 2_000;
+    control.lookupMillis = 7_000;
+    control.join("a", "b");
+
+    assertThat(runRoundsUnderLoad(REST_MILLIS + 8_000)).isPresent();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1_500, 5_000, 14_000})
   void onASlowNetworkAJobEndsAndEveryConnectionBeforeItAlerts(long millis) {
