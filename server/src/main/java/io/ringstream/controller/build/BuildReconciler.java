@@ -135,7 +135,7 @@ public final class BuildReconciler implements BuildStatus.Source {
       NextControllerState pendingState, ForestGeneration generation, ForestBase base) {
     ForestBase earlier = requireNonNull(generation.directory().base());
     if (!earlier.isBuilt() || earlier.digest() != base.digest()) {
-      LOG.info(
+      LOG.debug(
           "The base of generation {} is built, with {} links and {} entities",
           generation.id(),
           base.links(),
