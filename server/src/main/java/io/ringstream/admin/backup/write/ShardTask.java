@@ -31,14 +31,14 @@ interface ShardTask {
       long metadataVersion,
       @Nullable String baseIndex,
       long baseWatermark)
-      implements Order {}
+      implements Order, RpcRequest<Report> {}
 
   /**
    * Asks any node to delete those files of a shard that none of the {@code indexes} needs. The
    * files of backups that started after {@code throughMillis} stay.
    */
   record SweepShard(String to, String cluster, int shard, long throughMillis, List<String> indexes)
-      implements Order {}
+      implements Order, RpcRequest<Report> {}
 
   /** {@code work} grows as the task advances. A finished upload has {@code written}. */
   record Report(long work, boolean done, BackupManifest.@Nullable Shard written) {
