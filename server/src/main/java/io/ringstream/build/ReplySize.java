@@ -1,9 +1,9 @@
 package io.ringstream.build;
 
 /**
- * How much a node's tasks of one build ask of a source at once. Replies begin short and grow while they come
- * quickly. A task goes on where the last one ended, since finding the size takes several round
- * trips.
+ * How much a node's tasks of one build ask of a source at once. Replies begin short and grow while
+ * they come quickly. A task goes on where the last one ended, since finding the size takes several
+ * round trips.
  */
 final class ReplySize {
   private static final int SHORT_REPLIES_PER_REPLY = 8;

@@ -102,10 +102,10 @@ class GenerationSwitchBarrierTest {
   @Test
   void ringsThatLagAreFrozenOnlyOnceThoughTheCheckIsSlow() {
     control.put("w", List.of("a"), List.of("b"));
+    control.join("a", "b");
     control.loop.runFor(1_000);
     lagMillis = 2_000;
     control.lookupMillis = 7_000;
-    control.join("a", "b");
 
     assertThat(runRoundsUnderLoad(REST_MILLIS + 8_000)).isPresent();
   }
