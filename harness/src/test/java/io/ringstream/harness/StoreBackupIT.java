@@ -132,6 +132,11 @@ class StoreBackupIT {
         "four backups",
         () -> client.send(Request.get("/v1/audit")).as(JsonNode.class).findValuesAsText("action"),
         actions -> Collections.frequency(actions, "backup.done") >= 4);
+    assertThat(list(client))
+        .filteredOn(it -> it.state() == StoredBackup.State.DONE)
+        .extracting(StoredBackup::links)
+        .containsExactly(1L, 1L);
+
     Script.run("policy", "remove", "often", "--dir", cluster.dir()).requireSuccess();
     List<StoredBackup> kept =
         Await.until(
@@ -139,7 +144,6 @@ class StoreBackupIT {
             () -> list(client),
             all -> all.stream().allMatch(it -> it.state() == StoredBackup.State.DONE));
 
-    assertThat(kept).extracting(StoredBackup::links).containsExactly(1L, 1L);
     Script.run("restore", "--from", store, "--check").requireSuccess();
     kept.forEach(
         it -> Script.run("backups", "delete", it.id(), "--dir", cluster.dir()).requireSuccess());
