@@ -1516,6 +1516,10 @@ paths:
           in: query
           description: A page has 1,000 alerts at most, whatever this says.
           schema: {type: integer, minimum: 1, default: 100}
+        - name: paths
+          in: query
+          description: Adds `path` and `console` to the alerts of watches with targets. A page then ends after 100 alerts or half a second.
+          schema: {type: boolean, default: false}
       responses:
         "200":
           description: Consecutive alerts. There are none once all have been seen.
@@ -3018,13 +3022,14 @@ components:
         view: {type: [string, "null"], description: "With `b`, the view in whose groups the names must meet. That view cannot be deleted meanwhile."}
         each_neighbor: {type: [boolean, "null"], description: "Without `b`, alerts once for each pair of a name and a neighbour."}
         max_alerts: {type: [integer, "null"], minimum: 1, maximum: 100000, description: "How many such alerts the watch may raise in all. The default is 10,000."}
+        owner: {type: [string, "null"], maxLength: 1024, description: "Gives it to the token of that name, or to `user:NAME`. A hunter gets 403 for any name but its own."}
         expires:
           type: [object, "null"]
           additionalProperties: {type: string, format: date-time}
           description: For some names of `a`, the time from which they raise no alert.
     Watch:
       type: object
-      required: [id, names, targets, alerting, last_alert, webhook, set_by, set_at, view, suspended, each_neighbor, max_alerts, limited]
+      required: [id, names, targets, alerting, last_alert, webhook, set_by, set_at, view, suspended, each_neighbor, max_alerts, limited, owner]
       properties:
         id: {type: string}
         names: {type: integer, description: The distinct names in `a`.}
@@ -3036,6 +3041,7 @@ components:
         each_neighbor: {type: boolean}
         max_alerts: {type: [integer, "null"]}
         limited: {type: boolean, description: "It has raised `max_alerts` alerts, and raises no more."}
+        owner: {type: string, description: "Whoever first set it, or was given it. Any other hunter gets 403 for a change."}
         webhook: {oneOf: [{$ref: "#/components/schemas/WebhookDelivery"}, {type: "null"}]}
         set_by: {type: string}
         set_at: {type: string, format: date-time}
@@ -3070,6 +3076,12 @@ components:
         link:
           description: A stored link that shows the match. It is null once a cut has dropped it, and for a watch with `b`.
           oneOf: [{$ref: "#/components/schemas/Link"}, {type: "null"}]
+        path:
+          type: array
+          maxItems: 10
+          items: {$ref: "#/components/schemas/Link"}
+          description: In a post, or with `paths`, a chain from `a` to `b` in the watch's graph as it is now. Absent if no short one was found in time.
+        console: {type: string, description: "In a post, or with `paths`, the address at which the console shows that path."}
     Alerts:
       type: object
       required: [alerts, oldest, newest]
@@ -3417,9 +3429,10 @@ components:
       properties:
         where: {$ref: "#/components/schemas/Predicate"}
         refresh_seconds: {type: [integer, "null"], minimum: 1, maximum: 315360000}
+        owner: {type: [string, "null"], maxLength: 1024, description: "Gives it to the token of that name, or to `user:NAME`. A hunter gets 403 for any name but its own."}
     View:
       type: object
-      required: [id, state, where, created_by, created_at]
+      required: [id, state, where, created_by, created_at, owner]
       properties:
         id: {type: string}
         state:
@@ -3434,6 +3447,7 @@ components:
         entities: {type: integer}
         lag_links: {type: integer, description: "Saved links that it has yet to look at."}
         disk_bytes: {type: integer, description: "Of all replicas together."}
+        owner: {type: string, description: "Whoever created it, or was given it. Any other hunter gets 403 for a change."}
         memory_shares: {type: integer, description: "How many it holds of the 32 shares of the memory for views."}
         progress: {type: [number, "null"], description: "From 0 to 1 while it is being built, for the first time or again."}
         reason: {type: [string, "null"], description: "Why it has failed and what it would need, or what it is waiting for."}

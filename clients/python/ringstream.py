@@ -43,6 +43,7 @@ _MEMBERS = {
     "dry-runs": ("watermark", "would_drop"),
     "policies": ("policies",),
     "clock": ("now",),
+    "whoami": ("name", "role"),
     "shards": ("count",),
     "holds": ("holds",),
     "watches": ("watches",),
@@ -323,15 +324,25 @@ class Client:
         known = [each["entity"] for each in found["entities"] if each["group"] is not None]
         return known + self._at_sites(unknown, view)
 
-    def create_view(self, id: str, where: str, *, refresh_seconds: "int | None" = None, wait: float = 3600) -> dict:
+    def create_view(
+        self,
+        id: str,
+        where: str,
+        *,
+        refresh_seconds: "int | None" = None,
+        owner: "str | None" = None,
+        wait: float = 3600,
+    ) -> dict:
         """Keeps the groups of the links that match the CEL predicate, and returns the view.
 
         It waits up to `wait` seconds for the view to be built, so look at its "state". The predicate's
-        `now` moves only when the view is built again, every `refresh_seconds`.
+        `now` moves only when the view is built again, every `refresh_seconds`. An analyst may give it
+        to another `owner`.
         """
         deadline = time.monotonic() + wait
-        refresh = {} if refresh_seconds is None else {"refresh_seconds": refresh_seconds}
-        view = self._call("PUT", _path("views", id), body=_encode({"where": where, **refresh}))
+        options = {"refresh_seconds": refresh_seconds, "owner": owner}
+        given = {field: value for field, value in options.items() if value is not None}
+        view = self._call("PUT", _path("views", id), body=_encode({"where": where, **given}))
         while view["state"] == "building" and time.monotonic() < deadline:
             time.sleep(_POLL_SECONDS)
             view = self.view(id)
@@ -365,6 +376,10 @@ class Client:
     def delete_backup(self, id: str) -> None:
         """Starts to delete a backup, or cancels a running one. Files that other backups need stay."""
         self._call("DELETE", _path("backups", id))
+
+    def whoami(self) -> dict:
+        """This client's "name" and "role", and the list of what it "may" do."""
+        return self._call("GET", "/v1/whoami")
 
     def status(self):
         return self._call("GET", "/v1/status")
@@ -506,12 +521,14 @@ class Client:
         each_neighbor: bool = False,
         max_alerts: "int | None" = None,
         expires: "collections.abc.Mapping[str, datetime.datetime] | None" = None,
+        owner: "str | None" = None,
     ):
         """Sets a watch, which alerts once for each name in `a` that is connected to one in `b`.
 
         Without `b`, it alerts for each name that a link has, or with `each_neighbor` for each of its
         neighbours. A name may then be a network or a suffix such as `*.bad.example`. The `format` of
-        a webhook's posts may be "slack" or "splunk". The same call again changes nothing.
+        a webhook's posts may be "slack" or "splunk". An analyst may give it to another `owner`.
+        The same call again changes nothing.
         """
         lists = {"a": _names(a), "b": None if b is None else _names(b)}
         bare = [name for name in lists["a"] + (lists["b"] or []) if not _PREFIXED.match(name)]
@@ -526,6 +543,7 @@ class Client:
             "each_neighbor": each_neighbor or None,
             "max_alerts": max_alerts,
             "expires": expires,
+            "owner": owner,
         }
         lists.update({field: value for field, value in options.items() if value is not None})
         body = _encode({**lists, "webhook": webhook, "authorization": authorization})
@@ -537,15 +555,17 @@ class Client:
     def unwatch(self, id):
         self._call("DELETE", "/v1/watches/" + urllib.parse.quote(id, safe=""))
 
-    def alerts(self, after=0, *, follow=False):
+    def alerts(self, after=0, *, follow=False, paths: bool = False):
         """Yields each alert after that number, in order.
 
         With `follow`, it then waits for new ones for ever, through outages too. It warns of
         MissedAlerts, and raises a Refusal if the cluster has never given that number.
+        With `paths`, a connection has a short "path" if one is found, and its "console" address.
         """
+        options = {"paths": "true"} if paths else {}
         while True:
             try:
-                page = self._call("GET", "/v1/alerts", {"after": after, "limit": 1000})
+                page = self._call("GET", "/v1/alerts", {"after": after, "limit": 1000, **options})
             except Refusal as refusal:
                 if not (follow and refusal.is_temporary):
                     raise

@@ -217,6 +217,8 @@ class ClientTest(unittest.TestCase):
         self.assertEqual((alert["a"], alert["b"]), (self.hub, vault))
         self.assertGreaterEqual(self.client.watermark, alert["watermark"])
         self.assertEqual(list(self.client.alerts(alert["number"])), [])
+        self.assertIn("/#/look?a=", next(self.client.alerts(alert["number"] - 1, paths=True))["console"])
+        self.assertIn(self.client.whoami()["name"], [each["owner"] for each in self.client.watches()])
         self.client.unwatch(watch)
         self.assertNotIn(watch, [each["id"] for each in self.client.watches()])
 

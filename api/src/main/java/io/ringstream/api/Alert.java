@@ -1,7 +1,9 @@
 package io.ringstream.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param at when the cluster raised it
  * @param link a stored link that shows the match. It is {@code null} once a cut has dropped it, and
  *     for a watch with targets.
+ * @param path for a watch with targets, a short chain from {@code a} to {@code b} as the graph was
+ *     when the alert was shown. It is null if none was sought, or found in time.
+ * @param console where a path was sought, the address at which the console shows it
  */
 public record Alert(
     long number,
@@ -22,10 +27,21 @@ public record Alert(
     @Nullable String b,
     long watermark,
     Instant at,
-    @Nullable Link link) {
+    @Nullable Link link,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Link> path,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String console) {
   public Alert(
       long number, String watch, String a, @Nullable String b, long watermark, Instant at) {
-    this(number, watch, a, b, watermark, at, null);
+    this(number, watch, a, b, watermark, at, null, null, null);
+  }
+
+  public Alert withPath(@Nullable List<Link> links, String address) {
+    return new Alert(number, watch, a, b, watermark, at, link, links, address);
+  }
+
+  /** Its link, or its path, or nothing. */
+  public List<Link> evidence() {
+    return link != null ? List.of(link) : Objects.requireNonNullElse(path, List.of());
   }
 
   /** What never changes about this alert. */

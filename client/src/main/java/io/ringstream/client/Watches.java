@@ -18,6 +18,7 @@ public final class Watches {
 
   private final Transport transport;
   private final Duration timeout;
+  private final boolean withPaths;
 
   /** The numbers of alerts that were dropped before a reader got them, both included. */
   public record Gap(long first, long last) {}
@@ -27,8 +28,20 @@ public final class Watches {
   private record Prefixes(List<String> prefixes) {}
 
   Watches(Transport transport, Duration timeout) {
+    this(transport, timeout, false);
+  }
+
+  private Watches(Transport transport, Duration timeout, boolean withPaths) {
     this.transport = transport;
     this.timeout = timeout;
+    this.withPaths = withPaths;
+  }
+
+  /**
+   * The same, but the cluster seeks a {@linkplain Alert#path path} for each alert of a connection.
+   */
+  public Watches withPaths() {
+    return new Watches(transport, timeout, true);
   }
 
   /** Sets or replaces a watch. Names that have alerted already do not alert again. */
@@ -64,7 +77,9 @@ public final class Watches {
    */
   public Alert.Page alerts(long after) {
     Request request = new Request("GET", "/v1/alerts").query("after", after).query("limit", PAGE);
-    Alert.Page page = transport.call(request, Alert.Page.class, timeout);
+    Alert.Page page =
+        transport.call(
+            withPaths ? request.query("paths", true) : request, Alert.Page.class, timeout);
     if (after > page.newest()) {
       throw new Refusal(
           Code.INVALID_REQUEST,

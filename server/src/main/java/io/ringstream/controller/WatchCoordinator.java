@@ -3,6 +3,7 @@ package io.ringstream.controller;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.ringstream.api.Alert;
 import io.ringstream.api.Code;
 import io.ringstream.api.Identity;
 import io.ringstream.api.Refusal;
@@ -30,6 +31,7 @@ import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.Author;
 import io.ringstream.watch.AlertLog;
 import io.ringstream.watch.GroupLookup;
+import io.ringstream.watch.StoredAlert;
 import io.ringstream.watch.StoredWatch;
 import io.ringstream.watch.WatchChangeBarrier;
 import io.ringstream.watch.WatchEnvironment;
@@ -43,6 +45,8 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -101,15 +105,7 @@ final class WatchCoordinator implements WatchLog {
     this.evaluators = new WatchEvaluators(rounds, this, rings.isLost(), world, loop, calendar);
     this.dispatcher =
         new WebhookDispatcher(
-            this,
-            world.sender(),
-            alert ->
-                world
-                    .links()
-                    .show(evaluators.ringExtent(), List.of(alert))
-                    .thenApply(List::getFirst),
-            loop,
-            calendar);
+            this, world.sender(), alert -> forPost(alert, world, calendar), loop, calendar);
     this.switchGuard = new WatchSwitchGuard(rounds, evaluators, rings, world.lookup(), loop);
     loop.execute(this::committed);
   }
@@ -434,6 +430,15 @@ final class WatchCoordinator implements WatchLog {
         });
   }
 
+  private CompletableFuture<Alert> forPost(
+      StoredAlert alert, WatchEnvironment world, InstantSource calendar) {
+    String forest = rounds.state().watches().forestOf(alert.watch());
+    long ageMillis = calendar.millis() - alert.at().toEpochMilli();
+    return alert.link() == null
+        ? world.paths().forPost(alert.shown(Map.of()), forest, ageMillis)
+        : world.links().show(evaluators.ringExtent(), List.of(alert)).thenApply(List::getFirst);
+  }
+
   private Watch summary(StoredWatch watch) {
     return watch.summary(
         dispatcher.error(watch.id()), evaluators.isSuspended(watch.lists().forest()));
@@ -443,11 +448,11 @@ final class WatchCoordinator implements WatchLog {
     return read(
         state -> {
           AlertLog log = state.alerts();
+          List<StoredAlert> page = log.after(request.after(), request.limit());
+          var forests = new TreeMap<String, String>();
+          page.forEach(alert -> forests.computeIfAbsent(alert.watch(), state::forestOf));
           return new WatchMessages.StoredAlerts(
-              log.after(request.after(), request.limit()),
-              log.oldest(),
-              log.newest(),
-              evaluators.ringExtent());
+              page, log.oldest(), log.newest(), evaluators.ringExtent(), forests);
         });
   }
 

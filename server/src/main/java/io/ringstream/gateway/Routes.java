@@ -211,7 +211,7 @@ public final class Routes {
         LISTING,
         List.of("abandon_alerts"),
         watches::delete);
-    add(GET, "/v1/alerts", ASK, 200, COSTLY, List.of("after", "limit"), watches::alerts);
+    add(GET, "/v1/alerts", ASK, 200, COSTLY, List.of("after", "limit", "paths"), watches::alerts);
     addSubject("/v1/webhook-prefixes", ASK, LISTING, _ -> watches.prefixes());
     add(PUT, "/v1/webhook-prefixes", ADMINISTER, 200, LIGHT, NONE, watches::setPrefixes);
     add(GET, "/v1/backup/watches/{id}", ADMINISTER, 200, COSTLY, NONE, watches::definition);

@@ -66,6 +66,7 @@ import io.ringstream.service.StoredBackups;
 import io.ringstream.shard.LocalShardReplicas;
 import io.ringstream.view.ViewRefresher;
 import io.ringstream.view.ViewService;
+import io.ringstream.watch.AlertPaths;
 import io.ringstream.watch.WatchEnvironment;
 import java.util.List;
 import java.util.Optional;
@@ -93,6 +94,7 @@ public final class Node implements ClusterApi {
   private final ClusterClock clock;
   private final ControllerClient controller;
   private final WatchedLinkLookup watchedLinks;
+  private final AlertPaths alertPaths;
   private final ControllerReplica replicaHandle;
   private final LocalShardReplicas shards;
   private final DirectoryServer directory;
@@ -132,6 +134,9 @@ public final class Node implements ClusterApi {
     metadataCache.watch(loops.main(), it -> world.peers().requireFeatureLevel(it.featureLevel()));
     var migration = new ClusterMigration(main, metadataCache, clock, config.replaceAfter());
     this.watchedLinks = new WatchedLinkLookup(main, metadataCache);
+    this.alertPaths =
+        new AlertPaths(
+            new AlertPathSearch(this), config.security().url(config.self()), loops.main());
     this.replicaHandle =
         new ControllerReplica(
             config,
@@ -144,7 +149,11 @@ public final class Node implements ClusterApi {
             clock,
             () -> new Label(random.nextLong(), random.nextLong()),
             new WatchEnvironment(
-                new WatchedNameLookup(main, metadataCache), watchedLinks, world.webhooks(), random),
+                new WatchedNameLookup(main, metadataCache),
+                watchedLinks,
+                alertPaths,
+                world.webhooks(),
+                random),
             migration::reconcile);
     this.shards =
         new LocalShardReplicas(
@@ -353,7 +362,7 @@ public final class Node implements ClusterApi {
 
   @Override
   public Watches watches() {
-    return asMember(new WatchService(controller, watchedLinks, world.loops().feed()));
+    return asMember(new WatchService(controller, watchedLinks, alertPaths, world.loops().feed()));
   }
 
   @Override

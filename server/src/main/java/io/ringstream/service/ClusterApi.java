@@ -271,7 +271,7 @@ public interface ClusterApi extends GraphQueries {
     /** Returns the watches that are left. */
     CompletableFuture<List<Watch>> delete(String id, boolean abandonsAlerts, Author author);
 
-    CompletableFuture<Alert.Page> alerts(long after, int limit);
+    CompletableFuture<Alert.Page> alerts(long after, int limit, boolean withPaths);
 
     CompletableFuture<List<String>> prefixes();
 

@@ -20,6 +20,7 @@ public record StoredAlert(
     @Nullable Long link) {
   /** {@code links} lacks the addresses whose links a cut has dropped. */
   public Alert shown(Map<Long, Link> links) {
-    return new Alert(number, watch, a, b, watermark, at, link == null ? null : links.get(link));
+    return new Alert(
+        number, watch, a, b, watermark, at, link == null ? null : links.get(link), null, null);
   }
 }

@@ -8,4 +8,8 @@ import java.util.random.RandomGenerator;
  * @param random for the main loop alone; it must be fit to make secrets
  */
 public record WatchEnvironment(
-    GroupLookup lookup, LinkLookup links, WebhookSender sender, RandomGenerator random) {}
+    GroupLookup lookup,
+    LinkLookup links,
+    AlertPaths paths,
+    WebhookSender sender,
+    RandomGenerator random) {}

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that the controller replicates about watches. It is immutable, and changes only by {@link
@@ -43,6 +44,14 @@ public record WatchState(
     some.values()
         .removeIf(watch -> watch.lists().readsLinks() || !watch.lists().forest().equals(forest));
     return new WatchState(revision, some, prefixes, alerts, upload, readThrough);
+  }
+
+  /**
+   * The forest in which that watch looks for connections. Null if it has no targets, or is gone.
+   */
+  public @Nullable String forestOf(String id) {
+    StoredWatch watch = watches.get(id);
+    return watch == null || watch.lists().readsLinks() ? null : watch.lists().forest();
   }
 
   public WatchState apply(WatchLogRecord change) {

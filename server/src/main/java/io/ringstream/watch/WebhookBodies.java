@@ -7,6 +7,7 @@ import io.ringstream.api.Json;
 import io.ringstream.api.Link;
 import io.ringstream.api.Watch;
 import java.math.BigDecimal;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** An alert in the form that its receiver accepts. */
@@ -43,18 +44,22 @@ final class WebhookBodies {
                 inert(alert.watch()),
                 inert(alert.a()),
                 alert.b() == null ? "was seen" : "is connected to " + inert(alert.b()));
-    Link link = alert.link();
-    return link == null
-        ? text
-        : text
-            + "\n"
-            + "Link from %s to %s at %s, kind \"%s\", sensor \"%s\"."
-                .formatted(
-                    inert(link.src()),
-                    inert(link.dst()),
-                    link.time(),
-                    inert(link.kind()),
-                    inert(link.sensor()));
+    var lines = new StringJoiner("\n").add(text);
+    alert.evidence().forEach(link -> lines.add(textOf(link)));
+    if (alert.console() != null) {
+      lines.add(alert.console().replace("&", "&amp;"));
+    }
+    return lines.toString();
+  }
+
+  private static String textOf(Link link) {
+    return "Link from %s to %s at %s, kind \"%s\", sensor \"%s\"."
+        .formatted(
+            inert(link.src()),
+            inert(link.dst()),
+            link.time(),
+            inert(link.kind()),
+            inert(link.sensor()));
   }
 
   /** Attackers choose names, and Slack must make neither a mention nor a hyperlink of one. */

@@ -70,7 +70,7 @@ class ActiveControllerTest {
             0,
             new ClusterClock(InstantSource.fixed(Instant.EPOCH), loop::nowMillis),
             (_, _) -> {},
-            new WatchEnvironment(null, null, null, new Random(1)));
+            new WatchEnvironment(null, null, null, null, new Random(1)));
     for (int shard = 0; shard < SHARDS; shard++) {
       var first = report(shard, new LogEntryId(1, 0), 0, null);
       commitFor(100);

@@ -47,7 +47,7 @@ class WatchCoordinatorTest implements CommitBatcher.Listener, GroupLookup {
           new ChangeFence(log, loop.nowMillis()),
           loop,
           InstantSource.fixed(Instant.EPOCH),
-          new WatchEnvironment(this, null, null, new Random(1)),
+          new WatchEnvironment(this, null, null, null, new Random(1)),
           new WatchSwitchGuard.RingHealth(new HeadReportTracker(loop::nowMillis), _ -> false));
 
   @BeforeEach

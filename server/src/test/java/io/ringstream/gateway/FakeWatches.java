@@ -59,7 +59,7 @@ record FakeWatches(FakeCluster cluster) implements ClusterApi.Watches {
   }
 
   @Override
-  public CompletableFuture<Alert.Page> alerts(long after, int limit) {
+  public CompletableFuture<Alert.Page> alerts(long after, int limit, boolean withPaths) {
     var alert = new Alert(7, "feed", "a", null, 42, Instant.EPOCH);
     return cluster.answer(new Alert.Page(List.of(alert), 1, 7), "alerts", after, limit);
   }

@@ -367,7 +367,7 @@ final class Watchers {
     int seenBefore = alerts.size();
     long cutBefore = oracle.highestCutSeen();
     fleet.ask(
-        node -> node.watches().alerts(after, 1_000),
+        node -> node.watches().alerts(after, 1_000, false),
         page -> {
           assertThat(page.newest()).as("the newest alert").isGreaterThanOrEqualTo(seenBefore);
           long expected = after;

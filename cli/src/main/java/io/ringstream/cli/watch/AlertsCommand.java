@@ -8,6 +8,8 @@ import io.ringstream.cli.terminal.Formatting;
 import io.ringstream.client.Ringstream;
 import io.ringstream.client.Watches;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -30,10 +32,15 @@ public final class AlertsCommand implements Callable<Integer> {
   @Option(names = "--follow", description = "Go on printing new alerts, until Ctrl-C.")
   private boolean follow;
 
+  @Option(
+      names = "--paths",
+      description = "Show a short path for each connection, and the console's address for it.")
+  private boolean withPaths;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (Ringstream cluster = remote.connect()) {
-      Watches watches = cluster.watches();
+      Watches watches = withPaths ? cluster.watches().withPaths() : cluster.watches();
       // A follower may well be started before its watch is set.
       if (!follow
           && watch != null
@@ -60,8 +67,19 @@ public final class AlertsCommand implements Callable<Integer> {
     }
     after = alert.number();
     if (watch == null || watch.equals(alert.watch())) {
-      remote.show(alert, terminal -> terminal.print(line(alert)));
+      remote.show(alert, terminal -> lines(alert).forEach(terminal::print));
     }
+  }
+
+  private static List<String> lines(Alert alert) {
+    var lines = new ArrayList<>(List.of(line(alert)));
+    if (alert.path() != null) {
+      alert.path().forEach(link -> lines.add("   " + evidence(link)));
+    }
+    if (alert.console() != null) {
+      lines.add("    " + alert.console());
+    }
+    return lines;
   }
 
   private static String line(Alert alert) {

@@ -19,6 +19,7 @@ import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ReplyMemory;
+import io.ringstream.watch.AlertPaths;
 import io.ringstream.watch.LinkLookup;
 import io.ringstream.watch.PackedNameList;
 import io.ringstream.watch.WatchLists;
@@ -35,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param background sorts long lists of names
  */
-public record WatchService(ControllerClient controller, LinkLookup links, EventLoop background)
+public record WatchService(
+    ControllerClient controller, LinkLookup links, AlertPaths paths, EventLoop background)
     implements ClusterApi.Watches {
   private static final long TIMEOUT_MILLIS = 3_500;
   private static final long BYTES_PER_EXPIRY = 112;
@@ -113,13 +115,18 @@ public record WatchService(ControllerClient controller, LinkLookup links, EventL
   }
 
   @Override
-  public CompletableFuture<Alert.Page> alerts(long after, int limit) {
+  public CompletableFuture<Alert.Page> alerts(long after, int limit, boolean withPaths) {
     return controller
         .call(new ReadAlerts(after, limit), TIMEOUT_MILLIS)
         .thenCompose(
             page ->
                 links
                     .show(page.extent(), page.alerts())
+                    .thenCompose(
+                        alerts ->
+                            withPaths
+                                ? paths.forPage(alerts, page.forestsByWatch())
+                                : completedFuture(alerts))
                     .thenApply(alerts -> new Alert.Page(alerts, page.oldest(), page.newest())));
   }
 

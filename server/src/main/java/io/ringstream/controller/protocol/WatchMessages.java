@@ -9,6 +9,7 @@ import io.ringstream.watch.StoredAlert;
 import io.ringstream.watch.WatchLists;
 import io.ringstream.watch.Webhook;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The requests about watches that the active controller serves. Each is idempotent. */
@@ -59,7 +60,11 @@ public final class WatchMessages {
 
   /** A page of alerts, whose links are to be read at that extent. */
   public record StoredAlerts(
-      List<StoredAlert> alerts, long oldest, long newest, LinkLookup.Extent extent) {}
+      List<StoredAlert> alerts,
+      long oldest,
+      long newest,
+      LinkLookup.Extent extent,
+      Map<String, String> forestsByWatch) {}
 
   public record ReadAlerts(long after, int limit) implements RpcRequest<StoredAlerts> {
     @Override

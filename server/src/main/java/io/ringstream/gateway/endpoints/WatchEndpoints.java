@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves watches, their alerts, and the prefixes that webhooks must have. */
 public record WatchEndpoints(ClusterApi cluster) {
   private static final int MAX_ALERTS = 1_000;
+  private static final int MAX_ALERTS_WITH_PATHS = 100;
   private static final int MAX_PREFIXES = 64;
 
   /** What a name takes as a string and a node of the parsed body, beyond its bytes. */
@@ -128,6 +129,7 @@ public record WatchEndpoints(ClusterApi cluster) {
   public CompletableFuture<Alert.Page> alerts(AdmittedRequest call) {
     String after = call.query().optional("after");
     String limit = call.query().optional("limit");
+    boolean withPaths = call.query().isOn("paths", "true", "false");
     // A page may be short, so a larger limit is no fault.
     return cluster
         .watches()
@@ -137,8 +139,9 @@ public record WatchEndpoints(ClusterApi cluster) {
                 ? 100
                 : (int)
                     Math.min(
-                        MAX_ALERTS,
-                        StrictDecoding.whole("limit", limit, 1, StrictDecoding.MAX_WHOLE)));
+                        withPaths ? MAX_ALERTS_WITH_PATHS : MAX_ALERTS,
+                        StrictDecoding.whole("limit", limit, 1, StrictDecoding.MAX_WHOLE)),
+            withPaths);
   }
 
   public CompletableFuture<Prefixes> prefixes() {

@@ -32,7 +32,8 @@ class WatchServiceTest {
     var reserved = new ArrayList<Long>();
 
     var read =
-        new WatchService(controller, null, loop).definition("feed", new ReplyMemory(reserved::add));
+        new WatchService(controller, null, null, loop)
+            .definition("feed", new ReplyMemory(reserved::add));
     loop.runFor(0);
     peers.reply(GetWatch.class, get -> get.maxBytes() == 0, new Definition(10, null, null, "ann"));
     loop.runFor(0);
