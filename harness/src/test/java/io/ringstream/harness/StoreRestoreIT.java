@@ -147,7 +147,9 @@ class StoreRestoreIT {
       assertThat(get(client, "/v1/" + same)).isEqualTo(get(old.client(), "/v1/" + same));
     }
     assertThat(get(client, "/v1/views/mine").path("where").asText()).isEqualTo("dst == 'b'");
-    // OWNERS
+    assertThat(get(client, "/v1/views/mine").path("owner").asText()).isEqualTo("kim");
+    assertThat(get(client, "/v1/watches").findValuesAsText("owner")).containsExactly("kim");
+    assertThat(get(client, "/v1/tokens/kim").toString()).contains("hunter", "hunt-", "2099-01-01");
     assertThat(client.connected("a", "b")).isTrue();
     assertThat(get(client, "/v1/audit").findValuesAsText("action"))
         .containsOnlyOnce("restored.hold.set", "restored.watch.set", "restore.begun");
@@ -160,13 +162,19 @@ class StoreRestoreIT {
     String hooks = "http://127.0.0.1:1/hooks/";
     client.save(Handmade.line("a", "b"));
     put(client, "/v1/holds/case", Map.of("keep", "src == 'a'"));
-    put(client, "/v1/tokens/kim", Map.of("role", "hunter", "sha256", "a".repeat(64)));
+    put(
+        client,
+        "/v1/tokens/kim",
+        Map.of("role", "hunter", "sha256", "a".repeat(64), "expires_at", "2099-01-01T00:00:00Z"));
     put(client, "/v1/token-limits/kim", Map.of("tag_prefix", "hunt-"));
     put(client, "/v1/policies/weekly", WEEKLY);
     put(client, "/v1/realms/corp.example", Map.of("name", "corp"));
-    put(client, "/v1/views/mine", Map.of("where", "dst == 'b'"));
+    put(client, "/v1/views/mine", Map.of("where", "dst == 'b'", "owner", "kim"));
     put(client, "/v1/webhook-prefixes", Map.of("prefixes", List.of(hooks)));
-    put(client, "/v1/watches/feed", Map.of("a", List.of("never"), "webhook", hooks));
+    put(
+        client,
+        "/v1/watches/feed",
+        Map.of("a", List.of("never"), "webhook", hooks, "owner", "kim"));
     var assets =
         StandardCharsets.UTF_8.encode("name,address,from\npc1.corp.example,10.0.0.5,2026-01-01\n");
     assertThat(client.send(new Request("PUT", "/v1/assets", Map.of(), assets)).isSuccess())

@@ -29,6 +29,10 @@ public record WatchRestore(
     for (String id : ids) {
       Watch.Definition watch = definitions.apply(id);
       Watch.Definition own = cluster.watch(id).orElse(null);
+      if (watch.owner() == null && own != null && own.owner() != null) {
+        // Backups from before 0.3 name no owner, so an earlier try gave the watch one.
+        watch = watch.ownedBy(own.owner());
+      }
       String url = watch.webhook();
       if (own == null && history.hasSetWatch(id)) {
         notes.accept("The watch " + id + " has been removed since. It is not set again.");
