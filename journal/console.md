@@ -93,6 +93,11 @@ A study of 0.2.1 on the demo listed ten groups of obstacles. Only one part had b
 - **The demo's client waits for a year,** and is never closed. Closing waits for unsaved links, so Ctrl-C would hang while nodes are down.
 - **The demo's path** just missed the least zoom of 0.7 at 1,280 pixels. The side panel is now 30 pixels narrower there, and the least zoom is 0.65.
 - **A list's header** is known by a usual title, such as `indicator`. Any other first line still counts as a name, since a wrong guess would hide an indicator.
+- **A plain word** costs a search, so only 50 are looked for in every realm. My first version called the others "not seen" under a note, though the demo had them.
+  They are now "partly checked". In one run each on a busy machine, 5 words took 0.2 s and 2,500 took 2.6 s.
+
+Using the demo again showed two more. A preview appeared below the edge of a small window. And a cut at 73% showed a generation with "0 entities",
+because a forest that is built on disk has no stages until it catches up.
 
 ## What remains
 

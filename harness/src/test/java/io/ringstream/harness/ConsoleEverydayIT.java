@@ -145,6 +145,7 @@ class ConsoleEverydayIT extends ConsoleFixture {
   @Test
   void aSharedAddressKeepsThePickedEdgeAndTheReach() throws IOException {
     lookAt(LAPTOP);
+    awaitTheChartThatMovesTheTabs();
     browser.click("[data-tab=Reach]");
     browser.click("[name=directed]");
     browser.await(".tab .note", "It reaches 2 entities");
@@ -155,6 +156,7 @@ class ConsoleEverydayIT extends ConsoleFixture {
 
     browser.await("[aria-label=Links] footer", LAPTOP + " and " + ACCOUNT);
     browser.await(".tab .note", "It reaches 2 entities");
+    awaitTheChartThatMovesTheTabs();
     assertThat(rowsOf("reach.csv"))
         .containsExactly(
             "entity,hops,via", LAPTOP + ",0,", ACCOUNT + ",1," + LAPTOP, SERVER + ",2," + ACCOUNT);
@@ -210,6 +212,18 @@ class ConsoleEverydayIT extends ConsoleFixture {
     open("#/watches?a=nobody&id=refused");
     type("view", "any", ENTER);
     browser.await(".refusal", "A view needs targets in “Targets”.");
+  }
+
+  @Test
+  void aUserWhoWasNotLookedForInEveryRealmIsNotCalledUnseen() {
+    String list = lines(50, i -> "word" + i + "\n") + "svc-backup";
+    open("#/look?list=" + URLEncoder.encode(list, UTF_8));
+
+    assertThat(browser.await("tbody tr", "svc-backup")).contains("partly checked");
+  }
+
+  private void awaitTheChartThatMovesTheTabs() {
+    browser.await(".chart", "drag to filter");
   }
 
   private void as(String role, Map<String, String> limits, Runnable work) {

@@ -113,15 +113,18 @@ export function indicators(text, freshness) {
     const seen = new Set(rows.filter((row) => row.group).map((row) => row.indicator)).size;
     const isMuting = answer.mutes.length > 0;
     const absent = isMuting ? "no unmuted link" : "not seen";
+    const isUnsure = (it) => sited.unsure.has(it) || users.unsure.has(it);
+    const verdict = (row) =>
+      row.group ? "known" : spellings(row.indicator).some(isUnsure) ? "partly checked" : absent;
     return panel(
       `${number(seen)} of ${count(checked.length, "indicator")} known`,
-      el("span.stamp", {}, indicatorActions(rows, text, absent), stamp(answer)),
+      el("span.stamp", {}, indicatorActions(rows, text, verdict), stamp(answer)),
       notChecked(patterns),
-      !sited.complete &&
+      sited.unsure.size > 0 &&
         note(
           "Not every private address was looked for under the names of sites, as in host:oslo/10.0.0.5. If you use sites, search for the network.",
         ),
-      !users.complete &&
+      users.unsure.size > 0 &&
         note(
           "Not every plain word was looked for as a user in every realm, as in account:ann@corp. Add the realm, or paste fewer words.",
         ),
@@ -141,7 +144,7 @@ export function indicators(text, freshness) {
       table(
         [
           ["Indicator", (row) => name(row.indicator)],
-          ["", (row) => (row.group ? badge("warn", "known") : badge("plain", absent))],
+          ["", (row) => badge(row.group ? "warn" : "plain", verdict(row))],
           ["Entity", (row) => row.group && entity(row.entity)],
           ...groupColumns(rows),
         ],
@@ -166,7 +169,7 @@ async function searchEach(indicators, mayLackPart, searchFor) {
   const found = await Promise.all(asked.map((it) => searchFor(it).catch(() => null)));
   return {
     found: new Map(asked.map((it, at) => [it, found[at]?.entities ?? []])),
-    complete: asked.length === all.length && found.every((it) => it?.complete),
+    unsure: new Set(all.filter((_, at) => !found[at]?.complete)),
   };
 }
 
@@ -219,9 +222,8 @@ export async function entityMeant(text) {
   return known.length === 1 ? known[0].entity : text;
 }
 
-function indicatorActions(rows, text, absent) {
-  const known = (row) => (row.group ? "known" : absent);
-  const cells = (row) => [row.indicator, row.entity, row.group ?? "", String(row.size), known(row)];
+function indicatorActions(rows, text, verdict) {
+  const cells = (row) => [row.indicator, row.entity, row.group ?? "", `${row.size}`, verdict(row)];
   const toWatch = (row) => (row.group ? row.entity : namesToWatch(row.indicator));
   const names = [...new Set([...rows.flatMap(toWatch), ...wholeNamesIn(text)])].join("\n");
   return el(

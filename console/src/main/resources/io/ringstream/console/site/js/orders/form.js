@@ -90,7 +90,9 @@ export function orderForm(terms) {
       explain(refusal, () => form.requestSubmit()),
     ]);
     // The form may have changed meanwhile, and a preview must never stand for another order.
-    if (JSON.stringify(order) === JSON.stringify(draft())) fill(result, warning, outcome);
+    if (JSON.stringify(order) !== JSON.stringify(draft())) return;
+    fill(result, warning, outcome);
+    result.scrollIntoView({ block: "nearest" });
   };
   form.addEventListener("submit", (event) => {
     event.preventDefault();

@@ -19,6 +19,9 @@ const DELAYS = {
   network_ms: "How long a round trip to another node took",
 };
 
+const BUILDING_ON_DISK =
+  "The nodes are building this forest on disk from the stored links. It then gets its stages, catches up, and takes the other's place at one watermark.";
+
 export function ringView(_, signal) {
   const view = el("div.stack");
   const show = async (refusal) => {
@@ -133,8 +136,12 @@ function generation(ring, purpose, status, orders = []) {
       `epoch ${ring.layout} · at watermark ${number(ring.watermark)}`,
       badge(tone, ring.state),
     ),
-    el("div.generation", {}, dial(ring, down), table(columns, ring.stages)),
-    el("footer.forest", {}, whereItIs(ring)),
+    !ring.serving && ring.stages.length === 0
+      ? el("div.generation", {}, dial(null), note(BUILDING_ON_DISK))
+      : [
+          el("div.generation", {}, dial(ring, down), table(columns, ring.stages)),
+          el("footer.forest", {}, whereItIs(ring)),
+        ],
     orders.map((order) =>
       el(
         "footer.building",

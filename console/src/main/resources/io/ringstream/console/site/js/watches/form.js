@@ -76,6 +76,7 @@ export function watchForm(terms) {
     event.preventDefault();
     fill(result);
     fill(result, await save(form).catch((refusal) => explain(refusal, () => form.requestSubmit())));
+    result.scrollIntoView({ block: "nearest" });
   });
   return panel("New watch", null, form);
 }
