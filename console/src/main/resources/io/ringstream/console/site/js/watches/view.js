@@ -61,7 +61,11 @@ function alertsPanel({ alerts, oldest, newest, after, last }) {
     ["Raised (UTC)", (alert) => time(alert.at), "tight"],
     ["Watch", (alert) => el("span.watch-id", { title: alert.watch }, alert.watch), "tight"],
     ["Name", (alert) => [entity(alert.a), alert.link && linkOf(alert.link)]],
-    ["Connected to", (alert) => (alert.b === null ? el("span.hint", {}, "–") : entity(alert.b))],
+    [
+      "Connected to",
+      (alert) => (alert.b === null ? el("span.hint", {}, "–") : entity(alert.b)),
+      "roomy",
+    ],
     ["", evidence, "number"],
   ];
   const page = (id, label, before) => el("a", { id, href: address("watches", { before }) }, label);
