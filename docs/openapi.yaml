@@ -3565,7 +3565,7 @@ components:
             a lost forest is replaced first. Later releases may add steps.
         progress: {type: [number, "null"], description: "From 0 to 1 over all steps, while running. It goes back if the work has to start again."}
         seconds_left: {type: [integer, "null"], description: "An estimate from its speed so far, while running."}
-        reason: {type: [string, "null"], description: "Why it failed."}
+        reason: {type: [string, "null"], description: "Why it failed, or which hold cancelled it."}
         earlier_cuts:
           type: array
           items: {type: string}
