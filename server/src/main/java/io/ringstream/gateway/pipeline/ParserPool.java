@@ -77,8 +77,7 @@ final class ParserPool implements Executor, AutoCloseable {
   void add(Task task, boolean deferrable) {
     synchronized (this) {
       long backlogBytes = parsingBytes + queue.weight();
-      // A busy client's batch would look quiet by chance on one of its many retries.
-      if (task.firstTryMillis().isEmpty() && queue.isFromQuietClient(task)) {
+      if (queue.isFromQuietClient(task)) {
         task.giveHeadStart();
       }
       queue.add(task);

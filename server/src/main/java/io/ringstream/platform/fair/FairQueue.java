@@ -28,6 +28,9 @@ public final class FairQueue<T extends FairQueue.Item> {
   /** With lines of this mean length, one busy client in 16 finds its own empty by chance. */
   private static final int QUIET_ONE_IN = 3;
 
+  /** An item has many retries, so each must pass for quiet more seldom: one in 400. */
+  private static final int QUIET_RETRY_ONE_IN = 6;
+
   private static final Comparator<Entry<?>> LONGEST_WAITER_FIRST =
       Comparator.<Entry<?>>comparingLong(entry -> entry.item.firstTryMillis().orElseThrow())
           .thenComparingLong(entry -> entry.serial);
@@ -93,11 +96,12 @@ public final class FairQueue<T extends FairQueue.Item> {
    * clients of its token have several times as much waiting, both in number and in weight.
    */
   public boolean isFromQuietClient(T item) {
+    int times = item.firstTryMillis().isEmpty() ? QUIET_ONE_IN : QUIET_RETRY_ONE_IN;
     return tokens
         .find(item.sender().token())
         .filter(token -> token.clients.find(item.sender().client()).isEmpty())
-        .filter(token -> token.items / token.clients.size() >= QUIET_ONE_IN)
-        .filter(token -> token.weight / token.clients.size() >= QUIET_ONE_IN * item.weight())
+        .filter(token -> token.items / token.clients.size() >= times)
+        .filter(token -> token.weight / token.clients.size() >= times * item.weight())
         .isPresent();
   }
 

@@ -74,6 +74,17 @@ class FairQueueTest {
   }
 
   @Test
+  void aRetryIsQuietOnlyBesideLinesThatAreTwiceAsLong() {
+    var retries = new FairQueue<Retry>();
+    var quiet = new Retry(client("quiet"), 100, OptionalLong.of(1));
+    for (int i = 0; i < 6; i++) {
+      assertThat(retries.isFromQuietClient(quiet)).isFalse();
+      retries.add(new Retry(client("flood"), 100, OptionalLong.of(0)));
+    }
+    assertThat(retries.isFromQuietClient(quiet)).isTrue();
+  }
+
+  @Test
   void amongManyClientsWithOneItemEachNoneIsQuiet() {
     for (int i = 0; i < 100; i++) {
       add("sensor-" + i, i);
