@@ -204,3 +204,31 @@ These were not checked:
 |---|---|---|
 | `SmallDiskIT` | A home wrote an era of a job's forest without reserving room, and a full disk stopped the node. | It reserves through its replica. A home without room moves, and the job fails only if no replica has any. No test covers that move yet. |
 | `StormIT` | A mute took effect before the watches without targets had been checked. The alert came, but with a watermark beyond the mute's. | A mute waits for them, as a cut does. |
+
+## The margins of the long tests
+
+A whole run at `0b644e34` failed on two tests that usually pass. Its logs are lost, so the causes come from reading the code and from tracing passing runs. Both failed in their set-up, before their faults.
+
+| Test | Cause | Replacement |
+|---|---|---|
+| `PartitionIT`, a whole ring cut off | It killed the head or the builder up to ten times, until they shared no shard. Only one pair outside the controller does, and eras now move the builder. With the head on node 5, the builder goes back and forth between 6 and 7. | It cuts off all nodes that share a shard with the builder, until the head has left them. |
+| `SmallDiskIT`, a cut without room | Its wait for a single journal could end between two full eras. The second then wrote 10 MB while the test measured and filled the disk. | It also waits until the disk's use has not changed for 3 s. |
+
+We then logged each wait that used over 12% of its limit, and the counts that the tests bound. Three to five clusters ran on 14 cores, of a machine whose load was 50 to 200.
+Only two waits took over half of their time, and two counts were near their limits.
+
+| Test | Limit | Before | Change | After |
+|---|--:|---|---|---|
+| `BadNetworkIT`, the slow cut | 120 s | 84 and 102 s, with builds of 46 and 48 s | Each task of a build began with short replies, and took several round trips to lengthen them. It now goes on from the last task's size. | 68 s, with a build of 38 s |
+| The same | 6 s for the watches' check | 5.8 s. A miss costs 11 s. | After the rings lagged too much for a freeze, the next one may last four times as long, and not twice. | 72, 78 and 79 s for the cut, on a busier machine. No gain was measured for this change alone. |
+| `SlowRingIT`, a quiet batch's refusals against a flood's | 0.5 | 0.31, 0.30, 0.12, 0.30. Single batches got up to 17. | Only a first try could count as quiet, and those came while the queue was still at the shards. A retry now can too. | 0.12 and 0.08, with at most 4 for a batch |
+| `SlowRingIT`, saving all links | 120 s | 80 to 90 s in six runs | None. Round trips hold the ring to 12,000 links a second, so a busy machine adds little. | |
+| `WatchingIT`, lines in a log | 9 | 9, on a node that led the controller and two shards. A third shard would have failed the test. | A finished base is no longer logged at the usual level. Each refresh of a view had added such a line. | Two lines fewer |
+| `FullDiskIT`, bytes on a node | 100% | 69% and 87% | None | |
+
+Two runs failed meanwhile. `WatchingIT` counted the lines of our temporary logging. And for some minutes no node could start, because a new request for backups did not name its reply.
+
+**A wrong guess.** "Moves of the ring: 10" looked like a ring that starts too many epochs. It counted the test's own kills.
+
+**Next.** When two nodes return after a cut, partitions move to them one by one, and each move of a home starts a ring epoch: five in four seconds. Moving them together would need one.
+With round trips of 340 ms, over half of the fresh questions during a cut are refused, because two rounds take as long as a question may.

@@ -57,11 +57,12 @@ On a slow machine a quiet batch got 2.06 refusals, against 3.5 for a flood's.
 A first try is now *quiet* if its producer has nothing else waiting at that gateway, while the token's other producers have three times as much on average, both in batches and in bytes.
 It counts as having waited ten minutes, at its shard and in later tries too, and is parsed even while the window is closed.
 In one run, quiet batches then got **no refusal**, against 2.75 for each of a flood's.
+A retry counts as quiet if the others have six times as much. That [helps a batch whose first try came before the gateway had a queue](checks-0.3.md#the-margins-of-the-long-tests).
 
 | Option | Why not |
 |---|---|
 | Every producer with nothing waiting goes first | Thousands of sensors with one batch each would all count as quiet, and the lottery would be back. |
-| Retries may count as quiet too | A busy producer finds its line empty by chance, and would on one of its many tries. For first tries we calculate at most one in 16. |
+| Retries count as quiet by the same rule | A busy producer finds its line empty by chance, and would on one of its many tries. For first tries we calculate at most one in 16. |
 | Count each producer's recent batches | It needs a table. It would also know a quiet producer among floods that wait for each reply, which this does not. |
 
 The longest wait was not measured again.
