@@ -123,6 +123,8 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [The shards match indicators, and views are checked like cuts](indicators.md) | Yes | Tests, and two runs |
 | [A confirmed cut is bound to its number and to its holds](confirmed-cuts.md) | Yes | Tests |
 | [The console's canvas grows as a tree](console.md) | Yes | Before and after |
+| [Owners go by name, and each node logs its own questions](roles-and-question-log.md) | Yes | Measured |
+| [An alert's path is sought when it is shown](alert-paths.md) | Yes | Measured |
 | [Every node has the tokens' hashes, under a lease](tokens.md) | Yes | Reasoned |
 | [A sign-in becomes a session that the controller commits](sign-on.md) | Yes | Reasoned |
 | [BoringSSL handles TLS](tls.md) | Yes | Rivals |

@@ -115,7 +115,8 @@ public final class BackupCommand implements Callable<Integer> {
               summary,
               true,
               cluster.views().list().stream()
-                  .collect(Collectors.toMap(View::id, View::definition)));
+                  .collect(
+                      Collectors.toMap(View::id, view -> view.definition().ownedBy(view.owner()))));
       folder.finish(contents);
       return contents;
     } catch (RuntimeException | InterruptedException failure) {
