@@ -134,7 +134,7 @@ class IndicatorsIT {
     client.save(line("stale", "live"));
     assertThat(awaitAlerts("dated", 1)).extracting(Alert::a).containsExactly("live");
     assertThat(client.send(Request.get("/v1/backup/watches/dated")).as(Watch.Definition.class))
-        .isEqualTo(expiring);
+        .isEqualTo(expiring.ownedBy("admin"));
 
     put("/v1/watches/dated", watch).as(Watch.Saved.class);
 

@@ -25,6 +25,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class ViewCommandsIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
 
+  /** Links of one age must have one time, or a path in order of time could not use both. */
+  private static final Instant NOW = Instant.now();
+
   private static LocalCluster cluster;
   private static Ringstream admin;
 
@@ -90,6 +93,6 @@ class ViewCommandsIT {
   }
 
   private static Link link(String src, String dst, String kind, int daysAgo) {
-    return new Link(src, dst, Instant.now().minus(Duration.ofDays(daysAgo)), "", List.of(), kind);
+    return new Link(src, dst, NOW.minus(Duration.ofDays(daysAgo)), "", List.of(), kind);
   }
 }
