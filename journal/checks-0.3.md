@@ -226,7 +226,8 @@ Only two waits took over half of their time, and two counts were near their limi
 | `WatchingIT`, lines in a log | 9 | 9, on a node that led the controller and two shards. A third shard would have failed the test. | A finished base is no longer logged at the usual level. Each refresh of a view had added such a line. | Two lines fewer |
 | `FullDiskIT`, bytes on a node | 100% | 69% and 87% | None | |
 
-Two runs failed meanwhile. `WatchingIT` counted the lines of our temporary logging. And for some minutes no node could start, because a new request for backups did not name its reply.
+Three runs failed meanwhile. `WatchingIT` counted the lines of our temporary logging. For some minutes no node could start, because a new request for backups did not name its reply.
+And `PartitionIT` and `BuildStepsIT` failed once alerts had the optional fields `path` and `console`, because the oracle demanded every field. It now demands all but those two.
 
 **A wrong guess.** "Moves of the ring: 10" looked like a ring that starts too many epochs. It counted the test's own kills.
 

@@ -4,7 +4,10 @@ import static com.fasterxml.jackson.databind.DeserializationFeature.FAIL_ON_MISS
 import static com.fasterxml.jackson.databind.DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES;
 import static io.ringstream.harness.oracle.Promise.WELL_FORMED_REPLIES;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.ringstream.api.Alert;
 import io.ringstream.api.Job;
 import io.ringstream.api.Json;
 import io.ringstream.harness.history.Exchange;
@@ -40,11 +43,27 @@ record Replies(Verdict verdict) {
     try {
       // A job may leave out what it does not have yet.
       ObjectReader reader = type == Job.class ? Json.MAPPER.reader() : STRICT;
-      return Optional.of(reader.readValue(exchange.reply().body(), type));
+      String body = exchange.reply().body();
+      return Optional.of(
+          type == Alert.Page.class
+              ? reader.treeToValue(withOptionalFields(body), type)
+              : reader.readValue(body, type));
     } catch (IOException e) {
       verdict.require(false, WELL_FORMED_REPLIES, about, exchange, e);
       return Optional.empty();
     }
+  }
+
+  /** An alert has these two only if a path was asked for. */
+  private static JsonNode withOptionalFields(String alerts) throws IOException {
+    JsonNode page = Json.MAPPER.readTree(alerts);
+    for (JsonNode alert : page.path("alerts")) {
+      if (alert instanceof ObjectNode fields) {
+        fields.putIfAbsent("path", fields.nullNode());
+        fields.putIfAbsent("console", fields.nullNode());
+      }
+    }
+    return page;
   }
 
   private static boolean isProblem(Reply reply) {
