@@ -36,7 +36,7 @@ class Nightly {
       backUp(client, "day-and-weekly-cut", to);
       run(client, Instruction.tagging("sensor", Tag.SUSPECT, Rule.seenBy(1)));
       backUp(client, "tagging", to);
-      run(client, Instruction.cut("scattered", new Rule("src.endsWith('7')", (_, _, _) -> false)));
+      run(client, Instruction.cut("scattered", new Rule("src.contains('77')", (_, _, _) -> false)));
       backUp(client, "scattered-cut", to);
     }
   }
@@ -52,7 +52,8 @@ class Nightly {
 
   static void run(Client client, Instruction job) {
     client.send(job.request()).as(Job.class);
-    Await.until(job.id(), () -> client.send(Request.get(job.path())).as(Job.class), it -> it.state() == Job.State.DONE);
+    Job done = Await.until(job.id(), () -> client.send(Request.get(job.path())).as(Job.class), it -> it.state() == Job.State.DONE);
+    System.out.printf("The job %s dropped %,d links.%n", job.id(), done.dropped());
   }
 
   static void backUp(Client client, String id, String to) {
