@@ -53,6 +53,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [Background work and timers give way to a cut](tuning-cuts.md) | Yes | Before and after |
 | [Busy entities' links are counted ahead of the question](busy-entities.md) | Yes | Before and after |
 | [Late links are in a side file](late-links.md) | Yes | Before and after |
+| [Nodes write incremental backups](backups.md) | Yes | Before and after |
 | [Background work gives way only to its own node](background-work.md) | Yes | Before and after |
 | [A purge filters the index](index-purge.md) | Yes | Before and after |
 | [One replica indexes, and the others copy](index-once.md) | Yes | Before and after |

@@ -169,6 +169,15 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(networkx.shortest_path(graph, a, c), [a, b, c])
         self.assertEqual(graph.nodes[c]["hops"], 2)
 
+    def test_a_backup_to_a_missing_folder_fails_and_is_deleted(self) -> None:
+        id = "python-" + secrets.token_hex(4)
+
+        self.assertIn("There is no folder", self.client.backup(id, "file:///" + id)["problem"])
+
+        self.assertIn(id, [each["id"] for each in self.client.backups()])
+        self.client.delete_backup(id)
+        self.assertNotIn(id, [each["id"] for each in self.client.backups()])
+
     def test_a_policy_is_set_and_removed(self):
         policy = {"kind": "aging", "threshold": 0.99, "keep": 0.9, "except_tags": [], "min_age_seconds": 86_400}
         self.assertIn("python", self.client.set_policy("python", policy))
