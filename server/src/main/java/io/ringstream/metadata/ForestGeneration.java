@@ -35,6 +35,9 @@ public record ForestGeneration(
 
   private static final long VIEW_REST_MILLIS = 500;
 
+  /** With more views than this, those that serve rest twice as long. */
+  private static final int FEW_VIEWS = 4;
+
   public ForestGeneration {
     ring = requireNonNullElse(ring, RingAssignment.NONE);
     directory = requireNonNullElse(directory, DirectoryAssignment.NONE);
@@ -106,7 +109,10 @@ public record ForestGeneration(
       return 0;
     }
     int stages = Math.max(1, ring.stages().size());
-    return stages >= maxStages(metadata) ? VIEW_REST_MILLIS / 10 : VIEW_REST_MILLIS / stages;
+    boolean serves = metadata.generation(id).filter(metadata::serves).isPresent();
+    long rest =
+        serves && metadata.views().size() > FEW_VIEWS ? 2 * VIEW_REST_MILLIS : VIEW_REST_MILLIS;
+    return stages >= maxStages(metadata) ? VIEW_REST_MILLIS / 10 : rest / stages;
   }
 
   public int head() {

@@ -12,7 +12,7 @@ import io.ringstream.predicate.ZoneOffsets;
 import io.ringstream.predicate.compile.RegexValidator;
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
-import java.time.LocalDateTime;
+import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.zone.ZoneRules;
 import java.util.List;
@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * evaluations small.
  */
 final class RowEvaluator {
+  private static final int SECONDS_PER_DAY = 86_400;
+
   private RowEvaluator() {}
 
   static Predicate<RowCursor> of(Formula formula) {
@@ -196,23 +198,31 @@ final class RowEvaluator {
 
   private static ToLongFunction<RowCursor> timePart(
       ToLongFunction<RowCursor> column, IntExpr.Part part, ZoneRules zone) {
-    return row -> {
-      long millis = column.applyAsLong(row);
-      Instant instant = Instant.ofEpochMilli(millis);
-      var time = LocalDateTime.ofInstant(instant, zone.getOffset(instant));
-      return switch (part) {
-        case YEAR -> time.getYear();
-        case MONTH -> time.getMonthValue() - 1;
-        case DAY_OF_YEAR -> time.getDayOfYear() - 1;
-        case DAY_OF_MONTH -> time.getDayOfMonth() - 1;
-        case DATE -> time.getDayOfMonth();
-        case DAY_OF_WEEK -> time.getDayOfWeek().getValue() % 7;
-        case HOUR -> time.getHour();
-        case MINUTE -> time.getMinute();
-        case SECOND -> time.getSecond();
-        case MILLISECOND -> Math.floorMod(millis, 1000);
-      };
+    return switch (part) {
+      case YEAR -> row -> date(column.applyAsLong(row), zone).getYear();
+      case MONTH -> row -> date(column.applyAsLong(row), zone).getMonthValue() - 1;
+      case DAY_OF_YEAR -> row -> date(column.applyAsLong(row), zone).getDayOfYear() - 1;
+      case DAY_OF_MONTH -> row -> date(column.applyAsLong(row), zone).getDayOfMonth() - 1;
+      case DATE -> row -> date(column.applyAsLong(row), zone).getDayOfMonth();
+      case DAY_OF_WEEK -> row -> date(column.applyAsLong(row), zone).getDayOfWeek().getValue() % 7;
+      case HOUR -> row -> secondOfDay(column.applyAsLong(row), zone) / 3_600;
+      case MINUTE -> row -> secondOfDay(column.applyAsLong(row), zone) / 60 % 60;
+      case SECOND -> row -> secondOfDay(column.applyAsLong(row), zone) % 60;
+      case MILLISECOND -> row -> Math.floorMod(column.applyAsLong(row), 1_000);
     };
+  }
+
+  private static LocalDate date(long millis, ZoneRules zone) {
+    return LocalDate.ofEpochDay(Math.floorDiv(localSeconds(millis, zone), SECONDS_PER_DAY));
+  }
+
+  private static int secondOfDay(long millis, ZoneRules zone) {
+    return Math.floorMod(localSeconds(millis, zone), SECONDS_PER_DAY);
+  }
+
+  private static long localSeconds(long millis, ZoneRules zone) {
+    return Math.floorDiv(millis, 1_000)
+        + zone.getOffset(Instant.ofEpochMilli(millis)).getTotalSeconds();
   }
 
   private static ToLongFunction<RowCursor> arithmetic(

@@ -51,6 +51,9 @@ final class RoundFetcher {
   /** A shard that is further ahead than this is read as history, even for the serving ring. */
   private static final long MAX_LIVE_LINKS = 4_000_000;
 
+  /** A view passes over this many links in the time in which it would feed one again. */
+  private static final int SKIPPED_PER_LINK = 8;
+
   private static final long RETRY_MILLIS = 20;
   private static final int REFUSALS_BEFORE_AVOIDED = 6;
 
@@ -456,8 +459,10 @@ final class RoundFetcher {
       counts = counts.plus(reply.counts());
       requests += outcome.requests();
       bundleBytes += outcome.bundle().length;
-      eraFill.add(reply.reached() - range.from(), outcome);
-      log.windowEnded(reply.reached() - range.from(), outcome);
+      long read = reply.reached() - range.from();
+      long skipped = generation.isOfView() ? read - reply.links() : 0;
+      eraFill.add(read - skipped + Math.ceilDiv(skipped, SKIPPED_PER_LINK), outcome);
+      log.windowEnded(read, outcome);
       slowHomes.windowEnded(outcome.lastHome(), outcome.lateMillis());
       context.counters().add(Metric.LINKS_ENTERED_TOTAL, outcome.joins());
       if (outcome.bundle().length > 0) {
