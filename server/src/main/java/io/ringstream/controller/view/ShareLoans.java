@@ -1,5 +1,6 @@
 package io.ringstream.controller.view;
 
+import com.google.common.collect.Maps;
 import com.google.common.math.IntMath;
 import io.ringstream.api.View;
 import io.ringstream.controller.state.NextControllerState;
@@ -28,23 +29,24 @@ final class ShareLoans {
 
   static void reconcile(NextControllerState pendingState) {
     ClusterMetadata before = pendingState.metadata();
+    var wanted = new TreeMap<>(Maps.asMap(before.views().keySet(), id -> wanted(pendingState, id)));
     var held = new TreeMap<String, Integer>();
-    before
-        .views()
-        .forEach((id, view) -> held.put(id, Math.max(view.heldShares(), wanted(pendingState, id))));
+    wanted.forEach((id, shares) -> held.put(id, Math.max(before.view(id).heldShares(), shares)));
+    // Of equals, the one that has yet to get its loan gives way, so the outcome is stable.
+    Comparator<String> byPlenty =
+        Comparator.comparingDouble(
+                (String id) -> (double) held.getOrDefault(id, 0) / wanted.getOrDefault(id, 0))
+            .thenComparingInt(id -> -wanted.getOrDefault(id, 0))
+            .thenComparingInt(id -> -before.view(id).heldShares());
     int limit = View.MEMORY_SHARES - Math.max(0, new ViewMemory(before).freeShares() - MAX_SHARES);
     while (held.values().stream().mapToInt(Integer::intValue).sum() > limit) {
-      String largest =
+      String richest =
           held.keySet().stream()
               .filter(id -> held.getOrDefault(id, 0) > before.view(id).shares())
-              // Of equals, the one that has yet to get its loan gives way, so the outcome is
-              // stable.
-              .max(
-                  Comparator.comparingInt((String id) -> held.getOrDefault(id, 0))
-                      .thenComparingInt(id -> -before.view(id).heldShares()))
+              .max(byPlenty)
               .orElseThrow();
       held.computeIfPresent(
-          largest, (id, shares) -> Math.max(before.view(id).shares(), shares / 2));
+          richest, (id, shares) -> Math.max(before.view(id).shares(), shares / 2));
     }
     held.forEach(
         (id, shares) -> {

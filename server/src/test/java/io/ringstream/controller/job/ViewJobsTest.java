@@ -233,6 +233,25 @@ class ViewJobsTest extends JobQueueFixture {
   }
 
   @Test
+  void narrowViewsGiveUpTheirLoansBeforeABroadOne() {
+    var twentieth =
+        new ForestBase(
+            new long[] {400_000, 0}, 20_000, JobMatchCounts.NONE, base(0, 10).totals(), 1);
+    for (int i = 0; i < 16; i++) {
+      String id = "narrow-" + i;
+      ready(id, "true");
+      commit(next -> next.save(forest(id).serving(), twentieth.checkpoint()));
+    }
+    step();
+    assertThat(heldShares("narrow-0", "narrow-15")).containsExactly(2, 2);
+
+    ready("all", "true");
+    fill("all");
+
+    assertThat(heldShares("all", "narrow-0", "narrow-15")).containsExactly(16, 1, 1);
+  }
+
+  @Test
   void aRefreshThatKeepsFailingIsReportedUntilOneSucceeds() {
     var descriptions = new ViewDescriptions(liveness, ring, builds, _ -> false);
     var report = new ReportFailedRefresh("v", 0, "The clocks disagree.");
