@@ -126,7 +126,7 @@ The grown cluster's new forest served after 38 s, and the dip ended with that. I
 
 `bin/bench` offered eight nodes 1.3 million links a second of `office` for 55 s, beside a second such cluster with eight views. **Without views the rate was not held:** in the last 20 s it was
 still draining the cold start's backlog, at 1.6 million a second and 4.6 µs a link, with a p99 of 5.0 s. Its answers were right.
-**The run with views gave no result** within the 115 s that I allowed for it and its checks. The cause is unknown, so the views' cost to the fresh rate is still unmeasured.
+**The run with views gave no result** within the 115 s that I allowed for it and its checks. [Later runs](views.md#eight-nodes-on-a-quiet-machine) found that eight views fall behind at half that rate.
 
 ### Next
 
