@@ -134,6 +134,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [Nodes start from a trained cache](starting-warm.md) | Yes | Measured |
 | [A busy core takes longer turns, and optimises late](cost-of-a-busy-core.md) | Yes | Measured |
 | [Shards are added empty, and a batch first asks its earlier shards](adding-shards.md) | Yes | Before and after |
+| [A restore saves each page as a batch, and builds the forest afterwards](restoring.md) | Yes | Measured |
 | [Membership is one list, and a backup is pages of links](growing.md) | Yes | Reasoned |
 
 ## Testing and measuring
