@@ -15,8 +15,9 @@ def collect(events, findings):
     posted = [event["alert"] for event in events["webhook"]]
     for alert in [alert for event in reads for alert in event["reply"]["alerts"]] + posted:
         known = alerts.setdefault(alert["number"], alert)
-        # A cut may drop an alert's link, and a tagging may change it.
-        is_same = {**known, "link": None} == {**alert, "link": None}
+        # A cut may drop an alert's link, and a tagging may change it. Only posts have a path and an address.
+        evidence = dict.fromkeys(("link", "path", "console"))
+        is_same = {**known, **evidence} == {**alert, **evidence}
         findings.require("ALERTS_NUMBERED", is_same, "two alerts have one number", [known, alert])
     if events["end"] and reads:
         findings.require("ALERTS_NUMBERED", reads[-1]["query"]["after"] == len(alerts), "alerts were lost", reads[-1])

@@ -1,6 +1,6 @@
 package io.ringstream.watch;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static com.google.common.net.UrlEscapers.urlFormParameterEscaper;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -8,7 +8,6 @@ import io.ringstream.api.Alert;
 import io.ringstream.api.Answer;
 import io.ringstream.metadata.Forest;
 import io.ringstream.platform.loop.EventLoop;
-import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -115,9 +114,9 @@ public final class AlertPaths {
   private String address(Alert alert, String forest) {
     return nodeUrl
         + "/#/look?a="
-        + URLEncoder.encode(alert.a(), UTF_8)
+        + urlFormParameterEscaper().escape(alert.a())
         + "&b="
-        + URLEncoder.encode(requireNonNull(alert.b()), UTF_8)
+        + urlFormParameterEscaper().escape(requireNonNull(alert.b()))
         + (forest.equals(Forest.MAIN_VIEW) ? "" : "&view=" + forest);
   }
 }
