@@ -15,7 +15,6 @@ import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Reply;
 import io.ringstream.harness.http.Request;
-import io.ringstream.harness.recorder.Pace;
 import io.ringstream.harness.workload.Rule;
 import io.ringstream.harness.workload.ViewRule;
 import io.ringstream.harness.workload.Workload;
@@ -43,18 +42,11 @@ class ViewsIT {
   @Test
   void viewsStayExactThroughJobsCrashesAndARestore() {
     ViewRule recent =
-        ViewRule.ofLast(
-            "recent",
-            Duration.between(Workload.START.plus(Duration.ofHours(1)), Instant.now()),
-            15);
+        ViewRule.ofLast("recent", Duration.between(Workload.day(1), Instant.now()), 8);
     List<ViewRule> views = List.of(EVERYTHING, UNHELD, recent);
     List<List<Long>> counts;
     try (var drill =
-        new Drill(clusters, ClusterSpec.ofNodes(3).withForestMemory("64m"), new Grind())) {
-      drill.recorder.hireAnalysts(1);
-      drill.recorder.sendUpTo(0.004, Pace.of(50_000).withoutProbes());
-      drill.recorder.sendUpTo(1, Pace.of(2_000).withoutProbes());
-      views.forEach(drill.recorder::view);
+        Drill.underLoad(clusters, Drill.FIVE_NODES, early -> views.forEach(early.recorder::view))) {
       views.forEach(drill.recorder::auditView);
       Instant firstNow = find(drill.client(), recent).now();
 
