@@ -63,7 +63,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [Every link records its sender and its time of arrival](link-provenance.md) | Yes | Before and after |
 | [Finished jobs move to disk](order-history.md) | Yes | Before and after |
 | [A bulk build pulls its records, and names each task by its inputs](running-builds.md) | Yes | Reasoned; tests |
-| [A view is a forest of its own](views.md) | Yes | One run of each variant |
+| [A view is a forest of its own](views.md) | Yes | Before and after |
 | [Jobs share a build, and taggings pass them](sharing-and-passing.md) | Yes | Before and after |
 | [Idle producers move to disk, and only the leader reads them](producers-on-disk.md) | Yes | Before and after |
 | [Each node has one ledger of disk room, and a ballast](disk-ledger.md) | Yes | Tests |
