@@ -37,9 +37,9 @@ public record StoredWatch(
   /** A change of the watch may be committed this long after its time was taken. */
   private static final long COMMIT_MILLIS = 60_000;
 
-  /** Versions before 0.3 stored no {@code links} and no owner. */
+  /** Versions before 0.3 stored no {@code links} and no owner, which is read as an empty one. */
   public StoredWatch {
-    owner = Objects.requireNonNullElse(owner, setBy);
+    owner = owner.isEmpty() ? setBy : owner;
     links = Objects.requireNonNullElseGet(links, () -> LinkProgress.from(0));
   }
 

@@ -2,7 +2,6 @@ package io.ringstream.watch;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A record in the controller's log that changes the {@link WatchState}. */
@@ -16,9 +15,9 @@ public sealed interface WatchLogRecord {
   /** Sets a watch to the lists that have just been uploaded. */
   record Put(String id, @Nullable Webhook webhook, String by, long atMillis, String owner)
       implements WatchLogRecord {
-    /** Versions before 0.3 stored no owner. */
+    /** Versions before 0.3 stored no owner, which is read as an empty one. */
     public Put {
-      owner = Objects.requireNonNullElse(owner, by);
+      owner = owner.isEmpty() ? by : owner;
     }
   }
 
