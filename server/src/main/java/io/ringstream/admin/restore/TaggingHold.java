@@ -15,9 +15,17 @@ import java.util.function.Consumer;
  * their tags run before them. In the new one, no cut drops a link that they would have tagged.
  */
 record TaggingHold(String id, List<Backup.Tagging> taggings) {
-  /** The id differs for each backup, since a later one may carry this hold as any other. */
+  private static final String PREFIX = "taggings-of-";
+  private static final int MAX_ID_CHARS = 128;
+
+  /**
+   * The id differs for each backup, since a later one may carry this hold as any other. It must be
+   * one that an admin can lift, though a backup's id may be longer and have a tilde.
+   */
   static TaggingHold of(String backup, Backup point) {
-    return new TaggingHold("taggings-of-" + backup, point.unfinishedTaggings());
+    int excess = Math.max(0, PREFIX.length() + backup.length() - MAX_ID_CHARS);
+    String id = PREFIX + backup.substring(excess).replace('~', '-');
+    return new TaggingHold(id, point.unfinishedTaggings());
   }
 
   /** Returns false if there is no room for it. */
