@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -150,11 +151,9 @@ class HuntersIT {
     }
     cluster.client().send(Request.get("/v1/backup/watches/none"));
 
-    List<JsonNode> lines =
-        Await.until(
-            "the last line",
-            HuntersIT::logged,
-            all -> all.stream().anyMatch(line -> line.path("path").asText().endsWith("/none")));
+    // A line follows its reply, so that of another connection may overtake it.
+    awaitLogged("/v1/dry-runs", 200);
+    List<JsonNode> lines = awaitLogged("/v1/backup/watches/none", 404);
     assertThat(lines)
         .filteredOn(
             line -> line.path("by").asText().equals("fay") && line.path("status").asInt() == 200)
@@ -171,6 +170,12 @@ class HuntersIT {
             "/v1/connected [[\"pc\"]]",
             "/v1/lookup [[\"pc\",\"jump\"]]",
             "/v1/dry-runs [[\"src == 'pc'\"]]");
+  }
+
+  private static List<JsonNode> awaitLogged(String path, int status) {
+    Predicate<JsonNode> isWanted =
+        line -> line.path("path").asText().equals(path) && line.path("status").asInt() == status;
+    return Await.until(path, HuntersIT::logged, all -> all.stream().anyMatch(isWanted));
   }
 
   private static List<JsonNode> logged() {

@@ -89,6 +89,12 @@ class SignOnIT {
         new IdentityProvider(ports.first() + 1, redirects, GROUPS, folder.resolve("provider.log"));
     Files.writeString(folder.resolve("secret"), "\uFEFF" + CLIENT_SECRET + "\r\n");
     setSignOn("--client-secret-file " + folder.resolve("secret") + " --group staff=viewer");
+    for (Endpoint node : cluster.client().nodes()) {
+      Await.until(
+          "the offer of sign-on",
+          () -> node.send(Request.get("/sign-on")),
+          reply -> reply.json().path("enabled").asBoolean());
+    }
     browser.open(balancer.url() + "console/icon.svg");
     browser.run("localStorage.clear(); sessionStorage.clear()");
   }

@@ -233,7 +233,7 @@ class StoreRestoreIT {
   }
 
   private static void assertIsNotWhole(Client client, String why) {
-    Status status = client.status();
+    Status status = Await.until("a controller", client::status, it -> it.controlLeader() != null);
     assertThat(status.whole()).isFalse();
     assertThat(status.warnings()).anyMatch(warning -> warning.startsWith(why));
     for (Request refused :
