@@ -233,3 +233,35 @@ And `PartitionIT` and `BuildStepsIT` failed once alerts had the optional fields 
 
 **Next.** When two nodes return after a cut, partitions move to them one by one, and each move of a home starts a ring epoch: five in four seconds. Moving them together would need one.
 With round trips of 340 ms, over half of the fresh questions during a cut are refused, because two rounds take as long as a question may.
+
+## A review of the changed tests
+
+Someone who had written none of it read each change to an existing test, oracle or checker between `0b644e34` and `6a3f2ada`. The verdicts come from reading, and not from runs on real nodes.
+
+| Changed | As strict? | Why |
+|---|---|---|
+| `ViewsIT` | Not until `7af2ee22` | `420b1bc9` had left it three nodes, 2,000 links a second, one analyst and no watch. The file is now exactly as it was before. |
+| `SmallDiskIT` | Yes | Its set-up waits for the old condition and for one more. The fault and the assertions are the same. |
+| `PartitionIT` | Yes | Only the way to a ring that shares no shard differs. The limit of ten moves, the fault and the oracle are the same. `KillIT` covers the kills that the set-up used to make. |
+| The oracle's `Replies` | Yes | Only the two new fields of an alert may be missing. |
+| `checker/alerts.py` | Yes | It ignores only the same two fields. Neither it nor the oracle judges an alert's path, which is left to `HuntersIT` and `AlertPathsTest`. |
+| `ViewCommandsIT` | Yes | Links of one age were meant to have one time, and had it only if they were made in the same millisecond. |
+| `RolesTest` | Yes | It still calls every route with every role, and now takes its expectations from the table in SECURITY.md. |
+| `RemotePathsTest` | Yes | `s3://` is now valid for backups and restores. The other addresses are still refused. |
+| `Forest`, `TinyRing` and `ManyStagesTest` | Yes | They now feed stages with windows, as nodes do. The deleted variants, the reloads from a journal and the resolver's property tested code that no node ran. |
+| Three examples in `ShapeTest` | Yes | One seals its stage itself, and one expects three stages for five. The third no longer fixes which page has which link, but demands both links, and no tag on a second page that is not empty. |
+| `ForestTest.aRedundantLinkLeavesWithoutTakingRoom`, deleted | No | Put back, it fails: with windows, a builder takes one block for an earlier stage's set even if the join is redundant. No answer depends on that. A new test demands exactly that block, and no join. |
+
+The other changes add assertions or follow new constructors and messages.
+
+Reading the new code found one bug. If a policy's backup had an unfinished tagging, its restore set a hold whose id had a tilde. No route accepts such an id, so nobody could have lifted that hold. `TaggingHoldTest` covers the fix.
+
+Three new tests had races, none of which had been seen to fail. Each now waits for its condition.
+
+| Test | Race |
+|---|---|
+| `StoreRestoreIT` | After restarting all nodes, it took the first status, which could come from a node that had yet to reach the controller. |
+| `SignOnIT` | The console asks only once whether sign-on is offered, and could ask a node that had yet to hear of it. |
+| `HuntersIT` | It took the question log's order for that of the replies, but a line is added after its reply is sent. |
+
+**Next.** Only a fuzzer still calls `Bundle.encode` and `Bundle.decode`, so they can go. The rule that a mute waits for watches without targets has no test but `StormIT`.

@@ -40,11 +40,6 @@ public final class Bundle {
     this.firstAddress = firstAddress;
   }
 
-  /** The number of labels in an encoded bundle. */
-  public static int labelsIn(byte[] encoded) {
-    return ByteBuffer.wrap(encoded).order(ByteOrder.LITTLE_ENDIAN).getInt();
-  }
-
   public int links() {
     return linkCount;
   }

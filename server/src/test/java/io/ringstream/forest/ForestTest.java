@@ -125,6 +125,22 @@ class ForestTest {
   }
 
   @Test
+  void redundantLinksTakeOnlyOneBlockForTheirSet() throws IOException {
+    try (var forest = new Forest(4)) {
+      forest.add(IntStream.range(0, 20).mapToObj(i -> link(i, i + 1)).toList());
+      List<StageStats> before = forest.allStats();
+      forest.add(List.of(link(0, 20), link(7, 7), link(3, 15)));
+      StageStats builder = forest.allStats().getLast();
+
+      assertThat(forest.allStats()).hasSize(before.size() + 1).containsSequence(before);
+      assertThat(before).hasSizeGreaterThan(5);
+      assertThat(builder.blocks()).isOne();
+      assertThat(builder.joins()).isZero();
+      assertThat(builder.entities()).isZero();
+    }
+  }
+
+  @Test
   void aBlockTakesAtMost32Bytes() {
     for (long bytes : new long[] {2 << 20, 32 << 20, 640 << 20}) {
       assertThat(32L * Stage.capacityOf(bytes)).isGreaterThanOrEqualTo(bytes);
