@@ -2087,9 +2087,9 @@ paths:
         - name: Ringstream-Backup-Format
           in: header
           required: true
-          description: Must be `2`, which says that the backup will include the holds, the watches and the unfinished taggings. Otherwise the request gets 422.
+          description: Must be `3`, which says that the backup will include the holds, watches, views, mappings, assets, realms and unfinished taggings. Otherwise the request gets 422.
           schema: {type: string}
-          example: "2"
+          example: "3"
       responses:
         "200":
           description: The point. The cluster keeps nothing for it.

@@ -45,6 +45,7 @@ _MEMBERS = {
     "clock": ("now",),
     "whoami": ("name", "role"),
     "shards": ("count",),
+    "restore": ("state", "step"),
     "holds": ("holds",),
     "watches": ("watches",),
     "alerts": ("alerts",),
@@ -952,6 +953,8 @@ def _members_of(method, target):
         return ("text",) if id and method != "DELETE" else ("stored",)
     if collection == "views":
         return ("state", "where") if id and method != "DELETE" else ("views",)
+    if collection == "backups":
+        return ("state", "to") if id and method != "DELETE" else ("backups",)
     if collection == "assets":
         return ("csv",) if method == "GET" else ("rows",)
     if (method, collection) == ("PUT", "watches"):

@@ -28,10 +28,10 @@ public record Backup(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> realms,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> mappings,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) String assets) {
-  /** A client sends this header with {@link #FORMAT} to say that it keeps holds and watches. */
+  /** A client sends this header with {@link #FORMAT} to say that it keeps all the settings. */
   public static final String FORMAT_HEADER = "Ringstream-Backup-Format";
 
-  public static final String FORMAT = "2";
+  public static final String FORMAT = "3";
 
   public Backup {
     // Backups made by version 0.1 lack this field.

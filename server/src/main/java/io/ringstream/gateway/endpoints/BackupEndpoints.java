@@ -28,7 +28,7 @@ public record BackupEndpoints(ClusterApi cluster) {
     if (!Backup.FORMAT.equals(call.header(Backup.FORMAT_HEADER))) {
       throw new Refusal(
           Code.INVALID_REQUEST,
-          "A backup must include the holds, the watches and the unfinished taggings. Upgrade the command, or send the header %s: %s if your program saves those."
+          "A backup must include the holds, watches, views, mappings, assets, realms and unfinished taggings. Upgrade the command, or send the header %s: %s if your program saves those."
               .formatted(Backup.FORMAT_HEADER, Backup.FORMAT));
     }
     return cluster.backups().begin(call.caller());
