@@ -74,6 +74,8 @@ Of 155 scripts, 148 ran on `07243864` and seven on `e84d4e20`. As written, 144 p
 | Clients that forget watermarks | No verdict | In its set-up, a single batch of 2.5 million links was refused for 90 s, at the end with 503. The busy machine is the likely cause, but that was not shown. | None |
 
 Three other scripts had passed without reaching their trigger, because the command lacked `--init` or `--columns`. They also passed with those options.
+The script of a backdated flood had passed because its policy waited for the time to be confirmed. On `11da9456` it did so again, since we confirmed the time before its clock jumped.
+With the time confirmed afterwards, aging deleted nothing and named its retention as the reason. The script of aging after a cut flood also passed again on that commit.
 
 ## Next
 
