@@ -128,6 +128,46 @@ The grown cluster's new forest served after 38 s, and the dip ended with that. I
 still draining the cold start's backlog, at 1.6 million a second and 4.6 µs a link, with a p99 of 5.0 s. Its answers were right.
 **The run with views gave no result** within the 115 s that I allowed for it and its checks. [Later runs](views.md#eight-nodes-on-a-quiet-machine) found that eight views fall behind at half that rate.
 
-### Next
+## The release against 0.2.1, at `67aaca9d`
 
-Profile `Chains`, where every link joins two groups. No search was made for the highest rate that is held. Power cuts, overload and Neo4j were not measured again.
+The trained cache was present. One cluster took `Desk`, `Sprawl` and `Pairs` at full speed, and the other `Scan`, its cut, and `Chains`. [The manual](../docs/performance.md#eight-nodes-at-full-speed) lists each run's rate and CPU.
+
+The host held back the cores for 1,160, 791 and 571 s in the runs of 0.2.1, and for 567, 599 and 7 s in those of the release. That favours the release in every pair.
+I had allowed 230 s for the scan with its cut and check, and 300 s for a whole run. On that host it was too little again: 0.2.1 finished neither `Scan` nor the `Chains` behind it.
+
+| | 0.2.1, p99 in s | Now | 0.2.1, bytes of disk a link | Now |
+|---|---|---|--:|--:|
+| `Desk` | 19, 16, 16 | 8.6, 7.5, 5.1 | 63 | 58 to 59 |
+| `Scan` | | 10.4, 9.9, 8.0 | | 126 to 131, after its cut |
+| `Sprawl` | 24, 30, 18 | 14, 16, 12 | 190 to 191 | 197 to 200 |
+| `Pairs` | 28, out of time, 28 | 7.6, 10.6, 7.9 | 656 to 658 | 384 to 393 |
+| `Chains` | | 14, out of time, 10 | | 551 to 569 |
+
+The cuts took 18.9, 20.3 and 16.9 s. The longest time without a fresh answer was 3.1 s, against 1.9 in 0.2.1.
+
+[The runs against the first version and Neo4j](../docs/performance.md#the-first-version-and-neo4j) were at `0b644e34`, with the cache. Neo4j ran beside the first version, and its first run took over 170 s.
+Beside the new one ran 16 million links of `Chains`: out of time at 130 s, and then 264,000 and 274,000 a second, with cuts of 18.4 and 18.3 s.
+
+## Why `Chains` is slow
+
+Late in those runs the mean node was half idle, and the busiest had 79 to 88% of its core in use. A profile on an overloaded machine gave the feed 28% of the CPU, the compilers 16, the ring 12 and messages 10.
+Half of the feed is lookups of names and sets in runs, and three tenths is their `preadv2` alone. The ring's share falls on the builder and the stage before it. Those nodes are homes too, so every round waits for them.
+
+A trace showed that under 16 nodes, senders get credit for only 1 s of lag, or 250,000 links. Large rounds then alternate with tiny ones. I took that for the root cause, and it was only a small part.
+[These variants](../experiments/chains/variants.patch) ran at `0b644e34`. The first two ran side by side, in turns with the last two.
+
+| Variant | `Chains`, 10 million, 1,000 links/s | A question's p99, s | Refused | `Scan`, 24 million, 1,000 links/s |
+|---|---|---|---|---|
+| **As released** | 234, 266, 318 | 2.6, 2.3, 3.0 | 0, 0, 0 | 900, 887, 966 |
+| Credit for 2 s | 257, 286, 321 | 3.9, 4.0, 3.5 | 1, 0, 50 | 934, 862, 941 |
+| That, and the ring's thread at normal priority | 333, 321, 362 | 3.9, 6.6, 3.7 | 0, 26, 0 | 798, 786, 905 |
+| The same with credit for 3 s | 338, 331, 340 | 8.0, 9.7, 7.7 | 31, 70, 79 | 794, 859, 907 |
+
+None was kept. The best takes chains 14 to 42% faster, but a scan 6 to 11% slower, and questions begin to be refused.
+
+## Next
+
+- **`Chains`:** the builder's core is the limit, so take homes off that node, or overlap rounds. Combining a round's lookups at each home would save system calls.
+- **The cut:** in a profile after 30 million links, the build had 54% of the CPU, the compilers 22 and messages 9. Of the build, reading and contracting took 35%, and settling and writing 16 each. No fix was tried; [the earlier list](tuning-cuts.md#next) stands.
+- **Repeat with the cache:** `Scan` and `Chains` against 0.2.1, with ten minutes for a run; the fixed rates; and 24 nodes.
+- **Never measured:** the highest rate that is held, TLS at full speed, logs through `send` and `kafka`, and 64 processes. Power cuts and overload were not measured again.
