@@ -80,3 +80,29 @@ With the time confirmed afterwards, aging deleted nothing and named its retentio
 ## Next
 
 Give `Ringstream-Backup-Format` a new value, so that a cluster with views or mappings can refuse a backup to the command of 0.2.1.
+
+## The hour of faults
+
+`bin/soak` ran twice, with five nodes and 15,000 links a second, on a machine that other tests kept busy. Both runs kept every promise, and no resource crept.
+
+| Commit | Seed | Minutes | Faults | Cuts | Exchanges judged |
+|---|--:|--:|--:|--:|--:|
+| `0b644e34` | 1 | 40 | 196 | 36 | 173,959 |
+| `691da7e2` | 2 | 60 | 312 | 54 | 264,258 |
+
+The fixes that came later concern the owners of old watches, a restored hold's id, an alert's address, the backup's header and the Python library. The hour was not repeated after them.
+
+## What the test suites found before the release
+
+| Failure | Cause | Fix |
+|---|---|---|
+| `OpenApiTest`, `MonitoringFilesTest`, `IndicatorsIT` | Owners and the question log had not yet reached the documents and one expectation. | They were added. |
+| `ViewCommandsIT` | The test read the clock for each link. A millisecond between two of them rightly ended a path in order of time. | It reads the clock once. |
+| `ImportsTest` | An alert's address used `java.net`. | It uses Guava's escaper. |
+| The checker | It took a posted alert with a path for another alert than the listed one. | It leaves out that evidence, as it does the link. Nothing independent judges those paths yet. |
+| `PythonClientIT` | The library did not know the replies of backups and restores, so none of those calls worked. | It knows them. Both were also tried by hand. |
+| Found by hand | The command of 0.2.1 made backups that silently lacked views, mappings, assets and realms. | The backup's format is now 3, so that command is refused. |
+| Five tests of backups, restores and the console | That run had too few ports. | None |
+| `BackupUnderLoadIT` | At a load of 260, the cut won all ten races with the backup, so the test never reached its case. | None. At a load of 45, nine backups of ten ended in time. Its costlier predicates no longer slow a cut, and neither did regular expressions, so it needs another way to hold one back. |
+
+The first workload of `ViewsIT` passed once more, in 413 s at a load of about 140.
