@@ -149,6 +149,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [One rule spreads replicas over zones, and a stopping node counts as slow](zones.md) | Yes | Measured |
 | [The benchmark times each batch and each producer](measuring.md) | Yes | Measured |
 | [How the promises of version 0.3 were checked](checks-0.3.md) | Yes | Tests |
+| [The check of the promises before the release of 0.3](checks-0.3-release.md) | Yes | Tests |
 | [How release 0.3 was tried as a user would](release-0.3.md) | Yes | Tests |
 | [Which known losses and wrong answers of 0.2.1 have ended](losses-and-wrong-answers.md) | Yes | Tests |
 | [An independent checker is kept, and checked version 0.2](checks-0.2.md) | Yes | Measured |
