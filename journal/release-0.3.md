@@ -45,7 +45,7 @@ One more command was mistyped, and is not counted. These runs checked that each 
 The failures come from the role `hunter` and the kind `backup`, which the old Java types lack.
 
 **The old command's backup succeeds, but leaves out what 0.3 added.** It had no view, and the watch in the view had become a watch of the whole graph.
-The changelog now warns of both findings.
+The changelog warns of the first finding, and that command is now refused a backup.
 
 ## Installing, and following the documents
 
