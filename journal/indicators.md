@@ -54,4 +54,3 @@ With the check of views taken out of the guard, seed 9000001 loses an alert, so 
 - Shards report known pairs again in every pass in which they have a link. For busy names, a node should keep the pairs too.
 - The lists are in every snapshot of the controller, which is written after each 4 MiB of log. With a million names that is about 35 MB each time, and may show in a large cluster.
 - A new pattern reads all old links, though the index has its ranges.
-- Alerts of watches with targets have no path. The console finds one on demand.
