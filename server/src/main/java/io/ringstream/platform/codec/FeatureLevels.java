@@ -9,11 +9,14 @@ import io.ringstream.platform.disk.NewerFormatException;
  * open each other's folders.
  */
 public record FeatureLevels(int oldest, int newest) {
-  /** The level of version 0.3. Earlier versions had none, and reach it as they are upgraded. */
+  /** The level of version 0.3.0. Earlier versions had none, and reach it as they are upgraded. */
   public static final int FIRST = 1;
 
+  /** The level of version 0.3.1. */
+  public static final int SECOND = 2;
+
   /** The levels at which this release can run. */
-  public static final FeatureLevels SUPPORTED = new FeatureLevels(FIRST, 1);
+  public static final FeatureLevels SUPPORTED = new FeatureLevels(FIRST, SECOND);
 
   public boolean includes(int level) {
     return oldest <= level && level <= newest;
