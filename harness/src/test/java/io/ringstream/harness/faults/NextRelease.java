@@ -16,20 +16,23 @@ import java.util.Set;
 import java.util.spi.ToolProvider;
 
 /**
- * Builds the release that might follow this one, from this one's sources and a few edits. Its
- * feature level 2 adds a field to the controller's log entries, and one to the message that every
+ * Builds the release that might follow this one, from this one's sources and a few edits. Its next
+ * feature level adds a field to the controller's log entries, and one to the message that every
  * fresh question sends. At that level it writes both in every case, and this release can read
  * neither.
  */
 final class NextRelease {
-  static final String STORED_VALUE = "written-at-level-2";
-  static final String MESSAGE_SEEN = "A question came with the field of level 2";
+  static final int THIS_LEVEL = 2;
+  static final int LEVEL = THIS_LEVEL + 1;
+  static final String STORED_VALUE = "written-at-level-" + LEVEL;
+  static final String MESSAGE_SEEN = "A question came with the field of level " + LEVEL;
 
   private static final Path HOME = Path.of(System.getProperty("ringstream.home"));
   private static final Path THIS_LIB = HOME.resolve("cli/target/lib");
-  private static final String NEW_FIELD = "@io.ringstream.platform.codec.Since(2) String added, ";
+  private static final String NEW_FIELD =
+      "@io.ringstream.platform.codec.Since(" + LEVEL + ") String added, ";
   private static final String VALUE =
-      "metadata.featureLevel() >= 2 ? \"" + STORED_VALUE + "\" : \"\", ";
+      "metadata.featureLevel() >= " + LEVEL + " ? \"" + STORED_VALUE + "\" : \"\", ";
 
   private final Path folder;
   private final Set<String> editedSources = new LinkedHashSet<>();

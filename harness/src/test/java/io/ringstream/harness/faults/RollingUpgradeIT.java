@@ -30,7 +30,8 @@ class RollingUpgradeIT {
       int last = drill.find(Role.CONTROL_LEADER);
       drill.nodes.all().stream().filter(node -> node != last).forEach(node -> restart(node, true));
       drill.cut();
-      assertRefused("The nodes [" + last + "] run a release that lacks feature level 2");
+      assertRefused(
+          "The nodes [" + last + "] run a release that lacks feature level " + NextRelease.LEVEL);
       drill.nodes.kill(last);
       drill.awaitServiceWithout(last);
       assertRefused("The nodes [" + last + "] did not say which release they run");
@@ -52,7 +53,8 @@ class RollingUpgradeIT {
   }
 
   private void finalizeAndCrash() {
-    assertThat(upgrade().output()).contains("feature level 1", "upgrade finalize");
+    assertThat(upgrade().output())
+        .contains("feature level " + NextRelease.THIS_LEVEL, "upgrade finalize");
     assertThat(storesTheNewField()).isFalse();
     assertThat(drill.nodes.logged(NextRelease.MESSAGE_SEEN)).isZero();
     int leader = drill.find(Role.CONTROL_LEADER);
@@ -61,7 +63,7 @@ class RollingUpgradeIT {
     restart(leader, true);
 
     drill.awaitProgress(List.of());
-    assertThat(upgrade("finalize").output()).contains("is at feature level 2");
+    assertThat(upgrade("finalize").output()).contains("is at feature level " + NextRelease.LEVEL);
     assertThat(storesTheNewField()).isTrue();
     assertThat(drill.nodes.logged(NextRelease.MESSAGE_SEEN)).isPositive();
     assertThat(drill.auditLog())
@@ -72,7 +74,8 @@ class RollingUpgradeIT {
   private void theOldReleaseIsRefusedOn(int node) {
     drill.nodes.kill(node);
     release.install(false);
-    assertThat(drill.nodes.startInVain(node)).contains("The cluster is at feature level 2");
+    assertThat(drill.nodes.startInVain(node))
+        .contains("The cluster is at feature level " + NextRelease.LEVEL);
     restart(node, true);
   }
 
