@@ -784,7 +784,8 @@ paths:
         It counts as of its watermark, so without the jobs that have yet to take effect. One request reads for about
         two seconds. If that is not enough, `exact` is false, and the counts are estimates that can miss all the links
         of one sensor or host. To get the exact count, send the same `drop` with the reply's `cursor`, to any node,
-        until `exact` is true. The cursor of an exact reply adds the links that were saved since.
+        until `exact` is true. The cursor of an exact reply adds the links that were saved since. It counts again
+        after a cut, and after a tagging if the predicate or a hold reads tags.
 
         A count keeps the `now` of its first request. If a cut takes effect during a request, that gets 503, and the
         same cursor then counts from the beginning. If the holds have changed, a cursor gets 409.

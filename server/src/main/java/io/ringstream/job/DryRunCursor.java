@@ -1,7 +1,10 @@
 package io.ringstream.job;
 
 import io.ringstream.api.DryRun;
+import io.ringstream.api.Job;
 import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.JobRecord;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.shard.protocol.MatchTally;
 import java.util.ArrayList;
@@ -40,8 +43,31 @@ record DryRunCursor(
     return shards.stream().allMatch(MatchTally::isComplete);
   }
 
+  /**
+   * Where the next request counts from. An unfinished count stays at its watermark, and a complete
+   * one moves to the present. Either begins again if a job has outdated its tallies.
+   *
+   * @param metadata at least as new as {@code present}
+   */
+  DryRunCursor resumedAt(ReadResponse present, ClusterMetadata metadata, boolean readsTags) {
+    if (metadata.cutAfter(watermark).isPresent()
+        || (isComplete() && readsTags && hasLaterTagging(metadata))) {
+      return empty(nowMillis, holdsHash).extendedTo(present);
+    }
+    return isComplete() ? extendedTo(present) : this;
+  }
+
+  private boolean hasLaterTagging(ClusterMetadata metadata) {
+    return metadata.jobs().stream()
+        .anyMatch(
+            job ->
+                job.kind() == Job.Kind.TAGGING
+                    && job.state() instanceof JobRecord.Done done
+                    && done.watermark() > watermark);
+  }
+
   /** Reopens a complete count for the links that were saved since its watermark. */
-  DryRunCursor extendedTo(ReadResponse present) {
+  private DryRunCursor extendedTo(ReadResponse present) {
     long[] ends = present.positions();
     return new DryRunCursor(
         nowMillis,

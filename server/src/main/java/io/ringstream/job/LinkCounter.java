@@ -6,8 +6,6 @@ import io.ringstream.api.Code;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.client.ControllerClient;
-import io.ringstream.controller.protocol.ControllerMessages.HoldList;
-import io.ringstream.controller.protocol.ControllerMessages.ListHolds;
 import io.ringstream.controller.protocol.ControllerMessages.ReadFinalWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
 import io.ringstream.metadata.ClusterMetadata;
@@ -15,9 +13,11 @@ import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.StoredHold;
 import io.ringstream.model.CursorSigner;
 import io.ringstream.model.NameHasher;
+import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.Futures;
 import io.ringstream.predicate.Formula;
+import io.ringstream.predicate.eval.LinkPredicate;
 import io.ringstream.shard.protocol.MatchTally;
 import io.ringstream.shard.protocol.SenderLinks;
 import io.ringstream.shard.protocol.ShardMessages.CountMatches;
@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ final class LinkCounter {
   private static final long TIMEOUT_MILLIS = 3_000;
   private static final long TURN_MILLIS = 2_000;
   private static final long RETRY_MILLIS = 300;
+  private static final long METADATA_MILLIS = 1_500;
 
   private final LoopRpc endpoint;
   private final MetadataCache metadataCache;
@@ -51,7 +53,12 @@ final class LinkCounter {
   private final Map<Integer, Long> failedAtMillis = new ConcurrentHashMap<>();
 
   /** What the shards are to count. See {@link CountMatches}. */
-  private record Question(Formula formula, Optional<Formula> held, long sampleEvery) {}
+  private record Question(Formula formula, Optional<Formula> held, long sampleEvery) {
+    boolean readsTags() {
+      return Stream.concat(Stream.of(formula), held.stream())
+          .anyMatch(it -> LinkPredicate.of(it).readsTags());
+    }
+  }
 
   LinkCounter(
       LoopRpc endpoint,
@@ -69,8 +76,9 @@ final class LinkCounter {
     return readPresent()
         .thenCompose(
             present ->
-                holdsAt(present)
-                    .thenCompose(holds -> dryRun(predicate, cursor, nowMillis, present, holds)));
+                metadataAt(present)
+                    .thenCompose(
+                        metadata -> dryRun(predicate, cursor, nowMillis, present, metadata)));
   }
 
   private CompletableFuture<DryRun> dryRun(
@@ -78,10 +86,10 @@ final class LinkCounter {
       @Nullable String cursor,
       long nowMillis,
       ReadResponse present,
-      Map<String, StoredHold> holds) {
-    ClusterMetadata metadata = metadataCache.metadata();
+      ClusterMetadata metadata) {
+    metadata.requireRestoredLinks();
     CursorSigner signer = signer(predicate);
-    long holdsHash = hash(holds);
+    long holdsHash = hash(metadata.holds());
     DryRunCursor earlier =
         cursor == null
             ? DryRunCursor.empty(nowMillis, holdsHash)
@@ -89,14 +97,13 @@ final class LinkCounter {
     if (earlier.holdsHash() != holdsHash) {
       throw holdsChanged();
     }
-    if (metadata.cutAfter(earlier.watermark()).isPresent()) {
-      earlier = DryRunCursor.empty(earlier.nowMillis(), holdsHash);
-    }
-    DryRunCursor from = earlier.isComplete() ? earlier.extendedTo(present) : earlier;
-    return compile(predicate, holds, null, from.nowMillis(), 0)
+    return compile(predicate, metadata.holds(), null, earlier.nowMillis(), 0)
         .thenCompose(
-            question -> takeTurn(question, from.shards(), from.watermark(), from.metadataVersion()))
-        .thenApply(replies -> from.advancedTo(tallies(replies)))
+            question -> {
+              DryRunCursor from = earlier.resumedAt(present, metadata, question.readsTags());
+              return takeTurn(question, from.shards(), from.watermark(), from.metadataVersion())
+                  .thenApply(replies -> from.advancedTo(tallies(replies)));
+            })
         .thenApply(reached -> reached.describe(signer.close(reached.encode())));
   }
 
@@ -177,11 +184,9 @@ final class LinkCounter {
     return controller.call(new ReadFinalWatermark(), TIMEOUT_MILLIS);
   }
 
-  private CompletableFuture<Map<String, StoredHold>> holdsAt(ReadResponse present) {
-    ClusterMetadata metadata = metadataCache.metadata();
-    return metadata.version() >= present.metadataVersion()
-        ? completedFuture(metadata.holds())
-        : controller.call(new ListHolds(), TIMEOUT_MILLIS).thenApply(HoldList::holds);
+  private CompletableFuture<ClusterMetadata> metadataAt(ReadResponse present) {
+    EventLoop loop = endpoint.loop();
+    return metadataCache.await(present.metadataVersion(), loop, loop.nowMillis() + METADATA_MILLIS);
   }
 
   private CompletableFuture<Question> compile(

@@ -1,5 +1,9 @@
 package io.ringstream.metadata;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.ringstream.api.Refusal;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.disk.ChecksummedFile;
 import io.ringstream.platform.disk.CorruptFileException;
@@ -12,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class MetadataCache {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataCache.class);
   public static final int MAGIC = 0x5253504c; // RSPL
+  private static final long LOOK_AGAIN_MILLIS = 10;
 
   private final Path file;
   private final ClusterId clusterId;
@@ -75,6 +81,19 @@ public final class MetadataCache {
       throw RpcException.declined("this node has yet to hear from the controller");
     }
     return known;
+  }
+
+  /** The same, but it first waits until that time of {@code loop} for a heartbeat to bring it. */
+  public CompletableFuture<ClusterMetadata> await(
+      long version, EventLoop loop, long deadlineMillis) {
+    ClusterMetadata known = metadata;
+    if (known != null && known.version() >= version) {
+      return completedFuture(known);
+    }
+    return loop.nowMillis() >= deadlineMillis
+        ? failedFuture(
+            Refusal.unavailable("This node has yet to hear from the controller. Send it again."))
+        : loop.pause(LOOK_AGAIN_MILLIS).thenCompose(_ -> await(version, loop, deadlineMillis));
   }
 
   /** The metadata, or a refusal if this node has yet to hear of that epoch of the shard. */
