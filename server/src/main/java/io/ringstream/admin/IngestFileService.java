@@ -1,15 +1,16 @@
 package io.ringstream.admin;
 
-import io.ringstream.api.Refusal;
+import io.ringstream.api.Token;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.IngestFileMessages.AwaitMetadata;
 import io.ringstream.controller.protocol.IngestFileMessages.MetadataVersion;
 import io.ringstream.controller.protocol.IngestFileMessages.ReadMetadataVersion;
 import io.ringstream.controller.protocol.IngestFileMessages.SetIngestFile;
-import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.IngestFile;
 import io.ringstream.metadata.MetadataCache;
+import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.loop.SharedRead;
 import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import java.util.List;
@@ -25,17 +26,20 @@ import org.jspecify.annotations.Nullable;
 public final class IngestFileService implements ClusterApi.IngestFiles {
   private static final long TIMEOUT_MILLIS = 2_500;
   private static final long SPREAD_MILLIS = 1_500;
-  private static final long LOOK_AGAIN_MILLIS = 10;
 
   private final LoopRpc endpoint;
   private final MetadataCache metadataCache;
   private final ControllerClient controller;
+  private final SharedRead<MetadataVersion> newestVersion;
 
   public IngestFileService(
       LoopRpc endpoint, MetadataCache metadataCache, ControllerClient controller) {
     this.endpoint = endpoint;
     this.metadataCache = metadataCache;
     this.controller = controller;
+    this.newestVersion =
+        new SharedRead<>(
+            endpoint.loop(), () -> controller.call(new ReadMetadataVersion(), TIMEOUT_MILLIS));
     endpoint.serve(AwaitMetadata.class, ask -> await(ask.version()));
   }
 
@@ -55,10 +59,13 @@ public final class IngestFileService implements ClusterApi.IngestFiles {
   }
 
   @Override
+  public Optional<String> siteOf(String token) {
+    return metadataCache.metadata().accessTokens().named(token).map(Token::site);
+  }
+
+  @Override
   public CompletableFuture<?> refresh() {
-    return controller
-        .call(new ReadMetadataVersion(), TIMEOUT_MILLIS)
-        .thenCompose(newest -> endpoint.loop().submit(() -> await(newest.version())));
+    return newestVersion.get().thenCompose(newest -> await(newest.version()));
   }
 
   @Override
@@ -79,8 +86,8 @@ public final class IngestFileService implements ClusterApi.IngestFiles {
   }
 
   /**
-   * A link keeps the names that it was saved with, so the admin's next batch must meet the change
-   * at any node. A node that does not reply gets it with its next heartbeat.
+   * Nodes of 0.3.0 do not {@link #refresh} before a batch, so during an upgrade the admin's next
+   * batch meets the change there only because of this.
    */
   private CompletableFuture<MetadataVersion> spread(long version) {
     CompletableFuture<MetadataVersion> here = await(version);
@@ -93,21 +100,10 @@ public final class IngestFileService implements ClusterApi.IngestFiles {
   }
 
   private CompletableFuture<MetadataVersion> await(long version) {
-    var reached = new CompletableFuture<MetadataVersion>();
-    poll(version, endpoint.loop().nowMillis() + SPREAD_MILLIS, reached);
-    return reached;
-  }
-
-  private void poll(long version, long deadlineMillis, CompletableFuture<MetadataVersion> reached) {
-    ClusterMetadata known = metadataCache.latest();
-    if (known != null && known.version() >= version) {
-      reached.complete(new MetadataVersion(known.version()));
-    } else if (endpoint.loop().nowMillis() > deadlineMillis) {
-      reached.completeExceptionally(
-          Refusal.unavailable("This node has yet to hear from the controller. Send it again."));
-    } else {
-      endpoint.loop().after(LOOK_AGAIN_MILLIS, () -> poll(version, deadlineMillis, reached));
-    }
+    EventLoop loop = endpoint.loop();
+    return metadataCache
+        .await(version, loop, loop.nowMillis() + SPREAD_MILLIS)
+        .thenApply(known -> new MetadataVersion(known.version()));
   }
 
   private Map<String, IngestFile> files() {

@@ -3,13 +3,12 @@ package io.ringstream.controller;
 import io.ringstream.api.Code;
 import io.ringstream.api.MappingFile;
 import io.ringstream.api.Refusal;
+import io.ringstream.controller.protocol.IngestFileMessages.MetadataVersion;
 import io.ringstream.controller.protocol.IngestFileMessages.ReadMetadataVersion;
 import io.ringstream.controller.protocol.IngestFileMessages.SetIngestFile;
-import io.ringstream.controller.state.AuditEntryBuilder;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.IngestFile;
 import io.ringstream.platform.loop.LoopRpc;
-import io.ringstream.service.Author;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -19,7 +18,7 @@ record IngestFileUpdater(Supplier<ActiveController> controller) {
   void serve(LoopRpc endpoint) {
     endpoint.serve(
         ReadMetadataVersion.class,
-        _ -> controller.get().versionAfter(Author.cluster(AuditEntryBuilder.CLUSTER), _ -> {}));
+        _ -> controller.get().readMetadata(metadata -> new MetadataVersion(metadata.version())));
     endpoint.serve(
         SetIngestFile.class,
         ask ->

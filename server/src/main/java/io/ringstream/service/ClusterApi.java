@@ -366,6 +366,9 @@ public interface ClusterApi extends GraphQueries {
 
     Optional<Supplier<String>> assets();
 
+    /** The site of the token of that name, if there is such a token. */
+    Optional<String> siteOf(String token);
+
     /** Completes once this node has every change that was made before the call. */
     CompletableFuture<?> refresh();
 

@@ -87,6 +87,7 @@ public final class FakeCluster
   /** Whether it then still knows them well enough to tell of its health. */
   public volatile boolean remembersTokens;
 
+  volatile IngestFiles ingestFiles = new FakeIngestFiles(() -> answer(true, "ingestFiles"));
   public volatile boolean slow;
   public volatile long clockAheadMillis;
   public volatile long watchBytes;
@@ -510,7 +511,7 @@ public final class FakeCluster
 
   @Override
   public IngestFiles ingestFiles() {
-    return new FakeIngestFiles(() -> answer(true, "ingestFiles"));
+    return ingestFiles;
   }
 
   @Override

@@ -8,7 +8,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Has one mapping, called "vpn", and one asset. It answers as {@code answer} allows. */
-record FakeIngestFiles(Supplier<CompletableFuture<?>> answer) implements ClusterApi.IngestFiles {
+class FakeIngestFiles implements ClusterApi.IngestFiles {
+  private final Supplier<CompletableFuture<?>> answer;
+
+  FakeIngestFiles(Supplier<CompletableFuture<?>> answer) {
+    this.answer = answer;
+  }
+
   @Override
   public Optional<Supplier<String>> mapping(String name) {
     return Optional.ofNullable(
@@ -23,6 +29,11 @@ record FakeIngestFiles(Supplier<CompletableFuture<?>> answer) implements Cluster
   @Override
   public Optional<Supplier<String>> assets() {
     return Optional.of(() -> "name\npc1.corp.example\n");
+  }
+
+  @Override
+  public Optional<String> siteOf(String token) {
+    return Optional.empty();
   }
 
   @Override

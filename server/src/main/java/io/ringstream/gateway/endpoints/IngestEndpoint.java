@@ -86,7 +86,10 @@ public final class IngestEndpoint implements AutoCloseable {
             .filter(format -> format.isLog() || format == BodyFormat.LINKS);
   }
 
-  /** A mapping that this node does not know may be new, so it asks before the batch is refused. */
+  /**
+   * A link keeps the names that it is saved with. So before a log is read, this node makes sure
+   * that it has every confirmed change of the assets, mappings, realms and sites.
+   */
   private CompletableFuture<Submission> submission(
       AdmittedRequest call, String formatName, @Nullable AgentBody agent) {
     if (call.isMultipart()) {
@@ -94,34 +97,40 @@ public final class IngestEndpoint implements AutoCloseable {
           "Content-Type", "must not be multipart: send the file as the body");
     }
     long sequence = sequence(call);
-    Optional<BodyFormat> known = files.format(formatName);
+    boolean mayBeLog =
+        agent != null || BodyFormat.find(formatName).map(BodyFormat::isLog).orElse(true);
+    return mayBeLog
+        ? cluster.ingestFiles().refresh().thenApply(_ -> batch(call, formatName, agent, sequence))
+        : completedFuture(batch(call, formatName, agent, sequence));
+  }
+
+  private Submission batch(
+      AdmittedRequest call, String formatName, @Nullable AgentBody agent, long sequence) {
     // The parser refuses an unknown name, after it has hashed the body to recognize a retry.
     BodyFormat format =
-        known.orElseGet(
-            () ->
-                BodyFormat.mapped(
-                    formatName,
-                    () ->
-                        files
-                            .format(formatName)
-                            .flatMap(BodyFormat::mappingText)
-                            .orElseThrow(BodyFormat::unknown)));
-    var batch =
-        new Submission(
-            call.body(),
-            call.header("Content-Encoding"),
-            reading(call, format, agent != null),
-            agent,
-            call.sender(),
-            call.producer(),
-            sequence,
-            call.deadline(),
-            call.attempt(),
-            call.isDeferrable(),
-            call.claim());
-    return known.isPresent()
-        ? completedFuture(batch)
-        : cluster.ingestFiles().refresh().thenApply(_ -> batch);
+        files
+            .format(formatName)
+            .orElseGet(
+                () ->
+                    BodyFormat.mapped(
+                        formatName,
+                        () ->
+                            files
+                                .format(formatName)
+                                .flatMap(BodyFormat::mappingText)
+                                .orElseThrow(BodyFormat::unknown)));
+    return new Submission(
+        call.body(),
+        call.header("Content-Encoding"),
+        reading(call, format, agent != null),
+        agent,
+        call.sender(),
+        call.producer(),
+        sequence,
+        call.deadline(),
+        call.attempt(),
+        call.isDeferrable(),
+        call.claim());
   }
 
   @Override
@@ -144,7 +153,10 @@ public final class IngestEndpoint implements AutoCloseable {
         call.limits(),
         Declarations.from(query::optional),
         call.isFromAdmin(),
-        new Naming(call.site(), cluster.realms().known(), files::assets));
+        new Naming(
+            cluster.ingestFiles().siteOf(call.caller()).orElse(call.site()),
+            cluster.realms().known(),
+            files::assets));
   }
 
   /**
