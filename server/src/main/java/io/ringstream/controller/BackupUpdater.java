@@ -14,6 +14,7 @@ import io.ringstream.metadata.BackupCatalog;
 import io.ringstream.metadata.BackupRecord;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.StoredPolicy;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.service.Author;
 import java.util.List;
@@ -85,7 +86,9 @@ record BackupUpdater(Supplier<ActiveController> controller) {
     BackupCatalog catalog = metadata.backups();
     return catalog
         .find(ask.id())
-        .map(backup -> ask.forget() ? catalog.with(backup, null) : deleting(catalog, backup))
+        .map(
+            backup ->
+                ask.forget() ? catalog.with(backup, null) : deleting(metadata, catalog, backup))
         .orElse(catalog);
   }
 
@@ -101,12 +104,12 @@ record BackupUpdater(Supplier<ActiveController> controller) {
             .toList();
     if (ask.next() instanceof BackupRecord.Done || ask.next() instanceof BackupRecord.Failed) {
       for (BackupRecord failure : earlierFailures) {
-        catalog = deleting(catalog, failure);
+        catalog = deleting(metadata, catalog, failure);
       }
     }
     if (ask.next() instanceof BackupRecord.Done) {
       for (BackupRecord old : expiredBy(backup, catalog, metadata.policies())) {
-        catalog = deleting(catalog, old);
+        catalog = deleting(metadata, catalog, old);
       }
     }
     return catalog;
@@ -127,9 +130,11 @@ record BackupUpdater(Supplier<ActiveController> controller) {
     return List.of();
   }
 
-  private static BackupCatalog deleting(BackupCatalog catalog, BackupRecord backup) {
+  private static BackupCatalog deleting(
+      ClusterMetadata metadata, BackupCatalog catalog, BackupRecord backup) {
     boolean isEmpty = backup.state() instanceof BackupRecord.Failed failed && !failed.hasFiles();
-    return catalog.with(backup, isEmpty ? null : new BackupRecord.Deleting(null));
+    boolean hadFiles = backup.hasFiles() && metadata.featureLevel() >= FeatureLevels.SECOND;
+    return catalog.with(backup, isEmpty ? null : new BackupRecord.Deleting(null, hadFiles));
   }
 
   private static void requireThatOneMayStart(ClusterMetadata metadata) {

@@ -3,6 +3,8 @@ package io.ringstream.metadata;
 import io.ringstream.api.Policy;
 import io.ringstream.api.StoredBackup;
 import io.ringstream.backup.format.BackupManifest;
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -58,10 +60,26 @@ public record BackupRecord(
 
   public record Failed(long endedMillis, String reason, boolean hasFiles) implements State {}
 
-  public record Deleting(@Nullable String problem) implements State {}
+  /** With {@code hadFiles}, a store without a trace of it is not the one that it was written to. */
+  public record Deleting(@Nullable String problem, @Since(FeatureLevels.SECOND) boolean hadFiles)
+      implements State {}
+
+  /** Whether it is known to have written to its store. */
+  public boolean hasFiles() {
+    return switch (state) {
+      case Running it -> it.settings() != null;
+      case Done _ -> true;
+      case Failed it -> it.hasFiles();
+      case Deleting it -> it.hadFiles();
+    };
+  }
 
   public BackupRecord in(State next) {
     return new BackupRecord(id, to, full, by, startedMillis, next);
+  }
+
+  public boolean isOfAPolicy() {
+    return by.startsWith(StoredPolicy.author(""));
   }
 
   public boolean belongsTo(String policyName, Policy.Backup policy) {

@@ -5,6 +5,7 @@ import io.ringstream.api.Refusal;
 import io.ringstream.api.Restore;
 import io.ringstream.backup.format.BackupManifest;
 import io.ringstream.backup.format.BackupRepository;
+import io.ringstream.backup.format.ManifestFile;
 import io.ringstream.backup.store.BackupLocation;
 import io.ringstream.controller.protocol.RestoreMessages.CurrentRestore;
 import io.ringstream.controller.protocol.RestoreMessages.ReadRestore;
@@ -23,6 +24,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +42,7 @@ public final class RestoreService implements ClusterApi.Restores {
   private final RestoreContext context;
   private final EventLoop loop;
   private final BooleanSupplier isActiveController;
-  private final Map<String, CompletableFuture<List<BackupManifest>>> listings = new HashMap<>();
+  private final Map<String, CompletableFuture<List<ManifestFile>>> listings = new HashMap<>();
   private @Nullable Thread runner;
   private boolean isChecking;
 
@@ -85,11 +87,11 @@ public final class RestoreService implements ClusterApi.Restores {
   }
 
   /** A slow store's listing outlives its request, so that the client's next try can use it. */
-  private CompletableFuture<List<BackupManifest>> list(String store) {
-    CompletableFuture<List<BackupManifest>> listing =
+  private CompletableFuture<List<ManifestFile>> list(String store) {
+    CompletableFuture<List<ManifestFile>> listing =
         listings.computeIfAbsent(
             store, _ -> StoreCalls.start(context.stores(), store, BackupRepository::manifests));
-    var reply = new CompletableFuture<List<BackupManifest>>();
+    var reply = new CompletableFuture<List<ManifestFile>>();
     Consumer<Boolean> forget =
         wasUsed ->
             loop.after(wasUsed ? 0 : KEEP_LISTING_MILLIS, () -> listings.remove(store, listing));
@@ -106,9 +108,10 @@ public final class RestoreService implements ClusterApi.Restores {
   }
 
   /** A restore that has begun stays with its backup, though the store may have a newer one. */
-  private StoredRestore.Source choose(List<BackupManifest> all, @Nullable String id) {
+  private StoredRestore.Source choose(List<ManifestFile> all, @Nullable String id) {
     StoredRestore begun = context.metadata().metadata().restore();
     return all.stream()
+        .flatMap(file -> Stream.ofNullable(file.content()))
         .map(RestoreService::sourceOf)
         .filter(source -> id == null && begun != null && source.equals(begun.request().source()))
         .findFirst()

@@ -1,5 +1,7 @@
 package io.ringstream.backup.format;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import com.google.common.hash.Hashing;
 import io.ringstream.backup.store.BackupStore;
 import io.ringstream.backup.store.BackupStoreException;
@@ -10,9 +12,16 @@ import io.ringstream.platform.disk.ChecksummedFile;
 import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.disk.NewerFormatException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads and writes the backups in one store, which several clusters may share.
@@ -34,6 +43,9 @@ import java.util.Optional;
 public record BackupRepository(BackupStore store) implements AutoCloseable {
   private static final int MAGIC = 0x52534246; // RSBF
   private static final String MANIFESTS = "manifests/";
+  private static final Pattern MANIFEST_KEY =
+      Pattern.compile(MANIFESTS + "([0-9a-f]+)/([0-9]{1,18})");
+  private static final Logger LOG = LoggerFactory.getLogger(BackupRepository.class);
 
   @StoredFormat
   private record NamedFile(String key, byte[] content) {}
@@ -57,12 +69,53 @@ public record BackupRepository(BackupStore store) implements AutoCloseable {
   }
 
   /** The finished backups of all clusters, oldest first. */
-  public List<BackupManifest> manifests() {
-    return manifestsIn(MANIFESTS);
+  public List<ManifestFile> manifests() {
+    return manifestsIn(MANIFESTS).stream().filter(file -> !isOrphan(file)).toList();
   }
 
-  public List<BackupManifest> manifestsOf(String cluster) {
+  /** Oldest first, and with the orphans. */
+  public List<ManifestFile> manifestsOf(String cluster) {
     return manifestsIn(MANIFESTS + cluster + "/");
+  }
+
+  /**
+   * Whether none of the files that it names is there. A store may complete the upload of a manifest
+   * after its backup has been cancelled and swept.
+   */
+  public boolean isOrphan(ManifestFile file) {
+    BackupManifest manifest = file.content();
+    return manifest != null
+        && isMissing(manifest.settings())
+        && manifest.shards().stream().map(BackupManifest.Shard::index).allMatch(this::isMissing);
+  }
+
+  /** Refuses an empty mount point, in a store to which that cluster is known to have written. */
+  public void requireMounted(String cluster) {
+    if (isNewTo(cluster)) {
+      throw BackupStoreException.permanent(
+          "The folder has no trace of this cluster's backups. Mount it on every node. If they are gone for good, delete them with --forget.");
+    }
+  }
+
+  /** Every backup writes its settings first. */
+  public boolean isNewTo(String cluster) {
+    return store.hasNeverHeld(settingsFolder(cluster));
+  }
+
+  /**
+   * What the store has lost of that backup, as a sentence. It reads the settings and the indexes,
+   * and judges the pages and edits by their sizes.
+   */
+  public Optional<String> findLoss(BackupManifest manifest) {
+    try {
+      settings(manifest).parts().forEach(this::part);
+      for (int shard = 0; shard < manifest.shards().size(); shard++) {
+        requireFiles(shardFolder(manifest.cluster(), shard), manifest.shards().get(shard));
+      }
+      return Optional.empty();
+    } catch (BackupStoreException failure) {
+      return Optional.of(permanentProblem(failure));
+    }
   }
 
   public BackupSettings settings(BackupManifest manifest) {
@@ -88,17 +141,65 @@ public record BackupRepository(BackupStore store) implements AutoCloseable {
     return chunks;
   }
 
-  /** Returns the file's size. */
+  /** Returns the file's size, once it has read it back: a store may confirm a file and lack it. */
   public long write(String key, Object content) {
     byte[] bytes =
         ChecksummedFile.framed(
             MAGIC, CborCodec.encode(new NamedFile(key, CborCodec.encode(content))));
     store.put(key, bytes);
+    if (!Arrays.equals(bytes, store.get(key).orElse(null))) {
+      throw BackupStoreException.temporary(
+          "The store has confirmed the file " + key + ", but does not give it back as it was.");
+    }
     return bytes.length;
   }
 
+  /** Writes a manifest, and makes sure that it did not land in an empty mount point. */
+  public void publish(BackupManifest manifest) {
+    String key = manifestKey(manifest.cluster(), manifest.startedMillis());
+    write(key, manifest);
+    requireMounted(manifest.cluster());
+    var _ = bytesOf(key);
+  }
+
   public <T> T read(String key, Class<T> type) {
-    byte[] bytes = store.get(key).orElseThrow(() -> unusable(key, "is missing"));
+    return decode(key, bytesOf(key), type);
+  }
+
+  /**
+   * Whether the file can be read now. Any failure counts against it, since a store may report a
+   * damaged file as an error of its own.
+   */
+  public boolean isSound(String key, Class<?> type) {
+    try {
+      var _ = read(key, type);
+      return true;
+    } catch (BackupStoreException failure) {
+      LOG.warn("{} is not shared, but written again. {}", key, failure.getMessage());
+      return false;
+    }
+  }
+
+  /** Empty if the file is missing, damaged or forbidden. */
+  public <T> Optional<T> readIfSound(String key, Class<T> type) {
+    try {
+      return Optional.of(read(key, type));
+    } catch (BackupStoreException failure) {
+      LOG.warn("{}", permanentProblem(failure));
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+
+  private byte[] bytesOf(String key) {
+    return store.get(key).orElseThrow(() -> unusable(key, "is missing"));
+  }
+
+  private static <T> T decode(String key, byte[] bytes, Class<T> type) {
     try {
       NamedFile file =
           CborCodec.decodeStored(
@@ -114,29 +215,57 @@ public record BackupRepository(BackupStore store) implements AutoCloseable {
     }
   }
 
-  /** Empty if the file is missing, damaged or forbidden. */
-  public <T> Optional<T> readIfSound(String key, Class<T> type) {
+  /** A file that cannot be read may be there all the same. */
+  private boolean isMissing(String key) {
     try {
-      return Optional.of(read(key, type));
-    } catch (BackupStoreException failure) {
-      if (failure.isPermanent()) {
-        return Optional.empty();
-      }
-      throw failure;
+      return store.get(key).isEmpty();
+    } catch (BackupStoreException _) {
+      return false;
     }
   }
 
-  @Override
-  public void close() {
-    store.close();
+  /** A listing may lag behind, so a file that it lacks is asked for by name. */
+  private void requireFiles(String folder, BackupManifest.Shard shard) {
+    Map<String, Long> sizes = store.list(folder);
+    long bytes =
+        Stream.concat(
+                Stream.of(shard.index()), pages(shard).stream().flatMap(PageIndex.Entry::keys))
+            .mapToLong(
+                key -> requireNonNullElseGet(sizes.get(key), () -> (long) bytesOf(key).length))
+            .sum();
+    if (bytes != shard.bytes()) {
+      throw BackupStoreException.permanent("A file in " + folder + " has changed its size.");
+    }
   }
 
-  private List<BackupManifest> manifestsIn(String folder) {
+  private List<ManifestFile> manifestsIn(String folder) {
     return store.list(folder).keySet().stream()
-        .filter(key -> key.matches(".*/[0-9]+"))
-        .map(key -> read(key, BackupManifest.class))
-        .sorted(Comparator.comparingLong(BackupManifest::startedMillis))
+        .map(MANIFEST_KEY::matcher)
+        .filter(Matcher::matches)
+        .flatMap(key -> manifestFile(key.group(1), Long.parseLong(key.group(2))).stream())
+        .sorted(Comparator.comparingLong(ManifestFile::startedMillis))
         .toList();
+  }
+
+  /** Empty if it has been deleted since it was listed. */
+  private Optional<ManifestFile> manifestFile(String cluster, long startedMillis) {
+    String key = manifestKey(cluster, startedMillis);
+    try {
+      return store
+          .get(key)
+          .map(bytes -> decode(key, bytes, BackupManifest.class))
+          .map(content -> new ManifestFile(cluster, startedMillis, content, ""));
+    } catch (BackupStoreException failure) {
+      return Optional.of(new ManifestFile(cluster, startedMillis, null, permanentProblem(failure)));
+    }
+  }
+
+  /** Throws a failure that may pass. */
+  private static String permanentProblem(BackupStoreException failure) {
+    if (!failure.isPermanent()) {
+      throw failure;
+    }
+    return failure.getMessage();
   }
 
   private static BackupStoreException unusable(String key, String why) {

@@ -37,6 +37,14 @@ public interface BackupStore extends AutoCloseable {
   /** A key that names no file is ignored. */
   void delete(List<String> keys);
 
+  /**
+   * Whether no file was ever put below {@code folder}, as in a mount point without its mount. A
+   * bucket cannot be unmounted, and keeps no trace of deleted files, so it says false.
+   */
+  default boolean hasNeverHeld(String folder) {
+    return false;
+  }
+
   @Override
   default void close() {}
 }

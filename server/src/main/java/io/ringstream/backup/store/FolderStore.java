@@ -92,6 +92,12 @@ public record FolderStore(Path root) implements BackupStore {
         });
   }
 
+  /** Deleting leaves the folders. */
+  @Override
+  public boolean hasNeverHeld(String folder) {
+    return access(() -> Files.notExists(file(folder)));
+  }
+
   /** A backup maps a whole network, so only the nodes' user may enter the folders at the top. */
   private static void createPrivately(Path top, Path file) throws IOException {
     if (!top.equals(file)

@@ -19,6 +19,7 @@ import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -40,6 +41,8 @@ final class S3Store implements BackupStore {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration CALL_TIMEOUT = Duration.ofMinutes(2);
+  private static final Set<String> FAULTS_ON_THE_WAY =
+      Set.of("RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch");
 
   private final BackupLocation.Bucket bucket;
   private final S3Client client;
@@ -93,17 +96,12 @@ final class S3Store implements BackupStore {
 
   @Override
   public Optional<byte[]> get(String key) {
-    return call(
-        () -> {
-          try {
-            return Optional.of(
-                client
-                    .getObjectAsBytes(get -> get.bucket(bucket.name()).key(bucket.prefix() + key))
-                    .asByteArrayUnsafe());
-          } catch (NoSuchKeyException _) {
-            return Optional.empty();
-          }
-        });
+    return call(() ->
+            ifPresent(
+                () ->
+                    client.getObjectAsBytes(
+                        get -> get.bucket(bucket.name()).key(bucket.prefix() + key))))
+        .map(ResponseBytes::asByteArrayUnsafe);
   }
 
   @Override
@@ -124,13 +122,27 @@ final class S3Store implements BackupStore {
   @Override
   public void delete(List<String> keys) {
     for (String key : keys) {
-      call(() -> client.deleteObject(it -> it.bucket(bucket.name()).key(bucket.prefix() + key)));
+      call(
+          () ->
+              ifPresent(
+                  () ->
+                      client.deleteObject(
+                          it -> it.bucket(bucket.name()).key(bucket.prefix() + key))));
     }
   }
 
   @Override
   public void close() {
     client.close();
+  }
+
+  /** Some servers also refuse to delete a key that names no file. */
+  private static <T> Optional<T> ifPresent(Supplier<T> request) {
+    try {
+      return Optional.of(request.get());
+    } catch (NoSuchKeyException _) {
+      return Optional.empty();
+    }
   }
 
   /** A server's own message may quote the access key, so only its code is passed on. */
@@ -144,7 +156,9 @@ final class S3Store implements BackupStore {
       String reply =
           "The store %s replied %d%s."
               .formatted(bucket.url(), status, code == null ? "" : " " + code);
-      throw status >= 500 || Set.of(408, 409, 429).contains(status) || "RequestTimeout".equals(code)
+      throw status >= 500
+              || Set.of(408, 409, 429).contains(status)
+              || (code != null && FAULTS_ON_THE_WAY.contains(code))
           ? BackupStoreException.temporary(reply)
           : BackupStoreException.permanent(reply + " Check the bucket and the AWS_ settings.");
     } catch (SdkException | UncheckedIOException failure) {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.backup.format.BackupManifest;
+import io.ringstream.backup.format.ManifestFile;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class StoredBackupReaderTest {
@@ -13,7 +15,7 @@ class StoredBackupReaderTest {
 
   @Test
   void theNewestBackupIsChosenUnlessOneIsNamed() {
-    List<BackupManifest> all = List.of(monday, tuesday);
+    List<ManifestFile> all = filesOf(monday, tuesday);
 
     assertThat(StoredBackupReader.choose(all, null)).isEqualTo(tuesday);
     assertThat(StoredBackupReader.choose(all, "monday")).isEqualTo(monday);
@@ -23,13 +25,43 @@ class StoredBackupReaderTest {
 
   @Test
   void theClusterIsNeverGuessed() {
-    List<BackupManifest> all = List.of(monday, tuesday, backup("trial", "monday", 3));
+    List<ManifestFile> all = filesOf(monday, tuesday, backup("trial", "monday", 3));
 
     assertThatThrownBy(() -> StoredBackupReader.choose(all, null))
         .hasMessageContainingAll("desk/tuesday", "trial/monday");
     assertThatThrownBy(() -> StoredBackupReader.choose(all, "monday"))
         .hasMessageContainingAll("desk/monday", "trial/monday");
     assertThat(StoredBackupReader.choose(all, "desk/monday")).isEqualTo(monday);
+  }
+
+  @Test
+  void aDamagedManifestCostsOnlyItsOwnBackup() {
+    assertThat(StoredBackupReader.choose(besideDamaged("desk", 1), null)).isEqualTo(tuesday);
+    assertThat(StoredBackupReader.choose(besideDamaged("desk", 3), "tuesday")).isEqualTo(tuesday);
+    assertThat(StoredBackupReader.choose(besideDamaged("trial", 3), "desk/tuesday"))
+        .isEqualTo(tuesday);
+  }
+
+  @Test
+  void noOtherBackupIsTakenForADamagedOne() {
+    assertThatThrownBy(() -> StoredBackupReader.choose(besideDamaged("desk", 3), null))
+        .hasMessageContainingAll("It is damaged.", "--backup desk/tuesday");
+    assertThatThrownBy(() -> StoredBackupReader.choose(besideDamaged("trial", 1), "tuesday"))
+        .hasMessageContainingAll("It is damaged.", "--backup desk/tuesday");
+    assertThatThrownBy(() -> StoredBackupReader.choose(besideDamaged("desk", 1), "monday"))
+        .hasMessageContaining("It is damaged.");
+  }
+
+  private List<ManifestFile> besideDamaged(String cluster, long startedMillis) {
+    return List.of(
+        filesOf(tuesday).getFirst(),
+        new ManifestFile(cluster, startedMillis, null, "It is damaged."));
+  }
+
+  private static List<ManifestFile> filesOf(BackupManifest... backups) {
+    return Stream.of(backups)
+        .map(it -> new ManifestFile(it.cluster(), it.startedMillis(), it, ""))
+        .toList();
   }
 
   private static BackupManifest backup(String cluster, String id, long startedMillis) {

@@ -136,7 +136,9 @@ public final class BackupCoordinator {
             if (nextPlanMillis.putIfAbsent(to, loop.get().nowMillis() + SWEEP_RETRY_MILLIS)
                 == null) {
               backups.forEach(
-                  it -> context.advance(it, new BackupRecord.Deleting(problem.sentence())));
+                  it ->
+                      context.advance(
+                          it, new BackupRecord.Deleting(problem.sentence(), it.hasFiles())));
             }
           }
         });

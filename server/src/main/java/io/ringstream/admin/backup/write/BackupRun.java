@@ -5,6 +5,7 @@ import io.ringstream.api.Backup;
 import io.ringstream.backup.format.BackupManifest;
 import io.ringstream.backup.format.BackupRepository;
 import io.ringstream.backup.format.BackupSettings;
+import io.ringstream.backup.store.BackupStoreException;
 import io.ringstream.metadata.BackupCatalog;
 import io.ringstream.metadata.BackupRecord;
 import java.time.Duration;
@@ -12,7 +13,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +27,16 @@ final class BackupRun {
   /** Each report is a new version of the metadata. */
   private static final long REPORT_EVERY_MILLIS = 5_000;
 
+  /** How often a backup uploads again what its store has lost meanwhile. */
+  private static final int MAX_REPAIRS = 3;
+
   private final BackupContext context;
   private final LongSupplier nowMillis;
   private final long startedMillis;
   private @Nullable ShardTasks uploads;
   private long totalWork = 1;
-  private long work;
+  private long steps;
+  private int repairs;
   private long advancedMillis;
   private long reportedMillis;
   private @Nullable BackupProblem problem;
@@ -73,7 +77,7 @@ final class BackupRun {
     if (settings == null) {
       return Optional.of(state.withSettings(writeSettings(catalog, backup)));
     } else if (!state.shards().isEmpty()) {
-      return Optional.of(writeManifest(backup, settings, state.shards()));
+      return Optional.of(finish(backup, state, settings));
     }
     if (uploads == null) {
       uploads = planUploads(catalog, backup, settings);
@@ -86,13 +90,16 @@ final class BackupRun {
   private String writeSettings(BackupCatalog catalog, BackupRecord backup) {
     try (BackupRepository files = context.open(backup.to())) {
       String folder = BackupRepository.settingsFolder(context.cluster());
-      Set<String> present = files.store().list(folder).keySet();
+      if (catalog.inState(BackupRecord.Done.class).stream()
+          .anyMatch(it -> it.to().equals(backup.to()))) {
+        files.requireMounted(context.cluster());
+      }
       var sharedBySuffix = new HashMap<String, String>();
       base(catalog, backup, files)
           .flatMap(base -> files.readIfSound(base.settings(), BackupSettings.class))
           .stream()
           .flatMap(base -> base.parts().stream())
-          .filter(present::contains)
+          .filter(key -> files.isSound(key, BackupSettings.Part.class))
           .forEach(key -> sharedBySuffix.put(key.substring(key.lastIndexOf('-')), key));
 
       Backup point = context.node().backups().begin(backup.by()).join();
@@ -151,14 +158,20 @@ final class BackupRun {
         .flatMap(key -> files.readIfSound(key, BackupManifest.class));
   }
 
-  private BackupRecord.Done writeManifest(
-      BackupRecord backup, String settings, List<BackupManifest.Shard> shards) {
+  /** Each file was sound when a node read it, but that may be hours ago, or in another mount. */
+  private BackupRecord.State finish(
+      BackupRecord backup, BackupRecord.Running state, String settings) {
+    List<BackupManifest.Shard> shards = state.shards();
     try (BackupRepository files = context.open(backup.to())) {
       long watermark = files.read(settings, BackupSettings.class).point().watermark();
       var manifest =
           new BackupManifest(
               context.cluster(), backup.id(), startedMillis, watermark, settings, shards);
-      files.write(BackupRepository.manifestKey(context.cluster(), startedMillis), manifest);
+      Optional<String> loss = files.findLoss(manifest);
+      if (loss.isPresent()) {
+        return uploadAgain(state, loss.get());
+      }
+      files.publish(manifest);
       return new BackupRecord.Done(
           context.calendar().millis(),
           watermark,
@@ -169,14 +182,23 @@ final class BackupRun {
     }
   }
 
+  private BackupRecord.Running uploadAgain(BackupRecord.Running state, String loss) {
+    if (++repairs > MAX_REPAIRS) {
+      throw BackupStoreException.permanent(loss);
+    }
+    uploads = null;
+    steps = 0;
+    return state.withShards(List.of()).withProgress(0, loss);
+  }
+
   private void noteProgress() {
     advancedMillis = nowMillis.getAsLong();
     problem = null;
   }
 
   private void reportProgress(BackupRecord backup, BackupRecord.Running state) {
-    if (uploads != null && uploads.work() > work) {
-      work = uploads.work();
+    if (uploads != null && uploads.steps() > steps) {
+      steps = uploads.steps();
       noteProgress();
     }
     String obstacle = problem == null ? null : problem.sentence();
@@ -185,6 +207,7 @@ final class BackupRun {
       fail(backup, state, obstacle == null ? stall : stall + " " + obstacle);
     } else if (nowMillis.getAsLong() - reportedMillis >= REPORT_EVERY_MILLIS) {
       reportedMillis = nowMillis.getAsLong();
+      long work = uploads == null ? 0 : uploads.work();
       int percent = Math.max(state.percent(), (int) (100 * work / totalWork));
       context.advance(backup, state.withProgress(percent, obstacle));
     }

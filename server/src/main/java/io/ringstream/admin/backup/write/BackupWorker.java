@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs this node's {@link ShardTask}s, for as long as a coordinator asks about them. A task that
- * fails is reported once, as a refusal, and starts afresh with the next request.
+ * has ended or failed is reported once, and starts afresh with the next request.
  */
 public final class BackupWorker {
   private static final long ABANDONED_AFTER_MILLIS = 30_000;
@@ -30,6 +30,9 @@ public final class BackupWorker {
   private final MetadataCache metadataCache;
   private final BackupStore.Factory stores;
   private final Map<ShardTask.Order, Attempt> attempts = new HashMap<>();
+
+  /** By the start of a backup, of which it keeps one. Only {@link #loop} uses it. */
+  private final Map<Long, Map<String, Long>> verifiedSizes = new HashMap<>();
 
   public BackupWorker(
       LoopRpc main,
@@ -44,9 +47,18 @@ public final class BackupWorker {
     main.answer(
         ShardTask.UploadShard.class,
         order ->
-            poll(order, files -> new ShardUpload(order, () -> whileRunning(order), source, files)));
+            poll(
+                order,
+                files ->
+                    new ShardUpload(
+                        order, () -> whileRunning(order), source, files, verifiedSizesOf(order))));
     main.answer(
         ShardTask.SweepShard.class, order -> poll(order, files -> new ShardSweep(order, files)));
+  }
+
+  private Map<String, Long> verifiedSizesOf(ShardTask.UploadShard order) {
+    verifiedSizes.keySet().removeIf(backup -> backup != order.startedMillis());
+    return verifiedSizes.computeIfAbsent(order.startedMillis(), _ -> new HashMap<>());
   }
 
   private ClusterMetadata whileRunning(ShardTask.UploadShard order) {
@@ -73,7 +85,11 @@ public final class BackupWorker {
       attempts.remove(order);
       throw failure;
     }
-    return attempt.report;
+    ShardTask.Report report = attempt.report;
+    if (report.done()) {
+      attempts.remove(order);
+    }
+    return report;
   }
 
   private void forgetOnceAbandoned(ShardTask.Order order, Attempt attempt) {

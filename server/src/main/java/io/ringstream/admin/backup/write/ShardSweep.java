@@ -2,49 +2,77 @@ package io.ringstream.admin.backup.write;
 
 import io.ringstream.backup.format.BackupRepository;
 import io.ringstream.backup.format.PageIndex;
-import io.ringstream.backup.store.BackupStore;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Deletes the files of one shard that no backup needs, by mark and sweep. */
 final class ShardSweep implements ShardTask {
   private static final int STEP_FILES = 32;
+  private static final Pattern FILE_NAME = Pattern.compile("([0-9]{1,18})-[^/]+");
 
-  private final BackupStore store;
+  private final BackupRepository files;
+  private final String cluster;
   private final List<String> garbage;
   private int deleted;
 
   ShardSweep(ShardTask.SweepShard order, BackupRepository files) {
-    var needed = new HashSet<>(order.indexes());
-    for (String index : order.indexes()) {
-      files.read(index, PageIndex.class).pages().stream()
-          .flatMap(PageIndex.Entry::keys)
-          .forEach(needed::add);
-    }
-    String folder = BackupRepository.shardFolder(order.cluster(), order.shard());
-    this.store = files.store();
-    this.garbage = garbage(store, folder, order.throughMillis(), needed);
+    files.requireMounted(order.cluster());
+    this.files = files;
+    this.cluster = order.cluster();
+    this.garbage =
+        garbage(
+            files,
+            BackupRepository.shardFolder(order.cluster(), order.shard()),
+            order.throughMillis(),
+            order.indexes(),
+            key ->
+                files
+                    .readIfSound(key, PageIndex.class)
+                    .map(index -> index.pages().stream().flatMap(PageIndex.Entry::keys).toList()));
   }
 
-  /** The files that backups up to that start wrote into the folder, and that are not needed. */
+  /**
+   * The files that backups up to that start wrote into the folder, and that no root needs. A root
+   * that cannot be read may yet be repaired, so all files stay that are old enough for it to need.
+   */
   static List<String> garbage(
-      BackupStore store, String folder, long throughMillis, Set<String> needed) {
-    Pattern ours = Pattern.compile(Pattern.quote(folder) + "([0-9]{1,18})-[^/]+");
-    return store.list(folder).keySet().stream()
+      BackupRepository files,
+      String folder,
+      long throughMillis,
+      List<String> roots,
+      Function<String, Optional<List<String>>> neededBy) {
+    var needed = new HashSet<>(roots);
+    long sparedThroughMillis = -1;
+    for (String root : roots) {
+      Optional<List<String>> keys = neededBy.apply(root);
+      keys.ifPresent(needed::addAll);
+      if (keys.isEmpty()) {
+        sparedThroughMillis = Math.max(sparedThroughMillis, writerOf(folder, root));
+      }
+    }
+    long afterMillis = sparedThroughMillis;
+    return files.store().list(folder).keySet().stream()
         .filter(key -> !needed.contains(key))
-        .map(ours::matcher)
-        .filter(key -> key.matches() && Long.parseLong(key.group(1)) <= throughMillis)
-        .map(Matcher::group)
+        .filter(
+            key -> afterMillis < writerOf(folder, key) && writerOf(folder, key) <= throughMillis)
         .toList();
+  }
+
+  /** The start of the backup that wrote the file. A foreign file counts as newer than all. */
+  private static long writerOf(String folder, String key) {
+    Matcher name = FILE_NAME.matcher(key.startsWith(folder) ? key.substring(folder.length()) : "");
+    return name.matches() ? Long.parseLong(name.group(1)) : Long.MAX_VALUE;
   }
 
   @Override
   public ShardTask.Report step() {
     int end = Math.min(garbage.size(), deleted + STEP_FILES);
-    store.delete(garbage.subList(deleted, end));
+    files.store().delete(garbage.subList(deleted, end));
+    files.requireMounted(cluster);
     deleted = end;
     return new ShardTask.Report(deleted, deleted == garbage.size(), null);
   }

@@ -16,6 +16,9 @@ final class ShardTasks {
   /** A task is hopeless once each replica has had this many permanent failures, on average. */
   private static final int TRIES_PER_REPLICA = 2;
 
+  /** How often a task may start again and get no further, before its steps no longer count. */
+  private static final int MAX_SETBACKS = 5;
+
   private final BackupContext context;
   private final List<Assignment> all;
 
@@ -48,6 +51,11 @@ final class ShardTasks {
     return all.stream().mapToLong(it -> it.mostWork).sum();
   }
 
+  /** It also grows while a replica that has taken over reads the files that are already there. */
+  long steps() {
+    return all.stream().mapToLong(it -> it.steps).sum();
+  }
+
   List<BackupManifest.Shard> written() {
     return all.stream().map(it -> requireNonNull(it.report.written())).toList();
   }
@@ -57,6 +65,8 @@ final class ShardTasks {
     private final ShardTask.Order order;
     private ShardTask.Report report = ShardTask.Report.at(0);
     private long mostWork;
+    private long steps;
+    private int setbacks;
     private int failures;
     private int permanentFailures;
     private @Nullable Integer worker;
@@ -79,10 +89,23 @@ final class ShardTasks {
                 if (failure != null) {
                   return Optional.of(failedAt(node, BackupProblem.of(failure), replicas.size()));
                 }
-                report = reply;
-                mostWork = Math.max(mostWork, reply.work());
+                note(reply);
                 return Optional.empty();
               });
+    }
+
+    private void note(ShardTask.Report next) {
+      if (next.work() > mostWork) {
+        mostWork = next.work();
+        setbacks = 0;
+        permanentFailures = 0;
+      }
+      if (next.work() < report.work()) {
+        setbacks++;
+      } else if (next.work() > report.work() && setbacks <= MAX_SETBACKS) {
+        steps++;
+      }
+      report = next;
     }
 
     private BackupProblem failedAt(int node, BackupProblem problem, int replicas) {

@@ -1,7 +1,5 @@
 package io.ringstream.admin.backup.write;
 
-import static java.util.Objects.requireNonNull;
-
 import io.ringstream.backup.format.BackupManifest;
 import io.ringstream.backup.format.BackupPage;
 import io.ringstream.backup.format.BackupRepository;
@@ -33,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one shard's part of a backup, in the order of positions. It shares the pages of the last
- * backup, and those that an earlier attempt at this one has left. See journal/backups.md.
+ * backup, and those that an earlier attempt at this one has left, once it has read them. See
+ * journal/backups.md.
  */
 final class ShardUpload implements ShardTask {
   private static final int PAGE_BYTES = 4 << 20;
@@ -48,7 +47,7 @@ final class ShardUpload implements ShardTask {
   private final String ownPrefix;
   private final int taggingsThrough;
   private final boolean hasJobsSinceBase;
-  private final Map<String, Long> sizes;
+  private final VerifiedFiles verified;
   private final NavigableMap<Long, PageIndex.Entry> basePages = new TreeMap<>();
   private final Map<Long, PageIndex.Entry> resumedPages = new HashMap<>();
   private final List<PageIndex.Entry> pages = new ArrayList<>();
@@ -64,7 +63,8 @@ final class ShardUpload implements ShardTask {
       ShardTask.UploadShard order,
       Supplier<ClusterMetadata> whileRunning,
       BackupSource source,
-      BackupRepository files) {
+      BackupRepository files,
+      Map<String, Long> verifiedSizes) {
     this.order = order;
     this.whileRunning = whileRunning;
     this.source = source;
@@ -85,7 +85,7 @@ final class ShardUpload implements ShardTask {
                 job ->
                     job.state() instanceof JobRecord.Done done
                         && done.watermark() > order.baseWatermark());
-    this.sizes = new HashMap<>(files.store().list(folder));
+    this.verified = new VerifiedFiles(files, folder, verifiedSizes);
     findResumedPages();
     findBasePages();
   }
@@ -96,11 +96,10 @@ final class ShardUpload implements ShardTask {
     if (position == order.end()) {
       return new ShardTask.Report(position, true, finish());
     }
-    PageIndex.Entry page = resumedPages.get(position);
-    PageIndex.Entry old = basePages.get(position);
-    if (page == null && old != null) {
-      page = share(old).orElse(null);
-    }
+    PageIndex.Entry page =
+        soundPageIn(resumedPages)
+            .or(() -> soundPageIn(basePages).flatMap(this::share))
+            .orElse(null);
     if (page == null) {
       copyLinks();
     } else {
@@ -112,9 +111,16 @@ final class ShardUpload implements ShardTask {
     return ShardTask.Report.at(position);
   }
 
+  /** The one at the present position. What the store has lost or damaged is written again. */
+  private Optional<PageIndex.Entry> soundPageIn(Map<Long, PageIndex.Entry> known) {
+    return Optional.ofNullable(known.get(position))
+        .filter(page -> verified.isSound(page.key(), BackupPage.class))
+        .filter(page -> page.edits() == null || verified.isSound(page.edits(), PageEdits.class));
+  }
+
   private void findResumedPages() {
     Pattern name = Pattern.compile(Pattern.quote(ownPrefix) + "-(\\d+)-(\\d+)-(\\d+)\\.page");
-    for (String key : sizes.keySet()) {
+    for (String key : verified.listed()) {
       Matcher parts = name.matcher(key);
       if (parts.matches()) {
         long from = Long.parseLong(parts.group(1));
@@ -124,12 +130,11 @@ final class ShardUpload implements ShardTask {
     }
   }
 
-  /** What the store has lost of the last backup is written again. */
   private void findBasePages() {
-    if (order.baseIndex() != null) {
+    if (order.baseIndex() != null && verified.isSound(order.baseIndex(), PageIndex.class)) {
       files.readIfSound(order.baseIndex(), PageIndex.class).stream()
           .flatMap(index -> index.pages().stream())
-          .filter(page -> page.to() <= order.end() && page.keys().allMatch(sizes::containsKey))
+          .filter(page -> page.to() <= order.end())
           .forEach(page -> basePages.put(page.from(), page));
     }
   }
@@ -210,8 +215,8 @@ final class ShardUpload implements ShardTask {
   }
 
   private String write(String key, Object content) {
-    sizes.computeIfAbsent(key, _ -> files.write(key, content));
-    return key;
+    files.requireMounted(order.cluster());
+    return verified.write(key, content);
   }
 
   private BackupManifest.Shard finish() {
@@ -229,6 +234,6 @@ final class ShardUpload implements ShardTask {
   }
 
   private long bytesOf(Stream<String> keys) {
-    return keys.mapToLong(key -> requireNonNull(sizes.get(key))).sum();
+    return keys.mapToLong(verified::sizeOf).sum();
   }
 }

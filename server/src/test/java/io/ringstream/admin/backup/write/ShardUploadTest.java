@@ -11,6 +11,7 @@ import io.ringstream.backup.format.BackupManifest;
 import io.ringstream.backup.format.BackupPage;
 import io.ringstream.backup.format.BackupRepository;
 import io.ringstream.backup.format.BackupSettings;
+import io.ringstream.backup.format.ManifestFile;
 import io.ringstream.backup.store.FolderStore;
 import io.ringstream.forest.ForestMemoryLimits;
 import io.ringstream.metadata.BackupCatalog;
@@ -20,6 +21,7 @@ import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.MetadataUpdate;
+import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.model.Chunks;
 import io.ringstream.model.PackedChunk;
@@ -35,6 +37,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +52,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backs up one real replica to a folder, and compares what comes back with a list of links. */
@@ -60,6 +64,7 @@ class ShardUploadTest {
   private final Random random = new Random(51);
   private final List<Link> model = new ArrayList<>();
   private final List<BackupRecord> catalog = new ArrayList<>();
+  private String author = "ann";
   private long watermark;
   private long nowMillis = DAY_0.toEpochMilli();
   private ShardStateMachine replica;
@@ -170,6 +175,100 @@ class ShardUploadTest {
     assertThat(restored(finish(begin()))).isEqualTo(model);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {".page", ".edits", ".index"})
+  void aDamagedFileIsNotShared(String extension) {
+    save(0, 1_000);
+    finish(begin());
+    cut("sensor == 's1'", link -> link.sensor().equals("s1"));
+    finish(begin());
+    keys(extension).forEach(this::flipABit);
+
+    assertThat(restored(finish(begin()))).isEqualTo(model);
+  }
+
+  @Test
+  void aDamagedFileOfAnEarlierAttemptIsWrittenAgain() {
+    save(0, 1_000);
+    ShardTask.UploadShard order = begin();
+    complete(upload(order));
+    Stream.of(".page", ".index").flatMap(it -> keys(it).stream()).forEach(this::flipABit);
+
+    assertThat(restored(finish(order))).isEqualTo(model);
+  }
+
+  @Test
+  void aPageThatIsLostOrCutShortAfterItsUploadIsNoticed() {
+    save(0, 1_000);
+    BackupManifest backup = finish(begin());
+    assertThat(files.findLoss(backup)).isEmpty();
+
+    files.store().put(pageKeys().getFirst(), new byte[1]);
+    assertThat(files.findLoss(backup)).get().asString().contains("has changed its size");
+    files.store().delete(pageKeys());
+    assertThat(files.findLoss(backup)).get().asString().contains(".page is missing");
+  }
+
+  @Test
+  void aPolicysLastSoundBackupStays() {
+    author = StoredPolicy.author("nightly");
+    save(0, 1_000);
+    BackupManifest sound = finish(begin());
+    files.store().delete(List.of(manifestKey(finish(begin()))));
+
+    assertThatThrownBy(() -> delete(sound)).hasMessageContaining("the earlier ones stay");
+    assertThat(files.manifests()).extracting(ManifestFile::content).containsExactly(sound);
+    assertThat(restored(sound)).isEqualTo(model);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,false", "1,false", "2,false", "0,true", "1,true", "2,true"})
+  void aDamagedBackupStopsNoDeletingAndCanStillBeRepaired(int file, boolean isForgotten) {
+    save(0, 1_000);
+    BackupManifest first = finish(begin());
+    BackupManifest damaged = finish(begin());
+    List<Link> then = List.copyOf(model);
+    if (isForgotten) {
+      catalog.removeLast();
+    }
+    save(1, 1_000);
+    BackupManifest last = finish(begin());
+    String key =
+        List.of(manifestKey(damaged), damaged.settings(), damaged.shards().getFirst().index())
+            .get(file);
+
+    flipABit(key);
+    delete(first);
+    delete(last);
+    flipABit(key);
+
+    assertThat(pageKeys()).hasSize(1);
+    assertThat(restored(damaged)).isEqualTo(then);
+  }
+
+  @Test
+  void aManifestThatLandsAfterItsBackupWasDeletedIsNoBackup() {
+    save(0, 1_000);
+    BackupManifest sound = finish(begin());
+    BackupManifest late = finish(begin());
+    delete(late);
+    files.publish(late);
+
+    assertThat(files.manifests()).extracting(ManifestFile::content).containsExactly(sound);
+    delete(sound);
+    assertThat(files.store().list("")).isEmpty();
+  }
+
+  @Test
+  void anEmptyMountPointIsNotTakenForASweptStore(@TempDir Path mountPoint) {
+    BackupManifest first = finish(begin());
+    ShardTask.SweepShard order = planSweep(finish(begin()));
+    files = new BackupRepository(new FolderStore(mountPoint));
+
+    assertThatThrownBy(() -> new ShardSweep(order, files)).hasMessageContaining("Mount it");
+    assertThatThrownBy(() -> planSweep(first)).hasMessageContaining("Mount it");
+  }
+
   @Test
   void aLateSweepSparesNewerBackupsAndOtherClusters() {
     String foreign = BackupRepository.shardFolder("c2", 0) + "1-0-1-1.page";
@@ -270,13 +369,14 @@ class ShardUploadTest {
   private ShardTask.UploadShard begin() {
     nowMillis += 1_000;
     var running = new BackupRecord.Running(cache.metadata().endedJobs(), null, List.of(), 0, null);
-    catalog.add(new BackupRecord("b" + nowMillis, STORE, false, "ann", nowMillis, running));
+    catalog.add(new BackupRecord("b" + nowMillis, STORE, false, author, nowMillis, running));
     hearCatalog();
     String settings = BackupRepository.settingsFolder(CLUSTER) + nowMillis + "-0.settings";
     var point =
         new Backup(watermark, 0, List.of(), List.of(), Map.of(), List.of(), Map.of(), Map.of(), "");
     files.write(settings, new BackupSettings(point, List.of()));
-    Optional<BackupManifest> base = files.manifests().reversed().stream().findFirst();
+    Optional<BackupManifest> base =
+        files.manifests().reversed().stream().findFirst().map(ManifestFile::content);
     return new ShardTask.UploadShard(
         STORE,
         CLUSTER,
@@ -291,7 +391,7 @@ class ShardUploadTest {
   }
 
   private ShardTask upload(ShardTask.UploadShard order) {
-    return new ShardUpload(order, cache::metadata, source, files);
+    return new ShardUpload(order, cache::metadata, source, files, new HashMap<>());
   }
 
   private BackupManifest finish(ShardTask.UploadShard order) {
@@ -316,10 +416,10 @@ class ShardUploadTest {
 
   private ShardTask.SweepShard planSweep(BackupManifest backup) {
     Predicate<BackupRecord> isDoomed = it -> it.startedMillis() == backup.startedMillis();
-    catalog.replaceAll(it -> isDoomed.test(it) ? it.in(new BackupRecord.Deleting(null)) : it);
+    catalog.replaceAll(it -> isDoomed.test(it) ? it.in(new BackupRecord.Deleting(null, true)) : it);
     hearCatalog();
     catalog.removeIf(isDoomed);
-    return StoreSweep.begin(files, CLUSTER, cache.metadata().backups(), STORE, 1).getFirst();
+    return new SweepPlan(files, CLUSTER, cache.metadata().backups(), STORE).begin(1).getFirst();
   }
 
   private static ShardTask.Report complete(ShardTask task) {
@@ -335,9 +435,23 @@ class ShardUploadTest {
   }
 
   private List<String> pageKeys() {
+    return keys(".page");
+  }
+
+  private List<String> keys(String extension) {
     return files.store().list("data/").keySet().stream()
-        .filter(it -> it.endsWith(".page"))
+        .filter(it -> it.endsWith(extension))
         .toList();
+  }
+
+  private static String manifestKey(BackupManifest backup) {
+    return BackupRepository.manifestKey(CLUSTER, backup.startedMillis());
+  }
+
+  private void flipABit(String key) {
+    byte[] bytes = files.store().get(key).orElseThrow();
+    bytes[bytes.length / 2] ^= 1;
+    files.store().put(key, bytes);
   }
 
   private void hearCatalog() {

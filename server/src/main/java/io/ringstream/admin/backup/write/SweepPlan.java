@@ -1,0 +1,130 @@
+package io.ringstream.admin.backup.write;
+
+import io.ringstream.backup.format.BackupManifest;
+import io.ringstream.backup.format.BackupRepository;
+import io.ringstream.backup.format.BackupSettings;
+import io.ringstream.backup.format.ManifestFile;
+import io.ringstream.backup.store.BackupStoreException;
+import io.ringstream.metadata.BackupCatalog;
+import io.ringstream.metadata.BackupRecord;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Works out which of a cluster's files in the store {@code to} must stay. */
+record SweepPlan(BackupRepository files, String cluster, BackupCatalog catalog, String to) {
+  /** Deletes the manifests and the settings, and returns what is left to do for each shard. */
+  List<ShardTask.SweepShard> begin(int shardCount) {
+    if (files.isNewTo(cluster)
+        && listed(BackupRecord.State.class).noneMatch(BackupRecord::hasFiles)) {
+      return List.of();
+    }
+    files.requireMounted(cluster);
+    listed(BackupRecord.Deleting.class)
+        .filter(BackupRecord::isOfAPolicy)
+        .filter(backup -> files.store().get(manifestKey(backup.startedMillis())).isPresent())
+        .map(BackupRecord::by)
+        .distinct()
+        .forEach(this::requireSoundBackupOf);
+
+    // A listing may be out of date, and the catalog lacks forgotten backups. So both count.
+    var doomed = new TreeSet<Long>();
+    var kept = new TreeMap<Long, Optional<BackupManifest>>();
+    for (ManifestFile file : files.manifestsOf(cluster)) {
+      if (files.isOrphan(file)) {
+        doomed.add(file.startedMillis());
+      } else {
+        kept.put(file.startedMillis(), Optional.ofNullable(file.content()));
+      }
+    }
+    listed(BackupRecord.Done.class)
+        .forEach(it -> kept.computeIfAbsent(it.startedMillis(), this::manifest));
+    doomed.removeAll(kept.keySet());
+    listed(BackupRecord.Deleting.class).forEach(it -> doomed.add(it.startedMillis()));
+    kept.keySet().removeAll(doomed);
+
+    files.store().delete(doomed.stream().map(this::manifestKey).toList());
+    deleteSettings(kept);
+    files.requireMounted(cluster);
+    return IntStream.range(0, shardCount).mapToObj(shard -> order(kept, shard)).toList();
+  }
+
+  /** The success that made a policy's earlier backups expire may have been lost since. */
+  private void requireSoundBackupOf(String policy) {
+    List<BackupRecord> left =
+        listed(BackupRecord.Done.class).filter(it -> it.by().equals(policy)).toList();
+    if (!left.isEmpty()
+        && left.reversed().stream()
+            .flatMap(backup -> manifest(backup.startedMillis()).stream())
+            .allMatch(manifest -> files.findLoss(manifest).isPresent())) {
+      throw BackupStoreException.permanent(
+          "The store has lost files of the backup %s, so the earlier ones stay until its policy has made another, or you delete that one too."
+              .formatted(left.getLast().id()));
+    }
+  }
+
+  private void deleteSettings(Map<Long, Optional<BackupManifest>> kept) {
+    String folder = BackupRepository.settingsFolder(cluster);
+    List<String> garbage =
+        ShardSweep.garbage(
+            files,
+            folder,
+            catalog.lastStartedMillis(),
+            roots(kept, folder, ".settings", manifest -> Stream.of(manifest.settings())),
+            key -> files.readIfSound(key, BackupSettings.class).map(BackupSettings::parts));
+    files.store().delete(garbage);
+  }
+
+  private ShardTask.SweepShard order(Map<Long, Optional<BackupManifest>> kept, int shard) {
+    List<String> indexes =
+        roots(
+            kept,
+            BackupRepository.shardFolder(cluster, shard),
+            ".index",
+            manifest ->
+                manifest.shards().stream().skip(shard).limit(1).map(BackupManifest.Shard::index));
+    return new ShardTask.SweepShard(to, cluster, shard, catalog.lastStartedMillis(), indexes);
+  }
+
+  /** The files in that folder that the kept manifests name. */
+  private List<String> roots(
+      Map<Long, Optional<BackupManifest>> kept,
+      String folder,
+      String extension,
+      Function<BackupManifest, Stream<String>> named) {
+    return kept.entrySet().stream()
+        .flatMap(
+            it ->
+                it.getValue()
+                    .map(named)
+                    .orElseGet(() -> rootsByName(folder, it.getKey(), extension)))
+        .toList();
+  }
+
+  /** Stands in for a manifest that cannot be read. A root that is lost too gets a made-up key. */
+  private Stream<String> rootsByName(String folder, long startedMillis, String extension) {
+    String prefix = folder + startedMillis + "-";
+    List<String> found =
+        files.store().list(folder).keySet().stream()
+            .filter(key -> key.startsWith(prefix) && key.endsWith(extension))
+            .toList();
+    return found.isEmpty() ? Stream.of(prefix + "lost" + extension) : found.stream();
+  }
+
+  private Stream<BackupRecord> listed(Class<? extends BackupRecord.State> state) {
+    return catalog.inState(state).stream().filter(backup -> backup.to().equals(to));
+  }
+
+  private Optional<BackupManifest> manifest(long startedMillis) {
+    return files.readIfSound(manifestKey(startedMillis), BackupManifest.class);
+  }
+
+  private String manifestKey(long startedMillis) {
+    return BackupRepository.manifestKey(cluster, startedMillis);
+  }
+}
