@@ -41,6 +41,9 @@ import org.slf4j.LoggerFactory;
  * missing or damaged is a permanent {@link BackupStoreException}.
  */
 public record BackupRepository(BackupStore store) implements AutoCloseable {
+  public static final String NOT_MOUNTED =
+      "The folder has no trace of this cluster's backups. Mount it on every node. If they are gone for good, delete them with --forget.";
+
   private static final int MAGIC = 0x52534246; // RSBF
   private static final String MANIFESTS = "manifests/";
   private static final Pattern MANIFEST_KEY =
@@ -92,8 +95,7 @@ public record BackupRepository(BackupStore store) implements AutoCloseable {
   /** Refuses an empty mount point, in a store to which that cluster is known to have written. */
   public void requireMounted(String cluster) {
     if (isNewTo(cluster)) {
-      throw BackupStoreException.permanent(
-          "The folder has no trace of this cluster's backups. Mount it on every node. If they are gone for good, delete them with --forget.");
+      throw BackupStoreException.temporary(NOT_MOUNTED);
     }
   }
 

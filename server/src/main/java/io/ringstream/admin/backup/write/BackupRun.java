@@ -91,8 +91,9 @@ final class BackupRun {
     try (BackupRepository files = context.open(backup.to())) {
       String folder = BackupRepository.settingsFolder(context.cluster());
       if (catalog.inState(BackupRecord.Done.class).stream()
-          .anyMatch(it -> it.to().equals(backup.to()))) {
-        files.requireMounted(context.cluster());
+              .anyMatch(it -> it.to().equals(backup.to()))
+          && files.isNewTo(context.cluster())) {
+        throw BackupStoreException.permanent(BackupRepository.NOT_MOUNTED);
       }
       var sharedBySuffix = new HashMap<String, String>();
       base(catalog, backup, files)
@@ -125,7 +126,7 @@ final class BackupRun {
 
   private ShardTasks planUploads(BackupCatalog catalog, BackupRecord backup, String settings) {
     try (BackupRepository files = context.open(backup.to())) {
-      Backup point = files.read(settings, BackupSettings.class).point();
+      Backup point = readPoint(files, settings);
       Optional<BackupManifest> base = base(catalog, backup, files);
       List<BackupManifest.Shard> baseShards = base.map(BackupManifest::shards).orElse(List.of());
       var orders = new ArrayList<ShardTask.UploadShard>();
@@ -148,6 +149,11 @@ final class BackupRun {
     }
   }
 
+  private Backup readPoint(BackupRepository files, String settings) {
+    files.requireMounted(context.cluster());
+    return files.read(settings, BackupSettings.class).point();
+  }
+
   /** The newest finished backup in the same store. No sweep is planned while this one runs. */
   private Optional<BackupManifest> base(
       BackupCatalog catalog, BackupRecord backup, BackupRepository files) {
@@ -163,7 +169,7 @@ final class BackupRun {
       BackupRecord backup, BackupRecord.Running state, String settings) {
     List<BackupManifest.Shard> shards = state.shards();
     try (BackupRepository files = context.open(backup.to())) {
-      long watermark = files.read(settings, BackupSettings.class).point().watermark();
+      long watermark = readPoint(files, settings).watermark();
       var manifest =
           new BackupManifest(
               context.cluster(), backup.id(), startedMillis, watermark, settings, shards);

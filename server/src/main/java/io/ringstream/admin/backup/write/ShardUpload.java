@@ -70,6 +70,10 @@ final class ShardUpload implements ShardTask {
     this.source = source;
     this.files = files;
     ClusterMetadata metadata = whileRunning.get();
+    if (!verifiedSizes.isEmpty()) {
+      // This node has seen the store during this backup, so a missing mount is worth waiting for.
+      files.requireMounted(order.cluster());
+    }
     if (files.store().get(order.settings()).isEmpty()) {
       throw BackupStoreException.permanent(
           "It does not see what another node wrote to %s. All nodes must share that store."
