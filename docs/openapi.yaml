@@ -613,6 +613,7 @@ paths:
 
         A cut or a tagging takes effect in every view at once. When it is ready, it waits for the views as long again as it has run,
         and at least a minute, unless a disk is full. A view that is later than that returns to `building`.
+        If the view has watches, the job also waits until they have been checked, however long that takes.
         While such a job runs, a view that it changes is next refreshed when the job has ended.
 
         The same request again returns the same view, and another definition under that id gets 409.
@@ -1484,8 +1485,8 @@ paths:
         - name: abandon_alerts
           in: query
           description: |
-            If the status says that a job waits for the watches, removes the watch without a last
-            check. Its alerts that are due are then never raised. At other times it has no effect.
+            If the status says that a job waits for the watches, or the watch's view gives no answers, removes the watch
+            without a last check. Its alerts that are due are then never raised. At other times it has no effect.
           schema: {type: boolean, default: false}
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IdempotencyKey"

@@ -65,7 +65,7 @@ final class WatchCoordinator implements WatchLog {
   private static final long WARN_AFTER_MILLIS = 10_000;
   private static final long HELD_UP_MILLIS = 120_000;
   private static final String UNCHECKED =
-      "It was removed while the ring gave no answers, so its last matches may have raised no alert.";
+      "It was removed or narrowed while its forest gave no answers, so its last matches may have raised no alert.";
   private static final int MAX_WEBHOOK_WARNINGS = 10;
 
   /** An analyst may replace every watch twice over at once. */
@@ -83,6 +83,7 @@ final class WatchCoordinator implements WatchLog {
   private final WatchEvaluators evaluators;
   private final WebhookDispatcher dispatcher;
   private final WatchSwitchGuard switchGuard;
+  private final WatchedViewWaits viewWaits;
   private @Nullable WatchState dispatched;
   private CompletableFuture<?> lastWrite = completedFuture(true);
   private int queuedWrites;
@@ -107,6 +108,7 @@ final class WatchCoordinator implements WatchLog {
         new WebhookDispatcher(
             this, world.sender(), alert -> forPost(alert, world, calendar), loop, calendar);
     this.switchGuard = new WatchSwitchGuard(rounds, evaluators, rings, world.lookup(), loop);
+    this.viewWaits = new WatchedViewWaits(evaluators, switchGuard, WARN_AFTER_MILLIS);
     loop.execute(this::committed);
   }
 
@@ -174,9 +176,7 @@ final class WatchCoordinator implements WatchLog {
       warnings.add(
           "The stored links are being searched for newly watched names. Until that ends, alerts about older links come late, and cuts wait.");
     }
-    for (String view : evaluators.suspendedViews()) {
-      warnings.add("The watches in the view %s are suspended until it is ready.".formatted(view));
-    }
+    warnings.addAll(viewWaits.warnings(state));
     state.watches().values().stream()
         .filter(watch -> watch.alertsLeft() == 0)
         .limit(MAX_WEBHOOK_WARNINGS)
@@ -241,6 +241,11 @@ final class WatchCoordinator implements WatchLog {
               pendingState.audit().record(request.by(), "watch.set", request.id(), detail(request));
               if (!put.owner().equals(owner)) {
                 pendingState.audit().record(request.by(), "watch.given", request.id(), put.owner());
+              }
+              if (old != null
+                  && evaluators.hasFailed(old.lists().forest())
+                  && !request.lists().covers(old.lists())) {
+                auditUnchecked(pendingState, request.by(), request.id());
               }
               quotas.charge(request.by(), 1);
             }
@@ -342,12 +347,15 @@ final class WatchCoordinator implements WatchLog {
    * is worth the alerts that are due is for a user to decide, so an ordinary removal never does.
    */
   private boolean holdsUpAJob() {
-    return evaluators.stalledMillis() >= HELD_UP_MILLIS
+    return evaluators.stalledMillisOutsideViews() >= HELD_UP_MILLIS
         && rounds.state().metadata().currentJob().isPresent();
   }
 
   CompletableFuture<Watches> delete(DeleteWatch request) {
-    boolean isUnchecked = request.abandonsAlerts() && holdsUpAJob();
+    String forest = rounds.state().watches().forestOf(request.id());
+    boolean isUnchecked =
+        request.abandonsAlerts()
+            && (holdsUpAJob() || (forest != null && viewWaits.isAwaited(forest)));
     Consumer<NextControllerState> deletion =
         pendingState -> {
           StoredWatch watch = pendingState.watches().watches().get(request.id());
@@ -357,10 +365,8 @@ final class WatchCoordinator implements WatchLog {
             pendingState.change(new WatchLogRecord.Delete(request.id()));
             quotas.charge(request.by(), 1);
             pendingState.audit().record(request.by(), "watch.removed", request.id(), "");
-            if (isUnchecked) {
-              pendingState
-                  .audit()
-                  .record(request.by(), "watches.unchecked", request.id(), UNCHECKED);
+            if (isUnchecked || evaluators.hasFailed(watch.lists().forest())) {
+              auditUnchecked(pendingState, request.by(), request.id());
             }
           }
         };
@@ -373,6 +379,10 @@ final class WatchCoordinator implements WatchLog {
         () ->
             decideWhenChecked(barrier, Forest.MAIN_VIEW, by(request.author(), deletion))
                 .thenApply(_ -> summaries(view().state())));
+  }
+
+  private static void auditUnchecked(NextControllerState pendingState, String by, String watch) {
+    pendingState.audit().record(by, "watches.unchecked", watch, UNCHECKED);
   }
 
   private CompletableFuture<Prefixes> setPrefixes(SetPrefixes request) {

@@ -6,6 +6,7 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.Forest;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobQueue;
+import io.ringstream.metadata.StoredView;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.watch.GenerationSwitchBarrier;
 import io.ringstream.watch.LinkLookup;
@@ -81,6 +82,17 @@ final class WatchEvaluators implements WatchProgress {
         && serving(rounds.state().metadata(), forest).filter(isLost.negate()).isEmpty();
   }
 
+  /** A view that has failed never answers again, so no wait could save its watches an alert. */
+  boolean hasFailed(String forest) {
+    StoredView view = rounds.state().metadata().views().get(forest);
+    return view != null && view.failure() != null;
+  }
+
+  @Override
+  public boolean awaitsView(StoredWatch watch) {
+    return isSuspended(watch.lists().forest()) && !hasFailed(watch.lists().forest());
+  }
+
   List<String> suspendedViews() {
     return states().keySet().stream().filter(this::isSuspended).toList();
   }
@@ -90,7 +102,7 @@ final class WatchEvaluators implements WatchProgress {
     String forest = watch.lists().forest();
     return watch.lists().readsLinks()
         ? links.hasChecked(watch, watermark)
-        : isSuspended(forest) || of(forest).hasChecked(watch, watermark);
+        : hasFailed(forest) || of(forest).hasChecked(watch, watermark);
   }
 
   @Override
@@ -103,6 +115,10 @@ final class WatchEvaluators implements WatchProgress {
     return byForest.values().stream()
         .mapToLong(WatchEvaluator::stalledMillis)
         .reduce(links.stalledMillis(), Math::max);
+  }
+
+  long stalledMillisOutsideViews() {
+    return Math.max(links.stalledMillis(), of(Forest.MAIN_VIEW).stalledMillis());
   }
 
   /** Call it after every commit. */

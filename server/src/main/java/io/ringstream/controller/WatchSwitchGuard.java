@@ -43,11 +43,8 @@ final class WatchSwitchGuard {
   private static final long THAW_POLL_MILLIS = 20;
   private static final long THAW_WAIT_MILLIS = 3_000;
 
-  /** A job waits no longer than this for the watches in views. */
-  private static final long VIEW_WAIT_MILLIS = 60_000;
-
   private static final String UNCHECKED =
-      "The view gave no answers before it changed, so its last matches may have raised no alert.";
+      "The view had failed, so a job may have ended matches that raised no alert.";
 
   private final CommitBatcher rounds;
   private final WatchEvaluators evaluators;
@@ -73,6 +70,9 @@ final class WatchSwitchGuard {
 
     /** The generations that must reach the frozen watermark. */
     final List<ForestGeneration> needed = new ArrayList<>();
+
+    /** The views for whose watches its jobs wait. */
+    final List<String> awaitedViews = new ArrayList<>();
 
     GenerationSwitchBarrier barrier(String forest, @Nullable ForestGeneration next, Label key) {
       long id = next == null ? GenerationSwitchBarrier.NO_GENERATION : next.id();
@@ -103,6 +103,15 @@ final class WatchSwitchGuard {
   /** Completes when the rings are not frozen. A change to a watch would void their check. */
   CompletableFuture<?> afterThaw() {
     return afterThaw(loop.nowMillis() + THAW_WAIT_MILLIS);
+  }
+
+  /** The views for whose watches a job has been waiting that long. */
+  List<String> viewsHoldingUpAJob(long millis) {
+    return switches.values().stream()
+        .filter(waiting -> loop.nowMillis() - waiting.readyMillis >= millis)
+        .flatMap(waiting -> waiting.awaitedViews.stream())
+        .distinct()
+        .toList();
   }
 
   /**
@@ -143,7 +152,7 @@ final class WatchSwitchGuard {
   boolean prepareJobs(NextControllerState pendingState, ForestGeneration building) {
     ClusterMetadata metadata = pendingState.metadata();
     List<JobRecord> jobs = new JobQueue(metadata).waitingFor(building);
-    var changes = new TreeMap<>(ViewSwitch.changes(rings.progress(), pendingState, jobs));
+    var changes = new TreeMap<>(changedViews(pendingState, jobs));
     changes.put(Forest.MAIN_VIEW, metadata.forest(Forest.MAIN_VIEW));
     return prepare(pendingState, building.id(), jobs, changes);
   }
@@ -152,21 +161,31 @@ final class WatchSwitchGuard {
   boolean prepareTagging(NextControllerState pendingState, JobRecord tagging) {
     List<JobRecord> jobs = List.of(tagging);
     return prepare(
-        pendingState,
-        RingFreeze.ownerOf(tagging),
-        jobs,
-        ViewSwitch.changes(rings.progress(), pendingState, jobs));
+        pendingState, RingFreeze.ownerOf(tagging), jobs, changedViews(pendingState, jobs));
   }
 
-  /** The same for a view's next generation that waits for no job. */
+  /**
+   * The same for a view's next generation that waits for no job. One with the same {@code now} has
+   * the same links, and needs no check.
+   */
   boolean prepareRefresh(NextControllerState pendingState, ForestGeneration building) {
     String view = building.scope().id();
     Forest forest = pendingState.metadata().forest(view);
+    boolean refreshes =
+        forest.serving() != null && !forest.serving().scope().hasSameNow(building.scope());
     return prepare(
+        pendingState, building.id(), List.of(), refreshes ? Map.of(view, forest) : Map.of());
+  }
+
+  /** A generation for which the rings were frozen gets the whole attempt to catch up. */
+  private Map<String, Forest> changedViews(NextControllerState pendingState, List<JobRecord> jobs) {
+    RingFreeze freeze = pendingState.freeze();
+    Switch frozen = freeze == null ? null : switches.get(freeze.generation());
+    return ViewSwitch.changes(
+        rings.progress(),
         pendingState,
-        building.id(),
-        List.of(),
-        forest.serving() == null ? Map.of() : Map.of(view, forest));
+        jobs,
+        next -> frozen != null && frozen.needed.stream().anyMatch(it -> it.id() == next.id()));
   }
 
   /** {@code changes} has the generation that each forest gives up, and the one that follows it. */
@@ -181,32 +200,45 @@ final class WatchSwitchGuard {
       return false;
     }
     Switch waiting = switches.computeIfAbsent(owner, _ -> new Switch());
-    boolean viewsAreLate =
-        !jobs.isEmpty() && loop.nowMillis() >= waiting.readyMillis + VIEW_WAIT_MILLIS;
     long watermark = pendingState.ringWatermark();
     var ended = new ArrayList<WatchLogRecord>();
     var unchecked = new ArrayList<String>();
     var openChecks = new ArrayList<Runnable>();
+    var unready = new ArrayList<String>();
     waiting.needed.clear();
+    waiting.awaitedViews.clear();
     changes.forEach(
         (forest, change) -> {
           WatchState state = pendingState.watches().in(forest);
           if (state.watches().isEmpty()) {
             return;
+          } else if (evaluators.hasFailed(forest)) {
+            unchecked.add(forest);
+            return;
           }
           GenerationSwitchBarrier barrier =
               waiting.barrier(forest, change.building(), pendingState.metadata().key());
           Optional<WatchLogRecord.EndedByJob> permit = barrier.permit(state, watermark);
-          permit.ifPresent(ended::add);
-          if (permit.isEmpty()
-              && !forest.equals(Forest.MAIN_VIEW)
-              && (viewsAreLate || evaluators.isSuspended(forest))) {
-            unchecked.add(forest);
-          } else if (permit.isEmpty()) {
-            waiting.needed.addAll(change.generations());
-            openChecks.add(() -> barrier.check(state, watermark));
+          if (permit.isPresent()) {
+            ended.add(permit.get());
+            return;
+          }
+          waiting.needed.addAll(change.generations());
+          openChecks.add(() -> barrier.check(state, watermark));
+          if (!forest.equals(Forest.MAIN_VIEW) && !jobs.isEmpty()) {
+            waiting.awaitedViews.add(forest);
+          }
+          if (evaluators.isSuspended(forest) || barrier.lacksNextGeneration(state)) {
+            unready.add(forest);
           }
         });
+    if (!unready.isEmpty()) {
+      // A build may take hours, and no question is to wait for it.
+      if (freeze != null) {
+        pendingState.thawRings();
+      }
+      return false;
+    }
     boolean cuts = jobs.stream().anyMatch(job -> job.kind() == Job.Kind.CUT);
     boolean cutsOrMutes = jobs.stream().anyMatch(job -> job.kind() != Job.Kind.TAGGING);
     Runnable checkLinks = () -> evaluators.links().expedite(watermark);

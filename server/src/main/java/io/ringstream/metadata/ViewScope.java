@@ -32,6 +32,10 @@ public record ViewScope(
     return new ViewScope(id, selection, taggingsThrough, awaitedJobs, harmlessJobs, watermark);
   }
 
+  public boolean hasSameNow(ViewScope other) {
+    return selection.nowMillis() == other.selection.nowMillis();
+  }
+
   /** Whether it holds the right links both before and after those jobs. */
   public boolean outlasts(List<JobRecord> jobs) {
     return harmlessJobs.containsAll(selection.mayBeChangedBy(jobs));

@@ -2,7 +2,6 @@ package io.ringstream.watch;
 
 import io.ringstream.model.Label;
 import io.ringstream.platform.loop.EventLoop;
-import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -17,7 +16,7 @@ import java.util.Optional;
  * <p>The same holds for a view's refresh. {@link FreezeAttempts} lets the condition become true.
  */
 public final class GenerationSwitchBarrier {
-  /** Stands for the next generation of a view that has none ready. Only the old one is checked. */
+  /** Stands for the next generation of a view that has none ready. */
   public static final long NO_GENERATION = -1;
 
   private final long generation;
@@ -38,12 +37,15 @@ public final class GenerationSwitchBarrier {
 
   /** If the job may take effect just after that watermark, what its entry must contain. */
   public Optional<WatchLogRecord.EndedByJob> permit(WatchState state, long watermark) {
-    if (!evaluator.hasChecked(state, watermark)) {
-      return Optional.empty();
-    } else if (generation == NO_GENERATION) {
-      return Optional.of(new WatchLogRecord.EndedByJob(Map.of()));
-    }
-    return next.isExactAt(state, watermark) ? Optional.of(next.ended(state)) : Optional.empty();
+    return evaluator.hasChecked(state, watermark) && next.isExactAt(state, watermark)
+        ? Optional.of(next.ended(state))
+        : Optional.empty();
+  }
+
+  /** The next generation is needed only to see which of the names that have alerted still match. */
+  public boolean lacksNextGeneration(WatchState state) {
+    return generation == NO_GENERATION
+        && state.watches().values().stream().anyMatch(watch -> watch.alerted().length > 0);
   }
 
   /** Drives both checks. Call it again and again while the rings are frozen at that watermark. */

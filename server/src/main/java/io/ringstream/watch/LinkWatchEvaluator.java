@@ -245,7 +245,7 @@ public final class LinkWatchEvaluator implements WatchProgress {
     watches.distribute(
         found.stream().flatMap(it -> it.sightings().stream()).toList(),
         (watch, own) ->
-            Lists.partition(watch.news(own), SIGHTINGS_PER_RECORD)
+            Lists.partition(watch.unreported(own), SIGHTINGS_PER_RECORD)
                 .forEach(some -> all.add(new News(watch, some))));
     CompletableFuture<?> committed = completedFuture(true);
     while (!all.isEmpty()) {
@@ -268,13 +268,16 @@ public final class LinkWatchEvaluator implements WatchProgress {
   }
 
   /**
-   * A watch may have been set again during the pass, which must not cost its names their alerts.
+   * A watch may have been set again during the pass, which must not cost its names their alerts. So
+   * its limit is the one in force at the commit.
    */
   private static Stream<WatchLogRecord> recordOf(
       News news, WatchState state, long watermark, long nowMillis) {
     WatchLists then = news.watch().lists();
     StoredWatch watch = state.watches().get(news.watch().id());
-    if (watch == null || watch.links().since() != news.watch().links().since()) {
+    if (watch == null
+        || watch.alertsLeft() == 0
+        || watch.links().since() != news.watch().links().since()) {
       return Stream.empty();
     }
     List<Sighting> sightings =

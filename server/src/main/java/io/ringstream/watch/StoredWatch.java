@@ -91,8 +91,13 @@ public record StoredWatch(
 
   /** Those of the sightings that would raise an alert. */
   List<Sighting> news(List<Sighting> sightings) {
+    return unreported(sightings).stream().limit(alertsLeft()).toList();
+  }
+
+  /** Those that would if the watch had no limit. */
+  List<Sighting> unreported(List<Sighting> sightings) {
     if (lists.eachNeighbor()) {
-      return links.unknown(sightings).stream().limit(alertsLeft()).toList();
+      return List.copyOf(links.unknown(sightings));
     }
     BitSet known = alertedNames();
     var byName = new TreeMap<Integer, Sighting>();

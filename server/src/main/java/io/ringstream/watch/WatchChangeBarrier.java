@@ -99,6 +99,12 @@ public final class WatchChangeBarrier {
     if (watch == null || permit(view.state(), view.generation()).isPresent()) {
       done.complete(true);
       return;
+    } else if (evaluator.awaitsView(watch)) {
+      done.completeExceptionally(
+          Refusal.unavailable(
+              "The view %s is not ready, so this change could lose an alert. Send it again when the view is ready, or remove the watch with --abandon-alerts."
+                  .formatted(watch.lists().view())));
+      return;
     } else if (isOverdue()) {
       done.completeExceptionally(
           Refusal.unavailable(

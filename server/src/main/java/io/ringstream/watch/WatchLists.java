@@ -62,7 +62,7 @@ public record WatchLists(
   }
 
   /** Whether every alert that is due under {@code old} is also due under these lists. */
-  boolean covers(WatchLists old) {
+  public boolean covers(WatchLists old) {
     return isLike(old)
         && keepsTargetsOf(old)
         && a.containsAll(old.a)

@@ -7,4 +7,9 @@ public interface WatchProgress {
 
   /** Checks up to that watermark without the usual pause. */
   void expedite(long watermark);
+
+  /** Whether it cannot be checked until its view has been built. */
+  default boolean awaitsView(StoredWatch watch) {
+    return false;
+  }
 }

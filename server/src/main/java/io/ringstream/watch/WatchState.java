@@ -46,6 +46,14 @@ public record WatchState(
     return new WatchState(revision, some, prefixes, alerts, upload, readThrough);
   }
 
+  /** The ids of the watches in that view. */
+  public List<String> idsInView(String view) {
+    return watches.values().stream()
+        .filter(watch -> view.equals(watch.lists().view()))
+        .map(StoredWatch::id)
+        .toList();
+  }
+
   /**
    * The forest in which that watch looks for connections. Null if it has no targets, or is gone.
    */

@@ -4,58 +4,22 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.AuditEntry;
-import io.ringstream.api.Token;
 import io.ringstream.controller.protocol.WatchMessages.DeleteWatch;
 import io.ringstream.controller.protocol.WatchMessages.PutWatch;
-import io.ringstream.controller.state.ControllerState;
-import io.ringstream.controller.state.ControllerStateMachine;
-import io.ringstream.controller.state.HeadReportTracker;
-import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.model.Label;
-import io.ringstream.platform.loop.ManualEventLoop;
-import io.ringstream.platform.raft.ManualLog;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.Author;
-import io.ringstream.watch.GroupLookup;
 import io.ringstream.watch.PackedNameList;
-import io.ringstream.watch.WatchEnvironment;
 import io.ringstream.watch.WatchLists;
-import java.time.Instant;
-import java.time.InstantSource;
 import java.util.List;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Changes to watches, beside a forest that gives no answers. */
-class WatchCoordinatorTest implements CommitBatcher.Listener, GroupLookup {
-  private static final Author ANALYST = new Author("ann", Token.Role.ANALYST, "ann's");
-  private static final Author ADMIN = new Author("root", Token.Role.ADMIN, "root's");
-
-  private final ManualEventLoop loop = new ManualEventLoop();
-  private final ControllerStateMachine machine = CommitBatcherTest.founded(1);
-  private final ManualLog<Boolean> log = new ManualLog<>(machine);
-  private final CommitBatcher rounds = new CommitBatcher(log, machine, loop, 0, this);
-  private final WatchCoordinator watches =
-      new WatchCoordinator(
-          rounds,
-          new ChangeFence(log, loop.nowMillis()),
-          loop,
-          InstantSource.fixed(Instant.EPOCH),
-          new WatchEnvironment(this, null, null, null, new Random(1)),
-          new WatchSwitchGuard.RingHealth(new HeadReportTracker(loop::nowMillis), _ -> false));
-
-  @BeforeEach
-  void createTokens() {
-    decide(state -> AccessTokenUpdater.set(state, token(ADMIN, Token.Role.ADMIN)));
-    decide(state -> AccessTokenUpdater.set(state, token(ANALYST, Token.Role.ANALYST)));
-  }
-
+class WatchCoordinatorTest extends WatchCoordinatorFixture {
   @Test
   void aWatchThatHoldsUpAJobIsRemovedUncheckedOnlyOnExplicitOrder() {
     await(put(1, ANALYST));
@@ -104,27 +68,6 @@ class WatchCoordinatorTest implements CommitBatcher.Listener, GroupLookup {
             author));
   }
 
-  private void decide(Consumer<NextControllerState> decision) {
-    await(rounds.pendingRequest(decision, _ -> true)).resultNow();
-  }
-
-  private CompletableFuture<?> await(CompletableFuture<?> reply) {
-    for (int millis = 0; millis < 60_000 && !reply.isDone(); millis++) {
-      loop.runFor(1);
-      if (log.waitingAppends() > 0) {
-        log.commit();
-      }
-      if (log.waitingConfirmations() > 0) {
-        log.confirm();
-      }
-    }
-    return reply;
-  }
-
-  private static Token token(Author owner, Token.Role role) {
-    return new Token(owner.name(), role, owner.name() + "'s", null, "test", Instant.EPOCH);
-  }
-
   @Override
   public CompletableFuture<Groups> find(long generation, List<Label> entities) {
     return failedFuture(RpcException.declined("the ring is full"));
@@ -134,18 +77,5 @@ class WatchCoordinatorTest implements CommitBatcher.Listener, GroupLookup {
   public CompletableFuture<Sightings> search(
       long generation, List<Label> names, SearchedStages earlier) {
     return failedFuture(RpcException.declined("the ring is full"));
-  }
-
-  @Override
-  public void beforePendingRequests(NextControllerState pendingState) {
-    pendingState.audit().date(Instant.EPOCH);
-  }
-
-  @Override
-  public void afterPendingRequests(NextControllerState pendingState) {}
-
-  @Override
-  public void committed(ControllerState state) {
-    watches.committed();
   }
 }

@@ -21,8 +21,6 @@ final class WatchedView {
   private final SimulatedView view;
   private final Map<Long, ViewScope> served = new TreeMap<>();
   private final Set<Long> builtForJobs = new HashSet<>();
-  private long firstReadyVersion = Long.MAX_VALUE;
-  private long lastUnreadyVersion;
 
   WatchedView(World world, Fleet fleet, Oracle oracle, String id) {
     this.fleet = fleet;
@@ -37,10 +35,6 @@ final class WatchedView {
 
   View.Definition definition() {
     return view.definition();
-  }
-
-  boolean wasSuspended() {
-    return lastUnreadyVersion > firstReadyVersion;
   }
 
   /** The watermarks at which a generation began. */
@@ -79,10 +73,7 @@ final class WatchedView {
 
   private void note(ClusterMetadata metadata) {
     Forest forest = metadata.forest(id());
-    if (forest.serving() == null) {
-      lastUnreadyVersion = Math.max(lastUnreadyVersion, metadata.version());
-    } else {
-      firstReadyVersion = Math.min(firstReadyVersion, metadata.version());
+    if (forest.serving() != null) {
       served.put(forest.serving().id(), forest.serving().scope());
     }
     if (forest.building() != null && !forest.building().scope().awaitedJobs().isEmpty()) {

@@ -120,10 +120,7 @@ final class Watchers {
 
   void judge(List<AuditEntry> auditLog) {
     judgeSwitches(auditLog);
-    if (view != null
-        && !view.wasSuspended()
-        && auditLog.stream().noneMatch(entry -> entry.action().equals("watches.unchecked"))) {
-
+    if (view != null) {
       view.switches().stream()
           .filter(at -> at > viewWatchedFrom && at <= viewWatchedUntil)
           .forEach(at -> requireAlertsBefore("in-view", at));
@@ -197,9 +194,7 @@ final class Watchers {
     var inForce = new TreeSet<String>();
     Iterator<Long> switches = oracle.jobWatermarks().iterator();
     for (AuditEntry entry : auditLog) {
-      if (view == null || !entry.subject().equals(view.id())) {
-        assertThat(entry.action()).as("%s", entry).isNotEqualTo("watches.unchecked");
-      }
+      assertThat(entry.action()).as("%s", entry).isNotEqualTo("watches.unchecked");
       if (entry.action().equals("watch.set")
           && watches.containsKey(entry.subject())
           && watches.get(entry.subject()).view() == null) {

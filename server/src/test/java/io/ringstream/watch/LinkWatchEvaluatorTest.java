@@ -78,6 +78,19 @@ class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
     assertThat(alertedNames()).containsExactly("old");
   }
 
+  @Test
+  void aLimitThatIsRaisedDuringAPassLeavesNoNeighborOut() {
+    PackedNameList names = PackedNameList.of(List.of("bad"));
+    save(Collections.nCopies(8, "bad"));
+    put("w", new WatchLists(names, null, null, 2, null));
+    loop.runFor(50);
+
+    put("w", new WatchLists(names, null, null, 7, null));
+    loop.runFor(10_000);
+
+    assertThat(alertedNames()).hasSize(7);
+  }
+
   private LinkWatchEvaluator newLeader() {
     return new LinkWatchEvaluator(
         this,
@@ -88,10 +101,13 @@ class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
   }
 
   private void put(String id, List<String> names) {
+    put(id, new WatchLists(PackedNameList.of(names), null));
+  }
+
+  private void put(String id, WatchLists lists) {
     commit(
         List.of(
-            new WatchLogRecord.Upload(
-                0, CborCodec.encode(new WatchLists(PackedNameList.of(names), null))),
+            new WatchLogRecord.Upload(0, CborCodec.encode(lists)),
             new WatchLogRecord.Put(id, null, "ann", 0, "ann")));
   }
 
@@ -113,11 +129,14 @@ class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
     long to = Math.min(search.to()[0], from + 10);
     List<String> read = links.subList((int) from, (int) to);
     linksRead += read.size();
-    List<Sighting> sightings =
-        search.names().stream()
-            .filter(name -> read.contains(names.get(name)))
-            .mapToObj(name -> new Sighting(name, null, 0, from))
-            .toList();
+    var sightings = new ArrayList<Sighting>();
+    for (int name : search.names().stream().toArray()) {
+      for (long link = from; link < to; link++) {
+        if (links.get((int) link).equals(names.get(name))) {
+          sightings.add(new Sighting(name, null, link, link));
+        }
+      }
+    }
     return loop.pause(100).thenApply(_ -> new LinkLookup.Found(sightings, new long[] {to}, false));
   }
 

@@ -17,6 +17,7 @@ import io.ringstream.metadata.ViewSelection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,7 @@ public final class ViewReconciler {
     List<JobRecord> running = new JobQueue(pendingState.metadata()).nextForViews();
     for (String id : before.views().keySet()) {
       ForestGeneration building = pendingState.metadata().forest(id).building();
+      Optional<ViewScope> unchecked = uncheckedScope(pendingState, id);
       if (building != null) {
         advance(pendingState, building, running, prepareSwitch);
       }
@@ -81,21 +83,36 @@ public final class ViewReconciler {
       if (metadata.forest(id).building() == null
           && view.failure() == null
           && !view.isPaused(metadata)) {
-        startIfNeeded(pendingState, id, running);
+        ViewSelection selection = unchecked.map(ViewScope::selection).orElse(view.newest());
+        startIfNeeded(pendingState, id, selection, running);
       }
     }
   }
 
-  private void startIfNeeded(NextControllerState pendingState, String id, List<JobRecord> running) {
+  /**
+   * The scope in which a view's watches have yet to be checked, if it gives no answers. The view is
+   * built for that {@code now} again, because a later one could end a match that has had no alert.
+   */
+  private Optional<ViewScope> uncheckedScope(NextControllerState pendingState, String id) {
+    ClusterMetadata metadata = pendingState.metadata();
+    return answering(metadata, id) != null || pendingState.watches().idsInView(id).isEmpty()
+        ? Optional.empty()
+        : metadata.forest(id).generations().stream().findFirst().map(ForestGeneration::scope);
+  }
+
+  private void startIfNeeded(
+      NextControllerState pendingState,
+      String id,
+      ViewSelection selection,
+      List<JobRecord> running) {
     ClusterMetadata metadata = pendingState.metadata();
     ForestGeneration serving = answering(metadata, id);
-    ViewSelection newest = metadata.view(id).newest();
     // A view that gives no answers is first built for the present, since a job may take hours.
     List<JobRecord> jobs =
         serving == null || serving.scope().outlasts(running) ? List.of() : running;
     if (serving != null
         && jobs.isEmpty()
-        && nowOf(serving) == newest.nowMillis()
+        && nowOf(serving) == selection.nowMillis()
         && !isOutgrown(metadata, serving)
         && !isFarBehind(pendingState, serving)) {
       return;
@@ -105,7 +122,7 @@ public final class ViewReconciler {
             .andFirst(jobs.isEmpty() ? 0 : jobs.getLast().number());
     var scope =
         new ViewScope(
-            id, newest, applied.taggingsThrough(), newest.mayBeChangedBy(jobs), List.of(), 0);
+            id, selection, applied.taggingsThrough(), selection.mayBeChangedBy(jobs), List.of(), 0);
     pendingState.revise(metadata.buildingView(applied.through(), scope));
   }
 
@@ -123,6 +140,7 @@ public final class ViewReconciler {
             : scope.selection().mayBeChangedBy(running);
     if (isLost.test(building)
         || !scope.awaitedJobs().equals(due)
+        || !uncheckedScope(pendingState, scope.id()).orElse(scope).hasSameNow(scope)
         || staysFarBehind(pendingState, building)) {
       pendingState.revise(
           metadata.withForest(scope.id(), metadata.forest(scope.id()).withBuilding(null)));
@@ -132,7 +150,7 @@ public final class ViewReconciler {
         ViewSwitch.serve(pendingState, building, pendingState.switchWatermark());
       }
     } else if (serving != null
-        && nowOf(serving) == nowOf(building)
+        && serving.scope().hasSameNow(scope)
         && builds.finalCounts(building).filter(counts -> counts.matched() == 0).isPresent()) {
       pendingState.revise(
           metadata.withForest(

@@ -53,6 +53,7 @@ final class ViewRoom {
     blockedSinceMillis.keySet().removeIf(id -> pendingState.metadata().generation(id).isEmpty());
     for (String id : pendingState.metadata().views().keySet()) {
       fitMemory(pendingState, id);
+      resumeIfWatched(pendingState, id);
     }
     fitDisks(pendingState);
     ShareLoans.reconcile(pendingState);
@@ -79,8 +80,9 @@ final class ViewRoom {
   }
 
   /**
-   * While a cut is about to make room, views give way to it and try again afterwards. Otherwise the
-   * largest of those that lack room fails, and the others wait anew for the room that this frees.
+   * While a cut is about to make room, views give way to it and try again afterwards. Those with
+   * watches go on waiting for room, because the cut waits for them. Without a cut, the largest of
+   * those that lack room fails, and the others wait anew for the room that this frees.
    */
   private void fitDisks(NextControllerState pendingState) {
     ClusterMetadata metadata = pendingState.metadata();
@@ -98,7 +100,10 @@ final class ViewRoom {
             .filter(job -> job.kind() == Job.Kind.CUT && !job.isSettled())
             .findFirst();
     if (cut.isPresent()) {
-      blocked.forEach(it -> pause(pendingState, it.generation(), cut.get()));
+      blocked.stream()
+          .map(Blocked::generation)
+          .filter(it -> pendingState.watches().idsInView(it.scope().id()).isEmpty())
+          .forEach(it -> pause(pendingState, it, cut.get()));
       return;
     }
     Blocked largest =
@@ -106,6 +111,14 @@ final class ViewRoom {
     String id = largest.generation().scope().id();
     String reason = lackOfDisk(metadata, largest.generation(), largest.node());
     pendingState.revise(metadata.withView(id, metadata.view(id).failed(reason), Forest.NONE));
+  }
+
+  private static void resumeIfWatched(NextControllerState pendingState, String id) {
+    ClusterMetadata metadata = pendingState.metadata();
+    StoredView view = metadata.view(id);
+    if (view.isPaused(metadata) && !pendingState.watches().idsInView(id).isEmpty()) {
+      pendingState.revise(metadata.withView(id, view.pausedFor(0), metadata.forest(id)));
+    }
   }
 
   private static void pause(

@@ -13,12 +13,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes jobs take effect in every view at once. Jobs that are ready wait for the views as long
  * again as they have run, and at least a minute. A view that is later than that returns to
- * building.
+ * building. Its watches can hold the jobs back for longer, until they have been checked.
  */
 public final class ViewSwitch {
   static final long MIN_WAIT_MILLIS = 60_000;
@@ -77,27 +78,34 @@ public final class ViewSwitch {
           && serving == null
           && building != null
           && mayFollow(ringProgress, pendingState, building)) {
-        boolean refreshes =
-            old.scope().selection().nowMillis() != building.scope().selection().nowMillis();
+        boolean refreshes = !old.scope().hasSameNow(building.scope());
         serve(pendingState, building, refreshes ? pendingState.nextWatermark() : watermark);
       }
     }
   }
 
   /**
-   * The views that those jobs would change now: each one's serving generation, and the next if that
-   * is ready.
+   * The views that those jobs may change: each one's serving generation, if it has one, and the
+   * next if that is ready.
+   *
+   * @param wasReady the generations that count as ready even if they have since fallen behind
    */
   public static Map<String, Forest> changes(
-      HeadReportTracker ringProgress, NextControllerState pendingState, List<JobRecord> jobs) {
+      HeadReportTracker ringProgress,
+      NextControllerState pendingState,
+      List<JobRecord> jobs,
+      Predicate<ForestGeneration> wasReady) {
+    ClusterMetadata metadata = pendingState.metadata();
     var changes = new TreeMap<String, Forest>();
-    for (String id : pendingState.metadata().views().keySet()) {
-      Forest forest = pendingState.metadata().forest(id);
-      if (forest.serving() != null && after(forest.serving(), jobs, 0) == null) {
+    for (String id : metadata.views().keySet()) {
+      Forest forest = metadata.forest(id);
+      if (forest.serving() == null
+          ? !metadata.view(id).newest().mayBeChangedBy(jobs).isEmpty()
+          : after(forest.serving(), jobs, 0) == null) {
         ForestGeneration next = after(forest.building(), jobs, 0);
         changes.put(
             id,
-            next != null && mayFollow(ringProgress, pendingState, next)
+            next != null && (wasReady.test(next) || mayFollow(ringProgress, pendingState, next))
                 ? forest
                 : forest.withBuilding(null));
       }

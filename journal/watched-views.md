@@ -1,0 +1,20 @@
+# Jobs wait for the watches in views
+
+**Decision:** A job or a change that could end a match waits for a view's watches as it does for the main forest's, with no time limit.
+**Status:** It stands. **Evidence:** reasoned, and four lost alerts on real processes.
+**Repeat it:** `bin/simulate 9000001 9000060`, and `WatchedViewsTest`.
+
+Version 0.3.0 gave a view a minute, so that no view could hold up a cut. Alerts were then lost with no fault at all, in three of four cases without an audit entry.
+
+| Option | Why not |
+|---|---|
+| Keep the minute, and audit every case | An audit entry does not say which intrusion was missed. |
+| Keep the graph from before the cut, and check it later | It needs the dropped links, so it delays the purge as long, and takes a third forest's room. |
+| Free every name that has alerted when a view is late | No alert is lost, but all standing matches alert again after each cut. |
+| Wait, except on full disks | That is when links are most surely deleted. A person should choose between ingest and alerts. |
+
+Two waits would gain nothing, and are left out. A failed view never answers again, so a job goes ahead and the audit log says so. And the next generation only tells which of the names that have alerted still match, so it is not awaited while none has.
+
+The rings are not frozen while a view is being built, so no question waits for it.
+
+**Cost:** A watched view that is slow, or has no room on disk, holds up cuts, aging's too. A hunter can own one. The status names the view and its watches, and an analyst or admin can remove them with `--abandon-alerts`.

@@ -1,0 +1,86 @@
+package io.ringstream.controller;
+
+import io.ringstream.api.Token;
+import io.ringstream.controller.state.ControllerState;
+import io.ringstream.controller.state.ControllerStateMachine;
+import io.ringstream.controller.state.HeadReportTracker;
+import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.platform.loop.ManualEventLoop;
+import io.ringstream.platform.raft.ManualLog;
+import io.ringstream.service.Author;
+import io.ringstream.watch.GroupLookup;
+import io.ringstream.watch.WatchEnvironment;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.HashSet;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+
+/** The watches of an active controller, whose forests a test plays. */
+abstract class WatchCoordinatorFixture implements CommitBatcher.Listener, GroupLookup {
+  static final Author ANALYST = new Author("ann", Token.Role.ANALYST, "ann's");
+  static final Author ADMIN = new Author("root", Token.Role.ADMIN, "root's");
+
+  final ManualEventLoop loop = new ManualEventLoop();
+  private final ControllerStateMachine machine = CommitBatcherTest.founded(1);
+  private final ManualLog<Boolean> log = new ManualLog<>(machine);
+  final CommitBatcher rounds = new CommitBatcher(log, machine, loop, 0, this);
+  final HeadReportTracker rings = new HeadReportTracker(loop::nowMillis);
+  final Set<Long> lostGenerations = new HashSet<>();
+  final WatchCoordinator watches =
+      new WatchCoordinator(
+          rounds,
+          new ChangeFence(log, loop.nowMillis()),
+          loop,
+          InstantSource.fixed(Instant.EPOCH),
+          new WatchEnvironment(this, null, null, null, new Random(1)),
+          new WatchSwitchGuard.RingHealth(rings, this::isLost));
+
+  @BeforeEach
+  void createTokens() {
+    decide(state -> AccessTokenUpdater.set(state, token(ADMIN, Token.Role.ADMIN)));
+    decide(state -> AccessTokenUpdater.set(state, token(ANALYST, Token.Role.ANALYST)));
+  }
+
+  void decide(Consumer<NextControllerState> decision) {
+    await(rounds.pendingRequest(decision, _ -> true)).resultNow();
+  }
+
+  CompletableFuture<?> await(CompletableFuture<?> reply) {
+    for (int millis = 0; millis < 60_000 && !reply.isDone(); millis++) {
+      loop.runFor(1);
+      if (log.waitingAppends() > 0) {
+        log.commit();
+      }
+      if (log.waitingConfirmations() > 0) {
+        log.confirm();
+      }
+    }
+    return reply;
+  }
+
+  private static Token token(Author owner, Token.Role role) {
+    return new Token(owner.name(), role, owner.name() + "'s", null, "test", Instant.EPOCH);
+  }
+
+  boolean isLost(ForestGeneration generation) {
+    return lostGenerations.contains(generation.id());
+  }
+
+  @Override
+  public void beforePendingRequests(NextControllerState pendingState) {
+    pendingState.audit().date(Instant.EPOCH);
+  }
+
+  @Override
+  public void afterPendingRequests(NextControllerState pendingState) {}
+
+  @Override
+  public void committed(ControllerState state) {
+    watches.committed();
+  }
+}

@@ -1,0 +1,289 @@
+package io.ringstream.controller;
+
+import io.ringstream.platform.rpc.RpcException;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.AuditEntry;
+import io.ringstream.api.Job;
+import io.ringstream.api.View;
+import io.ringstream.controller.build.BuildReconciler;
+import io.ringstream.controller.job.JobScheduler;
+import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
+import io.ringstream.controller.protocol.ViewMessages.CreateView;
+import io.ringstream.controller.protocol.ViewMessages.RefreshView;
+import io.ringstream.controller.protocol.WatchMessages.DeleteWatch;
+import io.ringstream.controller.protocol.WatchMessages.PutWatch;
+import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.controller.view.ViewReconciler;
+import io.ringstream.controller.view.ViewUpdater;
+import io.ringstream.forest.EntityLookup;
+import io.ringstream.forest.ForestTotals;
+import io.ringstream.metadata.Forest;
+import io.ringstream.metadata.ForestBase;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.JobAndAuditArchive.Lookup;
+import io.ringstream.metadata.JobMatchCounts;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.JobSpec;
+import io.ringstream.metadata.ViewSelection;
+import io.ringstream.model.Label;
+import io.ringstream.predicate.compile.PredicateCompiler;
+import io.ringstream.watch.PackedNameList;
+import io.ringstream.watch.StoredAlert;
+import io.ringstream.watch.WatchLists;
+import java.time.Instant;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Jobs and changes beside the watch "jewels", in a view whose builds end when the test says so. */
+class WatchedViewsTest extends WatchCoordinatorFixture {
+  private static final long LONG_MILLIS = 200_000;
+
+  private final NodeLiveness liveness = new NodeLiveness(loop::nowMillis);
+  private final JobScheduler jobs =
+      new JobScheduler(liveness, rings, _ -> Optional.empty(), loop::nowMillis);
+  private final ViewReconciler views =
+      new ViewReconciler(
+          liveness,
+          rings,
+          new BuildReconciler(null, liveness),
+          this::isLost,
+          loop::nowMillis,
+          64_000);
+
+  /** For each generation of the view that has been built, whether all entities are in one group. */
+  private final Map<Long, Boolean> connected = new HashMap<>();
+
+  private boolean answers = true;
+
+  @BeforeEach
+  void watchAViewThatIsBeingBuilt() {
+    var view = new CreateView("v", new View.Definition("true", 60L), selection(0), ADMIN);
+    decide(state -> ViewUpdater.create(state, view));
+    assertThat(watch("intruder")).isCompleted();
+    runFor(1_000);
+  }
+
+  @Test
+  void aCutWaitsForTheFirstBuildAndTheStatusSaysSo() {
+    orderCut();
+    runFor(LONG_MILLIS);
+    assertThat(cutIsDone()).isFalse();
+    assertThat(watches.warnings())
+        .anySatisfy(it -> assertThat(it).contains("view v", "(jewels)", "--abandon-alerts"));
+
+    endBuild(true);
+    endBuild(false);
+
+    assertThat(cutIsDone()).isTrue();
+    assertThat(alerts()).containsExactly("intruder");
+    assertThat(unchecked()).isEmpty();
+  }
+
+  @Test
+  void aCutWaitsForALateViewSoThatAMatchWhichItEndsAlertsAgain() {
+    endBuild(true);
+    orderCut();
+    runFor(LONG_MILLIS);
+    assertThat(cutIsDone()).isFalse();
+    assertThat(rounds.state().ledger().freeze()).isNull();
+
+    endBuild(false);
+    assertThat(cutIsDone()).isTrue();
+    connected.put(forest().serving().id(), true);
+    decide(NextControllerState::nextWatermark);
+    runFor(1_000);
+
+    assertThat(alerts()).containsExactly("intruder", "intruder");
+    assertThat(unchecked()).isEmpty();
+  }
+
+  @Test
+  void aCutThatHasWaitedLongStillChecksAHealthyView() {
+    endBuild(true);
+    orderCut();
+    runFor(1_000);
+    answers = false;
+    decide(NextControllerState::nextWatermark);
+    endBuild(false);
+    runFor(LONG_MILLIS);
+    assertThat(cutIsDone()).isFalse();
+
+    answers = true;
+    runFor(10_000);
+
+    assertThat(cutIsDone()).isTrue();
+    assertThat(rounds.state().watches().watches().get("jewels").alerted()).isEmpty();
+    assertThat(unchecked()).isEmpty();
+  }
+
+  @Test
+  void aLateViewHoldsUpNoCutIfNoNameHasAlerted() {
+    endBuild(false);
+    orderCut();
+    runFor(LONG_MILLIS);
+
+    assertThat(cutIsDone()).isTrue();
+    assertThat(unchecked()).isEmpty();
+  }
+
+  @Test
+  void abandoningTheAlertsLetsTheCutGoAheadAndIsAudited() {
+    endBuild(true);
+    orderCut();
+    runFor(LONG_MILLIS);
+
+    assertThat(await(watches.delete(new DeleteWatch("jewels", true, ADMIN)))).isCompleted();
+    runFor(1_000);
+
+    assertThat(cutIsDone()).isTrue();
+    assertThat(unchecked()).containsExactly("jewels");
+  }
+
+  @Test
+  void aNameLeavesTheWatchOnlyOnceTheViewIsReady() {
+    assertThat(watch("later")).isCompletedExceptionally();
+    assertThat(await(watches.delete(new DeleteWatch("jewels", false, ADMIN))))
+        .isCompletedExceptionally();
+    assertThat(watch("intruder", "later")).isCompleted();
+
+    endBuild(true);
+
+    assertThat(watch("later")).isCompleted();
+    assertThat(alerts()).containsExactly("intruder", "later");
+  }
+
+  @Test
+  void aFailedViewHoldsUpNothingAndTheAuditLogSaysWhatWasNotChecked() {
+    decide(
+        state ->
+            state.revise(
+                state
+                    .metadata()
+                    .withView("v", state.metadata().view("v").failed("No room."), Forest.NONE)));
+    orderCut();
+    runFor(1_000);
+
+    assertThat(cutIsDone()).isTrue();
+    assertThat(watch("later")).isCompleted();
+    assertThat(await(watches.delete(new DeleteWatch("jewels", false, ADMIN)))).isCompleted();
+    assertThat(unchecked()).containsExactly("v", "jewels", "jewels");
+  }
+
+  @Test
+  void aLostViewIsCheckedAtItsOldTimeBeforeItIsRefreshed() {
+    endBuild(false);
+    decide(state -> ViewUpdater.refresh(state, new RefreshView("v", "true", selection(60_000))));
+    runFor(1_000);
+    lostGenerations.add(forest().serving().id());
+    runFor(1_000);
+
+    endBuild(true);
+    assertThat(forest().serving().scope().selection().nowMillis()).isZero();
+    endBuild(false);
+
+    assertThat(forest().serving().scope().selection().nowMillis()).isEqualTo(60_000);
+    assertThat(alerts()).containsExactly("intruder");
+    assertThat(unchecked()).isEmpty();
+  }
+
+  private CompletableFuture<?> watch(String... names) {
+    var lists =
+        new WatchLists(
+            PackedNameList.of(List.of(names)),
+            PackedNameList.of(List.of("vault")),
+            "v",
+            null,
+            null);
+    return await(watches.put(new PutWatch("jewels", lists, null, null, null, null, null, ADMIN)));
+  }
+
+  private void orderCut() {
+    var spec = new JobSpec(Job.Kind.CUT, "c", "true", selection(0).formula(), null, "root", 0);
+    var order = new SubmitJob(spec, Map.of(), new Lookup(Integer.MAX_VALUE, null), ADMIN, null);
+    decide(state -> jobs.place(state, order));
+  }
+
+  private void endBuild(boolean connectsAll) {
+    ForestGeneration building = forest().building();
+    var totals = new ForestTotals(1, 2, 2, 0, 1, List.of(2L));
+    var base = new ForestBase(new long[1], 2, new JobMatchCounts(1, 0, 0), totals, 1);
+    decide(
+        state ->
+            state.revise(
+                state.metadata().with(building.with(building.directory().withBase(base)))));
+    connected.put(building.id(), connectsAll);
+    runFor(10_000);
+  }
+
+  private void runFor(long millis) {
+    WatchSwitchGuard guard = watches.switchGuard();
+    for (long end = loop.nowMillis() + millis; loop.nowMillis() < end; loop.runFor(100)) {
+      rounds.state().metadata().generations().stream()
+          .filter(it -> !it.isOfView() || connected.containsKey(it.id()))
+          .forEach(it -> rings.heard(it.ringEpochId(), it.base(), watermark()));
+      decide(
+          state -> {
+            guard.reconcile(state);
+            jobs.reconcile(state, building -> guard.prepareJobs(state, building));
+            views.reconcile(state, building -> guard.prepareRefresh(state, building));
+          });
+      rings.committed(rounds.state());
+    }
+  }
+
+  private static ViewSelection selection(long nowMillis) {
+    return new ViewSelection(PredicateCompiler.compile("true", Instant.EPOCH), nowMillis);
+  }
+
+  private Forest forest() {
+    return rounds.state().metadata().forest("v");
+  }
+
+  private long watermark() {
+    return rounds.state().ledger().ringWatermark();
+  }
+
+  private boolean cutIsDone() {
+    return rounds.state().metadata().jobs().getLast().state() instanceof JobRecord.Done;
+  }
+
+  private List<String> alerts() {
+    return rounds.state().watches().alerts().after(0, 100).stream().map(StoredAlert::a).toList();
+  }
+
+  private List<String> unchecked() {
+    return rounds.state().audit().stream()
+        .filter(entry -> entry.action().equals("watches.unchecked"))
+        .map(AuditEntry::subject)
+        .toList();
+  }
+
+  @Override
+  public CompletableFuture<Groups> find(long generation, List<Label> entities) {
+    if (!answers) {
+      return CompletableFuture.failedFuture(RpcException.declined("the ring is full"));
+    }
+    List<EntityLookup> groups =
+        entities.stream()
+            .map(entity -> connected.get(generation) ? new Label(1, 1) : entity)
+            .map(group -> new EntityLookup(group, group, 1, 0, 0, 0))
+            .toList();
+    return loop.pause(1).thenApply(_ -> new Groups(watermark(), groups));
+  }
+
+  @Override
+  public CompletableFuture<Sightings> search(
+      long generation, List<Label> names, SearchedStages earlier) {
+    var all = new BitSet();
+    all.set(0, names.size());
+    return loop.pause(1).thenApply(_ -> new Sightings(watermark(), all, SearchedStages.NONE));
+  }
+}
