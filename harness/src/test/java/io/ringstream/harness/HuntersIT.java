@@ -9,6 +9,7 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Job;
 import io.ringstream.api.Json;
 import io.ringstream.api.Link;
+import io.ringstream.api.Policy;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
 import io.ringstream.api.View;
@@ -122,6 +123,25 @@ class HuntersIT {
 
       admin.tag("case", "case", "true");
       assertRefused(Code.FORBIDDEN, () -> di.taggings().withdraw("case"));
+    }
+  }
+
+  @Test
+  void aHuntersTagMayProtectLinksAndMayNotHaveThemDeleted() throws IOException {
+    try (Ringstream gil = as("gil", Token.Role.HUNTER)) {
+      gil.tag("early", "noise", "src == 'nobody'");
+      admin.setPolicy("noise", new Policy.Schedule("'noise' in tags && !('kept' in tags)", 86_400));
+      admin.setHold("open", "'open' in tags && !('closed' in tags)");
+
+      assertRefused(Code.FORBIDDEN, () -> gil.tag("late", "noise", "true"));
+      assertRefused(Code.FORBIDDEN, () -> gil.tag("closed", "closed", "true"));
+      assertThat(gil.tag("early", "noise", "src == 'nobody'").id()).isEqualTo("early");
+      for (String tag : List.of("kept", "open")) {
+        gil.tag(tag, tag, "true");
+        assertThat(gil.taggings().await(tag, _ -> {}).state()).isEqualTo(Job.State.DONE);
+      }
+      admin.removePolicy("noise");
+      admin.liftHold("open");
     }
   }
 

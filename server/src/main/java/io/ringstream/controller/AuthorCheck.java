@@ -31,8 +31,9 @@ final class AuthorCheck {
             .metadata()
             .bearerOf(sha256)
             .filter(token -> token.name().equals(author.name()))
+            .filter(token -> !token.hasExpired(pendingState.audit()::now))
             .isEmpty()) {
-      throw new Refusal(Code.UNAUTHENTICATED, "That token has been revoked.");
+      throw new Refusal(Code.UNAUTHENTICATED, "That token has been revoked, or has expired.");
     }
   }
 }

@@ -6,13 +6,19 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.client.ClusterClock;
+import io.ringstream.metadata.JobSpec;
+import io.ringstream.metadata.RetentionRule;
 import io.ringstream.metadata.StoredHold;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.predicate.Formula;
+import io.ringstream.predicate.compile.PredicateCompiler;
+import io.ringstream.predicate.eval.TagEffect;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -66,6 +72,35 @@ final class JobPredicates {
     }
     return all.thenApply(
         each -> each.isEmpty() ? Optional.empty() : Optional.of(new Formula.Or(each)));
+  }
+
+  /** Completes with the first of the rules under which that tagging could have a link deleted. */
+  CompletableFuture<Optional<RetentionRule>> firstDeleting(
+      List<RetentionRule> rules, JobSpec tagging) {
+    CompletableFuture<Optional<RetentionRule>> first = completedFuture(Optional.empty());
+    for (RetentionRule rule : rules) {
+      first =
+          first.thenCompose(
+              found ->
+                  found.isPresent()
+                      ? completedFuture(found)
+                      : predicates.inTurn(
+                          tagging.by(),
+                          () -> Optional.of(rule).filter(_ -> mayDelete(rule, tagging))));
+    }
+    return first;
+  }
+
+  private static boolean mayDelete(RetentionRule rule, JobSpec tagging) {
+    try {
+      Formula outline =
+          PredicateCompiler.outline(rule.predicate(), Instant.ofEpochMilli(tagging.atMillis()));
+      TagEffect effect = TagEffect.of(outline, Objects.requireNonNull(tagging.tag()));
+      return rule.drops() ? effect.mayAdd() : effect.mayRemove();
+    } catch (Refusal _) {
+      // It may compile at another time, and nobody knows to what.
+      return true;
+    }
   }
 
   /** A hold that compiled when it was set may fail at another time. It then keeps every link. */

@@ -1,5 +1,6 @@
 package io.ringstream.job;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.ringstream.api.Backup;
@@ -12,6 +13,7 @@ import io.ringstream.api.Policy;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.client.ControllerClient;
+import io.ringstream.controller.job.TagRights;
 import io.ringstream.controller.protocol.ControllerMessages.CancelJob;
 import io.ringstream.controller.protocol.ControllerMessages.ConfirmTime;
 import io.ringstream.controller.protocol.ControllerMessages.GetJobs;
@@ -29,6 +31,7 @@ import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.RetentionRule;
 import io.ringstream.metadata.StoredHold;
 import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.platform.loop.EventLoop;
@@ -145,18 +148,18 @@ public final class JobService implements ClusterApi.Jobs {
             holds ->
                 counter.countedUnder(holds, spec.predicate(), cursor)
                     ? submitUnder(holds, spec, author, null)
-                    : requireOrderedBefore(spec)
+                    : requireOrderedBefore(spec, LinkCounter.holdsChanged())
                         .thenCompose(_ -> submitUnder(holds, spec, author, null)));
   }
 
-  private CompletableFuture<Job> requireOrderedBefore(JobSpec spec) {
+  private CompletableFuture<Job> requireOrderedBefore(JobSpec spec, Refusal otherwise) {
     return find(spec.kind(), spec.id())
         .exceptionallyCompose(
             failure ->
                 failedFuture(
                     RpcException.cause(failure) instanceof Refusal refusal
                             && refusal.code() == Code.NOT_FOUND
-                        ? LinkCounter.holdsChanged()
+                        ? otherwise
                         : failure));
   }
 
@@ -176,6 +179,9 @@ public final class JobService implements ClusterApi.Jobs {
 
   private CompletableFuture<Job> submit(
       JobSpec spec, Author author, @Nullable PolicyDecision decision) {
+    if (TagRights.mustNotDelete(spec, author)) {
+      return onceMoreIfBehind(() -> submitUnlessItDeletes(spec, author));
+    }
     return onceMoreIfBehind(
         () ->
             submitUnder(
@@ -183,6 +189,37 @@ public final class JobService implements ClusterApi.Jobs {
                 spec,
                 author,
                 decision));
+  }
+
+  /** The controller accepts the tagging only if exactly the rules that it passed are in force. */
+  private CompletableFuture<Job> submitUnlessItDeletes(JobSpec tagging, Author author) {
+    return controller
+        .call(new ListHolds(), TIMEOUT_MILLIS)
+        .thenCombine(
+            controller.call(new ListPolicies(), TIMEOUT_MILLIS),
+            (holds, policies) -> RetentionRule.readingTags(holds.holds(), policies.policies()))
+        .thenCompose(
+            rules ->
+                requireHarmless(rules, tagging).thenApply(_ -> RetentionRule.predicates(rules)))
+        .thenCompose(
+            passed ->
+                one(
+                    tagging.kind(),
+                    tagging.id(),
+                    earlier -> new SubmitJob(tagging, passed, earlier, author)));
+  }
+
+  /** An order that was accepted before a rule came may still be repeated. */
+  private CompletableFuture<Boolean> requireHarmless(List<RetentionRule> rules, JobSpec tagging) {
+    return predicates
+        .firstDeleting(rules, tagging)
+        .thenCompose(
+            rule ->
+                rule.isEmpty()
+                    ? completedFuture(true)
+                    : requireOrderedBefore(
+                            tagging, TagRights.deletesUnder(rule.get().name(), tagging))
+                        .thenApply(_ -> true));
   }
 
   /** The controller accepts a new cut only if exactly these holds are in force. */

@@ -10,6 +10,7 @@ import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.compile.PredicateCompiler;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Compiles predicates one at a time, with tokens taking turns. Any thread may call. */
 public final class PredicateCompileQueue {
@@ -41,9 +42,14 @@ public final class PredicateCompileQueue {
 
   /** Fails with a {@link Refusal} if the predicate is invalid, or has waited too long. */
   public CompletableFuture<Formula> compile(String predicate, long nowMillis, String token) {
+    return inTurn(
+        token, () -> PredicateCompiler.compile(predicate, Instant.ofEpochMilli(nowMillis)));
+  }
+
+  <R> CompletableFuture<R> inTurn(String token, Supplier<R> compilation) {
     long deadlineMillis = loop.nowMillis() + MAX_WAIT_MILLIS;
     var task = new Task(new ClientKey(token, ""), new CompletableFuture<>());
-    CompletableFuture<Formula> formula =
+    CompletableFuture<R> result =
         task.turn()
             .thenCompose(
                 _ ->
@@ -53,9 +59,7 @@ public final class PredicateCompileQueue {
                             throw Refusal.unavailable(
                                 "This node has too many predicates to check. Send it again.");
                           }
-                          return completedFuture(
-                              PredicateCompiler.compile(
-                                  predicate, Instant.ofEpochMilli(nowMillis)));
+                          return completedFuture(compilation.get());
                         }));
     synchronized (this) {
       waiting.add(task);
@@ -63,7 +67,7 @@ public final class PredicateCompileQueue {
         startNext();
       }
     }
-    return formula;
+    return result;
   }
 
   /** Only one waits in the loop's own queue, which goes by order of arrival. */

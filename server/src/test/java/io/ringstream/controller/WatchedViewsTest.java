@@ -1,6 +1,5 @@
 package io.ringstream.controller;
 
-import io.ringstream.platform.rpc.RpcException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.AuditEntry;
@@ -28,6 +27,7 @@ import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.ViewSelection;
 import io.ringstream.model.Label;
+import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.predicate.compile.PredicateCompiler;
 import io.ringstream.watch.PackedNameList;
 import io.ringstream.watch.StoredAlert;

@@ -126,6 +126,7 @@ public final class JobScheduler {
       if (!request.isRestored()) {
         pendingState.metadata().requireRestoredLinks();
       }
+      TagRights.require(pendingState, request);
       requireCurrentHolds(pendingState.metadata(), request);
       PolicyUpdater.requireCurrent(pendingState.metadata(), request.decision());
       TaggingFailures.admit(pendingState.metadata(), spec);

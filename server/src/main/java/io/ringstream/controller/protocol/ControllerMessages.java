@@ -284,7 +284,9 @@ public final class ControllerMessages {
 
   /**
    * Submits a job. For a cut, {@code holds} are the predicates that were compiled into its spec, by
-   * id. A mute that {@code isRestored} was in force in a backup, and is taken whatever it costs.
+   * id. For a hunter's tagging, they are those of the holds and policies that it was checked
+   * against. A mute that {@code isRestored} was in force in a backup, and is taken whatever it
+   * costs.
    */
   public record SubmitJob(
       JobSpec spec,

@@ -75,6 +75,11 @@ public final class AuditEntryBuilder {
     return entries;
   }
 
+  /** The time of this round. */
+  public Instant now() {
+    return now;
+  }
+
   public void date(Instant time) {
     now = time;
   }

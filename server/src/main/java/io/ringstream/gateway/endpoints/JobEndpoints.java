@@ -1,10 +1,8 @@
 package io.ringstream.gateway.endpoints;
 
-import io.ringstream.api.Code;
 import io.ringstream.api.ConfirmedTime;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Holds;
-import io.ringstream.api.Identity;
 import io.ringstream.api.Job;
 import io.ringstream.api.Job.Kind;
 import io.ringstream.api.Link;
@@ -61,13 +59,6 @@ public final class JobEndpoints {
   public CompletableFuture<Job> tag(AdmittedRequest call) {
     JsonBody body = call.json().only("tag", "where");
     String tag = StrictDecoding.label("tag", body.text("tag"), 1, Link.MAX_TAG_BYTES);
-    String prefix = call.identity().tagPrefix();
-    if (prefix != null && !tag.startsWith(prefix)) {
-      throw new Refusal(
-          Code.FORBIDDEN,
-          "%s may give only tags that begin with \"%s\"."
-              .formatted(Identity.describe(call.caller()), prefix));
-    }
     return cluster.jobs().place(Kind.TAGGING, call.id(), body.text("where"), tag, call.author());
   }
 

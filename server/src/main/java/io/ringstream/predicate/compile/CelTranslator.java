@@ -2,6 +2,7 @@ package io.ringstream.predicate.compile;
 
 import dev.cel.common.CelAbstractSyntaxTree;
 import dev.cel.common.ast.CelExpr;
+import dev.cel.common.navigation.CelNavigableExpr;
 import io.ringstream.api.Refusal;
 import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.StringExpr;
@@ -16,10 +17,13 @@ import java.util.stream.Stream;
 final class CelTranslator {
   private final CelAbstractSyntaxTree tree;
   private final ConstantFolder constants;
+  private final boolean leavesNowOpen;
   private final CompileBudget budget = new CompileBudget();
   private final FunctionTranslator functions = new FunctionTranslator(budget);
 
-  CelTranslator(CelAbstractSyntaxTree tree) {
+  /** With {@code leavesNowOpen}, a condition on {@code now} alone decides nothing. */
+  CelTranslator(CelAbstractSyntaxTree tree, boolean leavesNowOpen) {
+    this.leavesNowOpen = leavesNowOpen;
     this.tree = tree;
     this.constants = new ConstantFolder(tree);
   }
@@ -36,10 +40,19 @@ final class CelTranslator {
 
   private SymbolicValue value(CelExpr expression, VariableScope bindings) {
     try {
-      return budget.admit(translate(expression, bindings));
+      SymbolicValue value = budget.admit(translate(expression, bindings));
+      return leavesNowOpen && value instanceof Known(Boolean _) && usesNow(expression)
+          ? SymbolicValue.of(new Formula.Before(expression.id()))
+          : value;
     } catch (UnsupportedExpression unsupported) {
       throw refusal(expression, unsupported);
     }
+  }
+
+  private static boolean usesNow(CelExpr expression) {
+    return CelNavigableExpr.fromExpr(expression)
+        .allNodes()
+        .anyMatch(node -> node.expr().identOrDefault().name().equals("now"));
   }
 
   private Refusal refusal(CelExpr expression, UnsupportedExpression unsupported) {

@@ -64,10 +64,22 @@ public final class PredicateCompiler {
    *     Boolean, too costly, able to fail while running, or not supported
    */
   public static Formula compile(String cel, Instant now) {
+    return translate(cel, now, false);
+  }
+
+  /**
+   * A formula that shows what {@code cel} may read at other times too. A placeholder stands for
+   * each condition on {@code now} alone, so it must not be run on links.
+   */
+  public static Formula outline(String cel, Instant now) {
+    return translate(cel, now, true);
+  }
+
+  private static Formula translate(String cel, Instant now, boolean leavesNowOpen) {
     try {
       CelAbstractSyntaxTree parsed = CHECKER.parse(cel).getAst();
       requireSmallTypes(parsed, parsed.getExpr(), 0);
-      return new CelTranslator(CHECKER.check(parsed).getAst()).formula(now);
+      return new CelTranslator(CHECKER.check(parsed).getAst(), leavesNowOpen).formula(now);
     } catch (CelValidationException invalid) {
       CelIssue first = invalid.getErrors().getFirst();
       CelSourceLocation where = first.getSourceLocation();

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.cel.common.CelException;
 import io.ringstream.api.Link;
 import io.ringstream.api.Refusal;
+import io.ringstream.model.Chunk;
 import io.ringstream.model.Chunks;
+import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.Samples;
 import io.ringstream.predicate.compile.Interpreter;
 import io.ringstream.predicate.compile.PredicateCompiler;
@@ -38,6 +40,24 @@ class LinkPredicateTest {
     Statistics.label("splits the chunk")
         .collect(!matched.isEmpty() && matched.cardinality() < links.size())
         .coverage(coverage -> coverage.check(true).percentage(share -> share > 20));
+  }
+
+  @Property(tries = 1_000, edgeCases = EdgeCasesMode.NONE)
+  void aTagChangesMatchesOnlyAsItsEffectSays(
+      @ForAll("expressions") String cel, @ForAll("links") List<Link> links) {
+    LinkPredicate predicate = unlessTagLoopsAreTooMuch(cel);
+    Formula formula = PredicateCompiler.compile(cel, NOW);
+    Chunk chunk = Chunks.of(links);
+    BitSet before = predicate.matches(chunk);
+    var all = new BitSet();
+    all.set(0, links.size());
+    for (String tag : links.stream().flatMap(link -> link.tags().stream()).distinct().toList()) {
+      TagEffect effect = TagEffect.of(formula, tag);
+      BitSet changed = predicate.matches(chunk.tagged(all, tag));
+      changed.xor(before);
+      assertThat(changed.stream())
+          .allMatch(row -> before.get(row) ? effect.mayRemove() : effect.mayAdd());
+    }
   }
 
   @Property(tries = 2_000, edgeCases = EdgeCasesMode.NONE)
