@@ -89,7 +89,6 @@ final class BackupRun {
   /** The watermark is read after the pin was committed, so no replica has purged beyond it. */
   private String writeSettings(BackupCatalog catalog, BackupRecord backup) {
     try (BackupRepository files = context.open(backup.to())) {
-      String folder = BackupRepository.settingsFolder(context.cluster());
       if (catalog.inState(BackupRecord.Done.class).stream()
               .anyMatch(it -> it.to().equals(backup.to()))
           && files.isNewTo(context.cluster())) {
