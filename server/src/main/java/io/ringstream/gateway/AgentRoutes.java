@@ -36,7 +36,7 @@ final class AgentRoutes {
     for (AgentApi api : apis) {
       Route route = api.find(request);
       if (route != null) {
-        return new Match(route, api);
+        return new Match(route, api.dialectOf(request));
       }
     }
     return null;

@@ -457,6 +457,9 @@ final class HttpExchange {
               ? reply.writeTo(request.response(), connection.loop())
               : Future.succeededFuture();
       written.onComplete(_ -> connection.replyWritten());
+      if (reply.isCutShort()) {
+        written.onComplete(_ -> connection.closeSoon());
+      }
       if (question != null) {
         watching.asked(question, reply, watermark);
         question = null;

@@ -2,6 +2,7 @@ package io.ringstream.cli.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
@@ -11,6 +12,7 @@ import io.ringstream.ingest.format.BodyFormat;
 import io.ringstream.ingest.format.BodyParser;
 import io.ringstream.ingest.format.ParseOptions;
 import io.ringstream.ingest.format.ParsedBody;
+import io.ringstream.ingest.format.mapping.Mapping;
 import io.ringstream.ingest.format.table.Columns;
 import io.ringstream.ingest.format.table.CsvQuotes;
 import io.ringstream.ingest.format.table.CsvTable;
@@ -64,7 +66,8 @@ final class MessageValidator {
    * At least one. Some are readable alone but not side by side, as Zeek's JSON and its TSV, or give
    * more links together than every token may send in one batch.
    */
-  Sorted sortSome(List<Message> messages) {
+  Sorted sortSome(List<Message> offered) {
+    List<Message> messages = upToFirstHeader(offered);
     boolean isAlone = messages.size() == 1;
     long maxLinks = isAlone ? Long.MAX_VALUE : AccessTokenLimitCheck.ALWAYS_ALLOWED_LINKS;
     if (fault(messages, maxLinks).isEmpty()) {
@@ -74,6 +77,15 @@ final class MessageValidator {
     return isAlone || fault(all.body(), maxLinks).isEmpty()
         ? all
         : sortSome(messages.subList(0, messages.size() / 2));
+  }
+
+  /** Only Zeek has a line that ends a header. Any other ends with its batch. */
+  private List<Message> upToFirstHeader(List<Message> messages) {
+    if (reading.format().mapping().filter(it -> it.input() == Mapping.Input.WORDS).isEmpty()) {
+      return messages;
+    }
+    int first = Iterables.indexOf(messages, this::hasHeader);
+    return first < 0 ? messages : messages.subList(0, first + 1);
   }
 
   /**
@@ -116,7 +128,27 @@ final class MessageValidator {
       // Amid a batch, its cell could take in the messages after it.
       return Optional.of("A message in CSV must close its quotes.");
     }
+    if (!reading.format().isText()) {
+      for (int at = 1; at < messages.size(); at++) {
+        byte[] before = messages.get(at - 1).value();
+        Optional<String> alone =
+            mayContinue(before, messages.get(at).value())
+                ? fault(before, Long.MAX_VALUE)
+                : Optional.empty();
+        if (alone.isPresent()) {
+          return alone;
+        }
+      }
+    }
     return fault(join(messages), maxLinks);
+  }
+
+  /**
+   * Whether two broken messages could pass for whole JSON once they are joined. A brace that begins
+   * a line begins a record, so the usual message cannot be the rest of another.
+   */
+  private static boolean mayContinue(byte[] before, byte[] next) {
+    return (next.length == 0 || next[0] != '{') && Bytes.contains(before, (byte) '{');
   }
 
   private Optional<String> fault(byte[] body, long maxLinks) {
@@ -156,16 +188,12 @@ final class MessageValidator {
         body.writeBytes(FORGET_ZEEK_HEADER);
       }
       body.writeBytes(message.value());
-      followsZeekHeader = reading.format() == BodyFormat.ZEEK && hasZeekHeader(message.value());
+      followsZeekHeader = reading.format() == BodyFormat.ZEEK && hasHeader(message);
     }
     return body.toByteArray();
   }
 
-  private static boolean hasZeekHeader(byte[] value) {
-    return Bytes.indexOf(value, "#".getBytes(UTF_8)) >= 0
-        && new String(value, UTF_8)
-            .replace("\ufeff", "")
-            .lines()
-            .anyMatch(it -> it.startsWith("#"));
+  private boolean hasHeader(Message message) {
+    return reading.format().hasHeaderIn(new String(message.value(), UTF_8));
   }
 }

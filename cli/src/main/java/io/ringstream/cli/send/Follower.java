@@ -114,7 +114,7 @@ final class Follower {
     ResumePoint point = resumeAt.isEmpty() ? null : ResumePoint.parse(resumeAt);
     FollowState state = stateFile.read().orElse(null);
     if (state == null) {
-      log.start(point);
+      reader.start(point);
       log.poll();
       state = FollowState.at(log.places(), "");
       stateFile.write(state);

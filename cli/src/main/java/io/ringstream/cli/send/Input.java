@@ -109,10 +109,7 @@ record Input(Path path, boolean named) {
    * so what is compressed is first read through once.
    */
   InputStream open() throws IOException {
-    var raw =
-        new BufferedInputStream(
-            path.equals(STANDARD_INPUT) ? System.in : new FileInputStream(path.toFile()),
-            BUFFER_BYTES);
+    var raw = new BufferedInputStream(openRaw(), BUFFER_BYTES);
     if (!isCompressed(peek(raw))) {
       return raw;
     }
@@ -131,6 +128,15 @@ record Input(Path path, boolean named) {
       throw new Failure("it is damaged (" + why + "), so none of it was sent.");
     }
     return decompressed(Channels.newInputStream(file.position(0)));
+  }
+
+  private InputStream openRaw() throws IOException {
+    if (path.equals(STANDARD_INPUT)) {
+      return System.in;
+    }
+    return Files.isRegularFile(path)
+        ? Channels.newInputStream(new TruncationCheck(FileChannel.open(path)))
+        : new FileInputStream(path.toFile());
   }
 
   String name() {

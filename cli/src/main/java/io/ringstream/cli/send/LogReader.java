@@ -50,11 +50,15 @@ final class LogReader {
     this.onLoss = onLoss;
   }
 
+  void start(@Nullable ResumePoint point) {
+    log.start(point == null ? null : point.readAs(format, columns));
+  }
+
   void resume(List<Place> places, @Nullable ResumePoint point) {
     Context last = inGivenFormat(places.getLast().context());
     savedContext = new Context(last.layout(), last.header(), false);
     format = last.layout() == null ? format : last.layout().format();
-    log.resume(places, point);
+    log.resume(places, point == null ? null : point.readAs(format, columns));
   }
 
   /** The next batch, if the log has whole records that have not been taken. */

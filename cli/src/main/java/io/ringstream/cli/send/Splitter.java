@@ -36,7 +36,10 @@ final class Splitter {
   private final int excerptBytes;
   private final Consumer<Excerpt> sink;
   private final Header header;
-  private final @Nullable JsonNesting json;
+  private final @Nullable JsonNesting nesting;
+  private final boolean mixesTextAndJson;
+  private boolean isAtLineStart = true;
+  private boolean isLineOfText;
   private byte[] buffer = new byte[FIRST_BUFFER_BYTES];
   private int whole;
   private int ended;
@@ -73,7 +76,8 @@ final class Splitter {
     this.excerptBytes = excerptBytes;
     this.sink = sink;
     this.header = new Header(format, columns);
-    this.json = isJson ? new JsonNesting() : null;
+    this.nesting = isJson ? new JsonNesting(format.recordKeys()) : null;
+    this.mixesTextAndJson = format == BodyFormat.ZEEK;
   }
 
   /** Whether that format is JSON, in an input that does or does not begin as JSON does. */
@@ -121,6 +125,11 @@ final class Splitter {
 
   synchronized void feed(byte[] bytes, int count) {
     for (int at = 0; at < count; at = copyInsideOfRecord(bytes, at + 1, count)) {
+      if (isAtLineStart && mixesTextAndJson && nesting != null) {
+        beginLine(nesting.yieldsToText(bytes[at]));
+      }
+      isAtLineStart = bytes[at] == '\n';
+      JsonNesting json = json();
       if (json != null && json.endsStray(bytes[at]) && inRecord) {
         // They might begin a batch, and a node skips the whole line that begins with such bytes.
         append((byte) '\n');
@@ -130,6 +139,21 @@ final class Splitter {
       }
       accept(json == null ? bytes[at] : json.pass(bytes[at]), bytes[at] == '\n');
     }
+  }
+
+  private void beginLine(boolean isText) {
+    isLineOfText = isText;
+    if (isText && inRecord) {
+      endRecord();
+      lastWaitingLine = line - 1;
+      noteEnd();
+      release();
+    }
+  }
+
+  /** Null if the current line is text. */
+  private @Nullable JsonNesting json() {
+    return isLineOfText ? null : nesting;
   }
 
   /** Where the last line that has an end, or the last record of JSON, ends in the input. */
@@ -176,7 +200,7 @@ final class Splitter {
     }
     requireLayout();
     flushAfterStrayQuote();
-    if (json != null && json.hasUnclosedArray()) {
+    if (nesting != null && nesting.hasUnclosedArray()) {
       throw new Failure("an array has no closing bracket, so the input was cut short.");
     }
   }
@@ -187,6 +211,7 @@ final class Splitter {
       return from;
     }
     int limit = Math.min(count, from + buffer.length - length);
+    JsonNesting json = json();
     int end = json == null ? lineEnd(bytes, from, limit) : json.passInside(bytes, from, limit);
     System.arraycopy(bytes, from, buffer, length, end - from);
     length += end - from;
@@ -208,6 +233,7 @@ final class Splitter {
     }
     append(next);
     offset++;
+    JsonNesting json = json();
     if (inRecord && (json == null ? next == '\n' : json.isBetweenRecords())) {
       endRecord();
     } else if (!inRecord && next == '\n') {

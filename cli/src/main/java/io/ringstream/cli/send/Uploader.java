@@ -19,7 +19,6 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executors;
@@ -71,15 +70,7 @@ final class Uploader implements AutoCloseable {
       Optional<BodyFormat> format = formatOf(input, head);
       if (format.isPresent()) {
         totals.recognised(input, format.get());
-        List<String> keys = format.get().recordKeys();
-        if (RecordArrayStream.begins(head, keys)) {
-          var records =
-              new RecordArrayStream(
-                  new SequenceInputStream(new ByteArrayInputStream(head), in), keys);
-          split(input, records, new byte[0], format.get());
-        } else {
-          split(input, in, head, format.get());
-        }
+        split(input, in, head, format.get());
       }
     } catch (IOException | Failure broken) {
       totals.fail(input.name() + ": " + broken.getMessage(), Exit.INVALID);
@@ -110,8 +101,11 @@ final class Uploader implements AutoCloseable {
     terminal.endProgress();
   }
 
-  private void split(Input input, InputStream in, byte[] head, BodyFormat format)
+  private void split(Input input, InputStream rest, byte[] head, BodyFormat format)
       throws IOException {
+    InputStream in =
+        RecordArrayStream.of(
+            new SequenceInputStream(new ByteArrayInputStream(head), rest), format.recordKeys());
     BodyOptions reading = options.apply(format).withDefaultSensor(input.sensor());
     boolean isJson = Splitter.isJson(format, Splitter.beginsAsJson(new String(head, UTF_8)));
     var splitter =
@@ -119,7 +113,6 @@ final class Uploader implements AutoCloseable {
             format, isJson, EXCERPT_BYTES, columns, excerpt -> post(input, excerpt, reading));
     var trickle = everyTick(splitter::flush);
     try {
-      splitter.feed(head, head.length);
       byte[] bytes = new byte[READ_BYTES];
       for (int count = in.read(bytes); count >= 0 && !isOver(); count = in.read(bytes)) {
         splitter.feed(bytes, count);

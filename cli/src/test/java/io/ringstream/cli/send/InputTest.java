@@ -14,8 +14,23 @@ import java.nio.file.Path;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InputTest {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100_000})
+  void aFileThatIsTruncatedWhileItIsReadFailsEvenIfItGrowsAgain(int newRows, @TempDir Path folder)
+      throws IOException {
+    Path file = Files.writeString(folder.resolve("log"), "old,row\n".repeat(100_000));
+    try (var in = new Input(file, true).open()) {
+      in.skipNBytes(100);
+      Files.writeString(file, "new,row\n".repeat(newRows));
+
+      assertThatThrownBy(in::readAllBytes).hasMessageContaining("truncated");
+    }
+  }
+
   @Test
   void gzipFilesThatWereJoinedAreReadToTheEnd() throws IOException {
     assertThat(read(Bytes.concat(gzip("a b\n"), gzip("c d\n")))).isEqualTo("a b\nc d\n");

@@ -2,101 +2,114 @@ package io.ringstream.ingest.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Ascii;
-import com.google.common.base.CharMatcher;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
+import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.mapping.RecordArrayStream;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the format of each event that an agent sent, and parses the events in runs of one format.
- * Each event is one line of its run, so a fault's line is the number of its event.
+ * Reads each event of an agent's request by itself: opens its wrapper, finds its format, and parses
+ * its records. A header holds for the later events of its own stream, and for no others.
  */
 final class AgentEvents {
-  private static final int RUN_BYTES = 256 << 10;
-  private static final CharMatcher WORD_ENDS = CharMatcher.anyOf("-_.:");
-  private static final int MAX_NAME_CHARS = 255;
+  private static final int MAX_STREAMS_WITH_HEADERS = 1000;
+  private static final int MAX_WRAPPERS = 3;
 
-  private final Function<String, Optional<BodyFormat>> formats;
-  private final RecordFaults faults;
-  private final RunParser parser;
-  private final ByteArrayOutputStream run = new ByteArrayOutputStream();
+  /**
+   * What the protocol says about an event.
+   *
+   * @param named the format that the sender states
+   * @param stream equal for the events of one file or connection
+   * @param namesPipeline whether the sender expects an ingest pipeline to run
+   */
+  record Source(Optional<BodyFormat> named, String stream, boolean namesPipeline) {}
+
+  private record Table(HashCode stream, BodyFormat format) {}
+
+  private final ParsedBodyBuilder packer;
+  private final Function<BodyFormat, FormatReader> newReader;
+  private final Map<BodyFormat, FormatReader> withoutHeader = new HashMap<>();
+  private final Map<Table, FormatReader> withHeader = new HashMap<>();
+  private final Map<HashCode, BodyFormat> formatOfLastHeader = new HashMap<>();
   private final byte[] buffer = new byte[RecordBuffer.USUAL_BYTES];
-  private BodyFormat runFormat = BodyFormat.LINKS;
-  private boolean isRunJson;
-  private int firstOfRun;
-  private @Nullable String lastName;
-  private Optional<BodyFormat> lastNamed = Optional.empty();
 
-  interface RunParser {
-    void read(RecordBuffer run, BodyFormat format) throws IOException;
+  AgentEvents(ParsedBodyBuilder packer, Function<BodyFormat, FormatReader> newReader) {
+    this.packer = packer;
+    this.newReader = newReader;
   }
 
-  AgentEvents(
-      Function<String, Optional<BodyFormat>> formats, RecordFaults faults, RunParser parser) {
-    this.formats = formats;
-    this.faults = faults;
-    this.parser = parser;
-  }
-
-  /** The format that the longest beginning of a name such as {@code zeek-2026.01.01} stands for. */
-  Optional<BodyFormat> named(String name) {
-    if (!name.equals(lastName)) {
-      lastName = name;
-      String start = Ascii.truncate(name, MAX_NAME_CHARS, "");
-      lastNamed = formats.apply(start);
-      while (lastNamed.isEmpty() && WORD_ENDS.matchesAnyOf(start)) {
-        start = start.substring(0, WORD_ENDS.lastIndexIn(start));
-        lastNamed = formats.apply(start);
-      }
+  void add(int number, Source source, String event) throws IOException {
+    packer.beginEvent(number);
+    try {
+      read(source, event, 0);
+    } catch (BadRecordException bad) {
+      reject(number, bad.detail());
     }
-    return lastNamed;
   }
 
-  /** Any text can pass for a table, so no event is taken for one. */
-  static Optional<BodyFormat> recognise(String event) {
-    return BodyFormat.recognise(event.getBytes(UTF_8))
-        .filter(format -> format.isLog() || format == BodyFormat.LINKS);
+  void reject(int number, String detail) {
+    packer.beginEvent(number);
+    packer.unreadable(number, detail);
   }
 
-  void add(int number, String name, String event) throws IOException {
-    BodyFormat format = named(name).or(() -> recognise(event)).orElse(null);
-    if (format == null) {
-      reject(number, "its format was not recognised, so name the index or source type after it");
+  private void read(Source source, String marked, int wrappers)
+      throws IOException, BadRecordException {
+    String event = marked.startsWith("\ufeff") ? marked.substring(1) : marked;
+    var object = new ShipperWrapper(event);
+    boolean isUnfinished = source.namesPipeline() || object.awaitsPipeline();
+    Optional<String> line = object.open(source.named(), isUnfinished);
+    if (line.isPresent()) {
+      if (wrappers == MAX_WRAPPERS) {
+        throw new BadRecordException("a record may be wrapped " + MAX_WRAPPERS + " times");
+      }
+      String stream = source.stream() + "\n" + object.origin();
+      read(new Source(source.named(), stream, false), line.get(), wrappers + 1);
       return;
     }
-    boolean isJson = event.startsWith("{");
-    if (!format.equals(runFormat) || isJson != isRunJson || run.size() >= RUN_BYTES) {
-      flush();
+    HashCode stream = Hashing.murmur3_128().hashUnencodedChars(source.stream());
+    BodyFormat format =
+        source
+            .named()
+            .or(object::ownFormat)
+            .or(() -> Optional.ofNullable(formatOfLastHeader.get(stream)))
+            .orElseThrow(
+                () ->
+                    new BadRecordException(
+                        "its format was not recognised, so name the index or source type after it"));
+    if (format == BodyFormat.ECS && isUnfinished) {
+      throw new BadRecordException(
+          "an ingest pipeline was to complete this document, and none runs here, so send the log's own lines without a module or pipeline");
     }
-    if (run.size() == 0) {
-      runFormat = format;
-      isRunJson = isJson;
-      firstOfRun = number;
+    if (!UTF_8.newEncoder().canEncode(event)) {
+      throw new BadRecordException("the record is not valid UTF-8");
     }
-    byte[] line = event.replace('\n', ' ').getBytes(UTF_8);
-    if (RecordArrayStream.begins(line, format.recordKeys())) {
-      new RecordArrayStream(new ByteArrayInputStream(line), format.recordKeys()).transferTo(run);
-    } else {
-      run.write(line);
-    }
-    run.write('\n');
+    var bytes = new ByteArrayInputStream(event.getBytes(UTF_8));
+    readerOf(stream, format, event)
+        .readAll(new RecordBuffer(RecordArrayStream.of(bytes, format.recordKeys()), buffer));
   }
 
-  void reject(int number, String detail) throws IOException {
-    flush();
-    faults.unreadable(number, detail);
-  }
-
-  void flush() throws IOException {
-    if (run.size() > 0) {
-      var lines = new ByteArrayInputStream(run.toByteArray());
-      run.reset();
-      parser.read(new RecordBuffer(lines, buffer).startingAtLine(firstOfRun), runFormat);
+  private FormatReader readerOf(HashCode stream, BodyFormat format, String event) {
+    var table = new Table(stream, format);
+    if (!format.hasHeaderIn(event)) {
+      FormatReader reader = withHeader.get(table);
+      return reader != null ? reader : withoutHeader.computeIfAbsent(format, newReader);
     }
+    formatOfLastHeader.put(stream, format);
+    FormatReader reader = withHeader.computeIfAbsent(table, _ -> newReader.apply(format));
+    if (withHeader.size() > MAX_STREAMS_WITH_HEADERS) {
+      throw new Refusal(
+          Code.TOO_LARGE,
+          "A request may have the headers of %d files. Send smaller batches."
+              .formatted(MAX_STREAMS_WITH_HEADERS));
+    }
+    return reader;
   }
 }

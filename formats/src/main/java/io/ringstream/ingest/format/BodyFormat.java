@@ -10,12 +10,14 @@ import com.google.common.io.Resources;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.ingest.format.mapping.Mapping;
+import io.ringstream.ingest.format.mapping.WordRows;
 import io.ringstream.ingest.format.table.Columns;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,11 +137,26 @@ public final class BodyFormat {
     return mapping().map(Mapping::recordKeys).orElse(List.of());
   }
 
-  /** Whether its records are always lines of text, and never JSON. */
+  /** Whether its records are always lines of text. JSON can only be a wrapper around them. */
   public boolean isText() {
     return this == CSV
         || this == EDGES
         || mapping().filter(it -> it.input() != Mapping.Input.JSON).isPresent();
+  }
+
+  /** Whether any of these lines of a log is a header, which describes the rows after it. */
+  public boolean hasHeaderIn(String lines) {
+    if (this == ZEEK) {
+      return lines.contains("#") && linesOf(lines).anyMatch(line -> line.startsWith("#"));
+    }
+    return mapping()
+        .filter(it -> it.input() == Mapping.Input.WORDS)
+        .filter(it -> linesOf(lines).anyMatch(line -> WordRows.isHeader(it, line)))
+        .isPresent();
+  }
+
+  private static Stream<String> linesOf(String text) {
+    return text.replace("\ufeff", "").lines();
   }
 
   /** Whether its names are normalized, and get sites, assets and realms. */

@@ -4,21 +4,13 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
-import io.ringstream.ingest.format.logs.EcsFormat;
-import io.ringstream.ingest.format.logs.LogFieldValues;
-import io.ringstream.ingest.format.logs.LogFormat;
-import io.ringstream.ingest.format.logs.OcsfFormat;
-import io.ringstream.ingest.format.logs.SuricataFormat;
-import io.ringstream.ingest.format.logs.ZeekFormat;
 import io.ringstream.ingest.format.mapping.RecordArrayStream;
 import io.ringstream.model.ChunkBuilder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.PushbackInputStream;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeSet;
@@ -32,17 +24,6 @@ import org.jspecify.annotations.Nullable;
 public final class BodyParser {
   /** Hashes are stored and compared between nodes, so neither this nor the function may change. */
   private static final long HASH_SEED = 0x52696e6773L;
-
-  private static final Map<BodyFormat, LogFormat> JSON_LOGS =
-      Map.of(
-          BodyFormat.ZEEK,
-          new ZeekFormat(),
-          BodyFormat.SURICATA,
-          new SuricataFormat(),
-          BodyFormat.OCSF,
-          new OcsfFormat(),
-          BodyFormat.ECS,
-          new EcsFormat());
 
   private final ChunkBuilder builder = new ChunkBuilder();
   private final byte[] buffer = new byte[RecordBuffer.USUAL_BYTES];
@@ -102,17 +83,17 @@ public final class BodyParser {
   private ParsedBody readAll(
       InputStream plain, ParseOptions reading, ParsedBodyBuilder packer, @Nullable AgentBody agent)
       throws IOException {
-    try {
-      var window = new RecordBuffer(unwrapped(plain, reading.format()), buffer);
+    try (var objects = new JsonObjectParser()) {
+      // An agent's events are unwrapped one by one.
+      List<String> keys = reading.format().recordKeys();
+      var window =
+          new RecordBuffer(agent == null ? RecordArrayStream.of(plain, keys) : plain, buffer);
       window.skipByteOrderMark();
       if (agent == null) {
-        readRecords(window, reading.format(), reading, packer);
+        FormatReader.of(reading.format(), reading, packer, objects).readAll(window);
       } else {
-        var events =
-            new AgentEvents(
-                agent.formats, packer, (run, format) -> readRecords(run, format, reading, packer));
+        var events = new AgentEvents(packer, it -> FormatReader.of(it, reading, packer, objects));
         agent.readAll(window, events, packer);
-        events.flush();
       }
       return packer.finish(hash.getAsLong());
     } catch (Refusal refusal) {
@@ -127,57 +108,6 @@ public final class BodyParser {
       }
       throw refusal;
     }
-  }
-
-  private static void readRecords(
-      RecordBuffer window, BodyFormat format, ParseOptions reading, ParsedBodyBuilder packer)
-      throws IOException {
-    var lines = new LineSplitter(window, packer);
-    try (var objects = new JsonObjectParser()) {
-      var json = new JsonRecordSplitter(window, packer, objects);
-      LogFormat log = JSON_LOGS.get(format);
-      if (format == BodyFormat.LINKS) {
-        json.readAll(
-            new JsonLinksFormat(packer, reading.nowMillis()),
-            new FastLinkParser(packer, reading.nowMillis()));
-      } else if (log != null) {
-        var rules = new EventToLinks(packer, reading);
-        if (format == BodyFormat.ZEEK) {
-          window.skipSpace();
-          var table = new ZeekTsvParser(rules);
-          lines.readUntil(() -> table.yieldsToJson(window), table);
-        }
-        json.readAll(asLog(log, rules));
-      } else if (format == BodyFormat.CSV) {
-        new CsvFormat(packer, reading).readAll(lines);
-      } else if (format == BodyFormat.EDGES) {
-        lines.readAll(new EdgeListFormat(packer, reading, window::line));
-      } else {
-        new MappedFormat(format, packer, reading).readAll(lines, json);
-      }
-    }
-  }
-
-  /**
-   * Leaves out the object around the records, if the format has one and the body begins with it.
-   */
-  private static InputStream unwrapped(InputStream plain, BodyFormat format) throws IOException {
-    List<String> keys = format.recordKeys();
-    if (keys.isEmpty()) {
-      return plain;
-    }
-    var in = new PushbackInputStream(plain, RecordArrayStream.HEAD_BYTES);
-    byte[] head = in.readNBytes(RecordArrayStream.HEAD_BYTES);
-    in.unread(head);
-    return RecordArrayStream.begins(head, keys) ? new RecordArrayStream(in, keys) : in;
-  }
-
-  private static JsonObjectParser.Reader asLog(LogFormat log, EventToLinks rules) {
-    LogFieldValues values = log.schema().newValues();
-    return json -> {
-      log.schema().read(json, values);
-      rules.apply(log, values.whole());
-    };
   }
 
   private void beginHash(ParseOptions reading) {

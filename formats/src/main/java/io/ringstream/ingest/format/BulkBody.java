@@ -1,8 +1,6 @@
 package io.ringstream.ingest.format;
 
-import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import io.ringstream.api.Code;
@@ -27,11 +25,14 @@ public final class BulkBody extends AgentBody {
   private final List<@Nullable String> faults = new ArrayList<>();
   private int faultCount;
 
-  private record Action(String line, String name, String index) {}
+  private final String defaultPipeline;
 
-  /** {@code formats} is given each document's index, or the empty string if it names none. */
-  public BulkBody(Function<String, Optional<BodyFormat>> formats) {
-    super(formats);
+  private record Action(String line, String name, AgentEvents.Source source) {}
+
+  /** The index and the pipeline are the request's, or empty. An action may name its own. */
+  public BulkBody(Function<String, Optional<BodyFormat>> formats, String index, String pipeline) {
+    super(formats, index);
+    this.defaultPipeline = pipeline;
   }
 
   /** The action of an item, counted from 0. */
@@ -48,16 +49,19 @@ public final class BulkBody extends AgentBody {
   void readAll(RecordBuffer window, AgentEvents events, ParsedBodyBuilder packer)
       throws IOException {
     packer.itemizeFaults(
-        (number, detail) ->
-            faults.set(number - 1, faultCount++ < FAULTS_EXPLAINED ? detail : FURTHER_FAULT));
+        (number, detail) -> {
+          if (faults.get(number - 1) == null) {
+            faults.set(number - 1, faultCount++ < FAULTS_EXPLAINED ? detail : FURTHER_FAULT);
+          }
+        });
     var lines = new LineSplitter(window, packer);
-    var action = new Action("", "", "");
+    Action action = null;
     while (lines.hasNext()) {
       LineSplitter.Line line = lines.next();
       if (line.text().isBlank()) {
         continue;
       }
-      action = line.text().equals(action.line()) ? action : actionIn(line);
+      action = action != null && line.text().equals(action.line()) ? action : actionIn(line);
       int number = nextEvent();
       actions.add(action.name());
       faults.add(null);
@@ -82,47 +86,20 @@ public final class BulkBody extends AgentBody {
     } else if (!document.startsWith("{")) {
       events.reject(number, "expected a JSON object");
     } else {
-      events.add(number, action.index(), recordIn(document, events.named(action.index())));
+      events.add(number, action.source(), document);
     }
   }
 
-  /** A line of text can only come in {@code message}. Filebeat puts lines of JSON there too. */
-  private static String recordIn(String document, Optional<BodyFormat> named) {
-    boolean isText = named.filter(BodyFormat::isText).isPresent();
-    String message =
-        isText || document.contains("\"type\":\"filebeat\"") ? messageIn(document) : "";
-    boolean isRecord =
-        !message.isEmpty()
-            && (named
-                    .filter(format -> format != BodyFormat.ECS && format != BodyFormat.WINDOWS)
-                    .isPresent()
-                || AgentEvents.recognise(message)
-                    .filter(it -> it.equals(named.orElse(it)))
-                    .isPresent());
-    return isRecord ? message : document;
-  }
-
-  private static String messageIn(String document) {
-    try (JsonParser json = Json.MAPPER.createParser(document)) {
-      json.nextToken();
-      for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
-        if (json.nextToken() == JsonToken.VALUE_STRING && key.equals("message")) {
-          return json.getText();
-        }
-        json.skipChildren();
-      }
-      return "";
-    } catch (IOException broken) {
-      return ""; // The format's own parser reports the fault.
-    }
-  }
-
-  private static Action actionIn(LineSplitter.Line line) {
+  private Action actionIn(LineSplitter.Line line) {
     try {
       JsonNode action = Json.MAPPER.readTree(Ascii.truncate(line.text(), MAX_ACTION_CHARS, ""));
       for (String name : ACTIONS) {
         if (action.size() == 1 && action.path(name).isObject()) {
-          return new Action(line.text(), name, action.path(name).path("_index").asText(""));
+          String index = action.path(name).path("_index").asText("");
+          String pipeline = action.path(name).path("pipeline").asText(defaultPipeline);
+          boolean namesPipeline = !pipeline.isEmpty() && !pipeline.equals("_none");
+          return new Action(
+              line.text(), name, new AgentEvents.Source(named(index), index, namesPipeline));
         }
       }
     } catch (JsonProcessingException broken) {

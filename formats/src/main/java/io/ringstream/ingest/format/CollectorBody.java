@@ -17,9 +17,9 @@ public final class CollectorBody extends AgentBody {
   public static final String NO_EVENT = "Event field is required";
   public static final String BLANK_EVENT = "Event field cannot be blank";
 
-  /** {@code formats} is given each event's source type, or the empty string if it names none. */
-  public CollectorBody(Function<String, Optional<BodyFormat>> formats) {
-    super(formats);
+  /** The source type is the request's, or empty. An event may name its own. */
+  public CollectorBody(Function<String, Optional<BodyFormat>> formats, String sourceType) {
+    super(formats, sourceType);
   }
 
   @Override
@@ -40,19 +40,33 @@ public final class CollectorBody extends AgentBody {
   private void read(JsonParser json, AgentEvents events) throws IOException {
     String event = null;
     String sourceType = "";
+    String index = "";
+    String host = "";
+    String source = "";
     for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
       boolean isNested = json.nextToken().isStructStart();
-      if (key.equals("event")) {
-        event = isNested ? textOfValue(json) : json.getValueAsString("");
-      } else if (key.equals("sourcetype")) {
-        sourceType = json.getValueAsString("");
+      switch (key) {
+        case "event" -> event = isNested ? textOfValue(json) : json.getValueAsString("");
+        case "sourcetype" -> sourceType = json.getValueAsString("");
+        case "index" -> index = json.getValueAsString("");
+        case "host" -> host = json.getValueAsString("");
+        case "source" -> source = json.getValueAsString("");
+        default -> {}
       }
       json.skipChildren();
     }
     if (event == null || event.isEmpty()) {
       throw new Refusal(Code.INVALID_LINK, event == null ? NO_EVENT : BLANK_EVENT);
     }
-    events.add(nextEvent(), sourceType, CharMatcher.anyOf(" \r\n").trimFrom(event));
+    Optional<BodyFormat> format = named(sourceType);
+    if (format.isEmpty() && !index.isEmpty()) {
+      format = named(index);
+    }
+    String stream = String.join("\n", sourceType, index, host, source);
+    events.add(
+        nextEvent(),
+        new AgentEvents.Source(format, stream, false),
+        CharMatcher.anyOf(" \r\n").trimFrom(event));
   }
 
   private static String textOfValue(JsonParser json) throws IOException {

@@ -6,16 +6,20 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.base.CharMatcher;
+import io.ringstream.ingest.format.field.EntityNameNormalizer;
 import io.ringstream.ingest.format.logs.ZeekDefaultColumns;
 import io.ringstream.ingest.format.mapping.CefLines;
 import io.ringstream.ingest.format.table.Columns;
 import io.ringstream.ingest.format.table.CsvTable;
 import java.io.IOException;
-import java.util.HashSet;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Detects the format of a file from its first record. */
 final class FormatDetector {
@@ -29,10 +33,27 @@ final class FormatDetector {
       Pattern.compile(
           "\\d{1,2} \\w++ eni-|(?=[a-z -]*\\bsrcaddr\\b)(?=[a-z -]*\\bstart\\b)[a-z -]*\\bdstaddr\\b");
 
+  private static final Pattern ZEEK_HEADER =
+      Pattern.compile("#(?:set_separator|empty_field|unset_field|open|types|close)\t");
+  private static final Set<String> LINK_KEYS =
+      Set.of("src", "dst", "time", "sensor", "tags", "kind", "sender", "received");
+  private static final Set<String> FIREWALL_KEYS =
+      Set.of("cefVersion", "deviceVendor", "act", "dpt");
+
   private FormatDetector() {}
 
+  /** The format of an event, which may be any line of a log. Any text can pass for a table. */
+  static Optional<BodyFormat> ofEvent(String event) {
+    return ZEEK_HEADER.matcher(event).lookingAt() ? Optional.of(BodyFormat.ZEEK) : of(event, null);
+  }
+
   static Optional<BodyFormat> of(byte[] head, Columns columns) {
-    String text = new String(head, UTF_8).replace("\ufeff", "").stripLeading();
+    return of(new String(head, UTF_8), columns);
+  }
+
+  /** Without {@code columns}, nothing is taken for a table. */
+  private static Optional<BodyFormat> of(String head, @Nullable Columns columns) {
+    String text = head.replace("\ufeff", "").stripLeading();
     if (text.startsWith("{") || text.startsWith("[")) {
       return byKeys(keysOfFirstObject(text));
     }
@@ -54,15 +75,16 @@ final class FormatDetector {
     } else if (ZeekDefaultColumns.of(rows.getFirst()) != null) {
       return Optional.of(BodyFormat.ZEEK);
     }
-    return ofTable(text, rows, columns);
+    return columns == null ? Optional.empty() : ofTable(text, rows, columns);
   }
 
   /** A record with the keys of two formats is neither's, as the wrong guess would skip them all. */
-  private static Optional<BodyFormat> byKeys(Set<String> keys) {
+  private static Optional<BodyFormat> byKeys(Map<String, String> fields) {
+    Set<String> keys = fields.keySet();
     boolean isOcsf = keys.contains("class_uid");
     boolean isSuricata = keys.contains("event_type") && keys.contains("timestamp");
     if (keys.contains("src") && keys.contains("dst")) {
-      boolean mayBeLog = isOcsf || isSuricata || keys.contains("ts");
+      boolean mayBeLog = isOcsf || isSuricata || keys.contains("ts") || mayBeOfFirewall(fields);
       return mayBeLog ? Optional.empty() : Optional.of(BodyFormat.LINKS);
     } else if (isOcsf) {
       return Optional.of(BodyFormat.OCSF);
@@ -82,6 +104,14 @@ final class FormatDetector {
       return Optional.of(BodyFormat.ECS);
     }
     return Optional.empty();
+  }
+
+  /** As a link, such a record would lose its time, its outcome and the types of its names. */
+  private static boolean mayBeOfFirewall(Map<String, String> fields) {
+    return !LINK_KEYS.containsAll(fields.keySet())
+        && (!Collections.disjoint(FIREWALL_KEYS, fields.keySet())
+            || EntityNameNormalizer.host(fields.getOrDefault("src", "")) != null
+            || EntityNameNormalizer.host(fields.getOrDefault("dst", "")) != null);
   }
 
   private static boolean isWindows(Set<String> keys) {
@@ -129,19 +159,24 @@ final class FormatDetector {
     return isTable ? Optional.of(BodyFormat.CSV) : Optional.empty();
   }
 
-  private static Set<String> keysOfFirstObject(String text) {
-    var keys = new HashSet<String>();
+  /** Each key with its value, which is empty if it is nested. */
+  private static Map<String, String> keysOfFirstObject(String text) {
+    var keys = new HashMap<String, String>();
     try (JsonParser json = JSON.createParser(text)) {
       if (json.nextToken() == JsonToken.START_ARRAY) {
         json.nextToken();
       }
       for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
-        keys.add(key);
+        keys.put(key, "");
         if (json.nextToken() == JsonToken.START_ARRAY
             && RECORD_KEYS.contains(key)
-            && keys.stream().filter(it -> !it.startsWith("@odata")).count() == 1) {
+            && keys.keySet().stream().filter(it -> !it.startsWith("@odata")).count() == 1) {
           json.nextToken(); // Goes on with the keys of the first record.
-        } else {
+        } else if (!(json.hasToken(JsonToken.START_OBJECT)
+            && key.equals("detail")
+            && keys.containsKey("detail-type"))) {
+          // EventBridge has the record in detail, so that one's keys are read too.
+          keys.put(key, json.getValueAsString(""));
           json.skipChildren();
         }
       }

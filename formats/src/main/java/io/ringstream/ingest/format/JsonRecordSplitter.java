@@ -1,8 +1,10 @@
 package io.ringstream.ingest.format;
 
 import io.ringstream.ingest.format.field.BadRecordException;
+import io.ringstream.ingest.format.mapping.RecordArrayStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,14 @@ final class JsonRecordSplitter {
     AFTER_COMMA
   }
 
+  private static final int SHOWS_JSON_BYTES = 256;
+  private static final Pattern FIRST_LINE =
+      Pattern.compile("\\s*+(?:\\[\\s*+]?\\s*+$|(?:\\[\\s*+)?\\{\\s*+(?:[\"}]|$))");
+
+  /** It begins with space or punctuation, or has a single number or word of an array. */
+  private static final Pattern LATER_LINE =
+      Pattern.compile("[\\s\"\\[\\]{},:]|[-+.\\w]*+ *+(?:[,\\]}]|\\s*+$)");
+
   private final RecordBuffer window;
   private final RecordFaults faults;
   private final JsonObjectParser objects;
@@ -26,10 +36,35 @@ final class JsonRecordSplitter {
   /** Whether a whole object has ended on this line, so that the line is no plain text. */
   private boolean followsObject;
 
+  private boolean yieldsToText;
+
   JsonRecordSplitter(RecordBuffer window, RecordFaults faults, JsonObjectParser objects) {
     this.window = window;
     this.faults = faults;
     this.objects = objects;
+  }
+
+  /** Whether the line from here on begins as JSON does. */
+  boolean beginsHere() throws IOException {
+    int next = window.peek();
+    return (next == '{' || next == '[' || next == ' ' || next == '\t') && lineBeginsAs(FIRST_LINE);
+  }
+
+  /** Stops at the end, or before a line that is no JSON. */
+  void readUntilText(JsonObjectParser.Reader reader) throws IOException {
+    yieldsToText = true;
+    place = Place.OUTSIDE_ARRAY;
+    readAll(reader);
+  }
+
+  private boolean isTextNext(boolean isInsideValue) throws IOException {
+    return yieldsToText
+        && window.peek() != '{'
+        && !lineBeginsAs(isInsideValue ? LATER_LINE : FIRST_LINE);
+  }
+
+  private boolean lineBeginsAs(Pattern start) throws IOException {
+    return start.matcher(window.peekLine(SHOWS_JSON_BYTES)).lookingAt();
   }
 
   void readAll(JsonObjectParser.Reader reader) throws IOException {
@@ -43,6 +78,9 @@ final class JsonRecordSplitter {
       if (usual != null && place == Place.OUTSIDE_ARRAY && window.offer(usual)) {
         followsObject = !window.isAtLineStart();
         continue;
+      }
+      if (window.line() != line && !followsObject && isTextNext(place != Place.OUTSIDE_ARRAY)) {
+        break;
       }
       line = window.line();
       try {
@@ -82,6 +120,10 @@ final class JsonRecordSplitter {
     if (!closed) {
       throw new BadRecordException("broken JSON: the object is cut short");
     }
+    if (RecordArrayStream.isFault(record)) {
+      throw new BadRecordException(
+          "broken JSON: the list of records is cut short, or has an item that is no object");
+    }
     return record;
   }
 
@@ -115,7 +157,7 @@ final class JsonRecordSplitter {
     return hasObject ? ", so the rest of the line is skipped" : "";
   }
 
-  /** False if the object is cut short: by the end, or by a brace that begins a line. */
+  /** False if the object is cut short: by the end, a brace that begins a line, or text. */
   private boolean skipObject() throws IOException {
     int depth = 0;
     do {
@@ -128,7 +170,7 @@ final class JsonRecordSplitter {
           }
         }
         case '\n' -> {
-          if (window.peek() == '{') {
+          if (window.peek() == '{' || isTextNext(true)) {
             return false;
           }
         }

@@ -1,5 +1,7 @@
 package io.ringstream.ingest.format;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.google.common.base.Splitter;
 import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.field.DeviceTimeParser;
 import io.ringstream.ingest.format.field.OptionalLinkKind;
@@ -16,12 +18,15 @@ import java.util.List;
 
 /** Reads a body by a mapping. The first rule whose condition holds gives a record's links. */
 final class MappedFormat {
+  private static final Splitter LINES = Splitter.on('\n').trimResults().omitEmptyStrings();
+
   private final Mapping mapping;
   private final ParsedBodyBuilder packer;
   private final RecordLinks links;
   private final Scope scope;
   private final DeviceTimeParser times;
   private final String notOfFormat;
+  private final boolean allowsMoreColumns;
 
   MappedFormat(BodyFormat format, ParsedBodyBuilder packer, ParseOptions reading) {
     this.mapping = format.mapping().orElseThrow();
@@ -30,19 +35,18 @@ final class MappedFormat {
     this.scope = mapping.newScope();
     this.times = new DeviceTimeParser(reading.declared().timeZone(), reading.nowMillis());
     this.notOfFormat = "the record lacks what the mapping " + format + " requires";
+    // A flow log's further columns may hold the true ends of a flow through a gateway.
+    this.allowsMoreColumns = format != BodyFormat.VPCFLOW;
   }
 
-  void readAll(LineSplitter lines, JsonRecordSplitter objects) throws IOException {
-    switch (mapping.input()) {
+  FormatReader reader(JsonObjectParser objects) {
+    return switch (mapping.input()) {
       case JSON ->
-          objects.readAll(
-              json -> {
-                mapping.schema().read(json, scope.record());
-                applyRules();
-              });
+          piece -> new JsonRecordSplitter(piece, packer, objects).readAll(this::readObject);
       case WORDS -> {
-        var rows = new WordRows(mapping);
-        lines.readAll(
+        var rows = new WordRows(mapping, allowsMoreColumns);
+        yield ofText(
+            objects,
             line -> {
               if (rows.read(line, scope.record())) {
                 applyRules();
@@ -51,11 +55,37 @@ final class MappedFormat {
       }
       case CEF -> {
         var cef = new CefLines(mapping.schema());
-        lines.readAll(
+        yield ofText(
+            objects,
             line -> {
               cef.read(line, scope.record());
               applyRules();
             });
+      }
+    };
+  }
+
+  private void readObject(JsonParser json) throws IOException, BadRecordException {
+    mapping.schema().read(json, scope.record());
+    applyRules();
+  }
+
+  private FormatReader ofText(JsonObjectParser objects, LineSplitter.Reader rows) {
+    return piece ->
+        FormatReader.ofLinesAndObjects(
+                rows,
+                json -> readWrapped(ShipperWrapper.lineIn(json), piece.line(), rows),
+                packer,
+                objects)
+            .readAll(piece);
+  }
+
+  private void readWrapped(String lines, int number, LineSplitter.Reader rows) {
+    for (String line : LINES.split(lines)) {
+      try {
+        rows.read(line);
+      } catch (BadRecordException bad) {
+        packer.unreadable(number, bad.detail());
       }
     }
   }

@@ -67,6 +67,7 @@ final class ParsedBodyBuilder implements RecordFaults {
   private final RealmNames realms;
   private final String site;
   private int links;
+  private int event;
   private @Nullable RecordFaults itemizedFaults;
 
   ParsedBodyBuilder(ChunkBuilder builder, ParseOptions reading, LongConsumer onPacked) {
@@ -86,6 +87,11 @@ final class ParsedBodyBuilder implements RecordFaults {
   /** The sender will hear of each bad record, so a body of nothing else need not be refused. */
   void itemizeFaults(RecordFaults faults) {
     itemizedFaults = faults;
+  }
+
+  /** Faults from now on are reported with the number of an agent's event, in place of a line. */
+  void beginEvent(int number) {
+    event = number;
   }
 
   RealmNames realms() {
@@ -154,7 +160,8 @@ final class ParsedBodyBuilder implements RecordFaults {
 
   /** Counts a bad record, or refuses the whole body for it. */
   @Override
-  public void unreadable(int line, String detail) {
+  public void unreadable(int ownLine, String detail) {
+    int line = event > 0 ? event : ownLine;
     if (itemizedFaults != null) {
       itemizedFaults.unreadable(line, detail);
     }

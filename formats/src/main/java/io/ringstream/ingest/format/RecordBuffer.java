@@ -32,12 +32,6 @@ final class RecordBuffer {
     this.bytes = bytes;
   }
 
-  /** For a body that is a part of another. Nothing must have been read yet. */
-  RecordBuffer startingAtLine(int first) {
-    line = first;
-    return this;
-  }
-
   void skipByteOrderMark() throws IOException {
     int length = BYTE_ORDER_MARK.length;
     boolean more = true;
@@ -133,16 +127,15 @@ final class RecordBuffer {
     return bytes[position - 1] == '\n';
   }
 
-  /** The first bytes of the line from here on, without stepping over them. Not within a record. */
+  /** The first bytes of the line from here on, without stepping over them. */
   String peekLine(int maxBytes) throws IOException {
-    beginRecord();
-    for (int count = 0; count < maxBytes && peek() != END && peek() != '\n'; count++) {
-      position++;
+    int count = 0;
+    while (count < maxBytes
+        && (position + count < limit || fill())
+        && bytes[position + count] != '\n') {
+      count++;
     }
-    var start = new String(bytes, recordStart, position - recordStart, ISO_8859_1);
-    position = recordStart;
-    recordStart = NO_RECORD;
-    return start;
+    return new String(bytes, position, count, ISO_8859_1);
   }
 
   void beginRecord() {
@@ -195,14 +188,14 @@ final class RecordBuffer {
   }
 
   private void makeRoom() {
-    if (recordStart != NO_RECORD && limit - recordStart > MAX_RECORD_BYTES) {
+    if (recordStart != NO_RECORD && position - recordStart > MAX_RECORD_BYTES) {
       recordStart = NO_RECORD;
     }
-    int kept = recordStart == NO_RECORD ? 0 : limit - recordStart;
+    int kept = limit - (recordStart == NO_RECORD ? position : recordStart);
     byte[] into = kept > bytes.length / 2 ? new byte[2 * kept] : bytes;
     System.arraycopy(bytes, limit - kept, into, 0, kept);
     bytes = into;
-    position = kept;
+    position -= limit - kept;
     limit = kept;
     recordStart = recordStart == NO_RECORD ? NO_RECORD : 0;
   }

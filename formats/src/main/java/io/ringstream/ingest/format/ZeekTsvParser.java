@@ -11,18 +11,13 @@ import io.ringstream.ingest.format.logs.LogSchema;
 import io.ringstream.ingest.format.logs.ZeekDefaultColumns;
 import io.ringstream.ingest.format.logs.ZeekFormat;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /** Parses Zeek's TSV, in which lines that begin with {@code #} describe the rows that follow. */
 final class ZeekTsvParser implements LineSplitter.Reader {
   private static final int MAX_COLUMNS = 1024;
   private static final String SEPARATOR_HEADER = "#separator ";
-  private static final int SHOWS_JSON_BYTES = 1024;
-  private static final Pattern JSON_KEY = Pattern.compile("orig_h\"\\s*:");
-  private static final Pattern BRACKETED_TEXT = Pattern.compile("\\[\\w[^{\\]]*+\\][^{]*+");
 
   private final ZeekFormat zeek = new ZeekFormat();
   private final LogFieldValues values = zeek.schema().newValues();
@@ -30,7 +25,6 @@ final class ZeekTsvParser implements LineSplitter.Reader {
   private final int answersSlot = zeek.schema().slotOf("answers");
   private final EventToLinks rules;
   private Header header = new Header();
-  private boolean begun;
 
   /** What the {@code #} lines of one file have said so far. */
   private static final class Header {
@@ -46,20 +40,6 @@ final class ZeekTsvParser implements LineSplitter.Reader {
     this.rules = rules;
   }
 
-  /**
-   * Whether the body is JSON from the next line on. It is not once a row has been understood. A
-   * batch can begin with any line of a file, so a stray one must not cost the rows after it.
-   */
-  boolean yieldsToJson(RecordBuffer window) throws IOException {
-    if (begun || (window.peek() != '{' && window.peek() != '[')) {
-      return false;
-    }
-    String line = window.peekLine(SHOWS_JSON_BYTES);
-    return header.slots.length > 0
-        ? JSON_KEY.matcher(line).find()
-        : !BRACKETED_TEXT.matcher(line).matches();
-  }
-
   @Override
   public void read(String line) throws BadRecordException {
     if (line.startsWith("#")) {
@@ -72,7 +52,6 @@ final class ZeekTsvParser implements LineSplitter.Reader {
     } else {
       readBareRow(line);
     }
-    begun = true;
     rules.apply(zeek, values.whole());
   }
 

@@ -14,6 +14,11 @@ public interface AgentApi extends Dialect {
   /** Returns null if the request is not of this protocol. */
   @Nullable Route find(HttpServerRequest request);
 
+  /** How the client that sent this request must be refused. */
+  default Dialect dialectOf(HttpServerRequest request) {
+    return this;
+  }
+
   /** The token is the password of any user, the secret of any API key, or Splunk's token. */
   @Override
   default String asBearer(String authorization) {

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.ringstream.api.Code;
 import io.ringstream.api.Json;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
 import io.ringstream.gateway.admission.AdmissionControl;
 import io.ringstream.gateway.endpoints.IngestEndpoint;
 import io.ringstream.gateway.request.AdmittedRequest;
+import io.ringstream.gateway.request.Dialect;
 import io.ringstream.gateway.request.HttpReply;
 import io.ringstream.gateway.request.Route;
 import io.ringstream.gateway.request.RoutePermission;
@@ -38,8 +40,8 @@ public final class ElasticsearchApi implements AgentApi {
 
   private static final Pattern BULK = Pattern.compile("(?:/([^/]{1,255})(?:/_doc)?)?/_bulk");
   private static final Pattern SETUP =
-      Pattern.compile(
-          "/_(?:index_template|template|ilm/policy|data_stream|ingest/pipeline)/[^/]++");
+      Pattern.compile("/_(?:index_template|template|ilm/policy|data_stream)/[^/]++");
+  private static final String PIPELINES = "/_ingest/pipeline/";
   private static final Map<String, Object> VERSION =
       Map.of("number", "8.19.0", "build_flavor", "default");
   private static final Map<String, Object> GREETINGS =
@@ -92,6 +94,10 @@ public final class ElasticsearchApi implements AgentApi {
   public @Nullable Route find(HttpServerRequest request) {
     HttpMethod method = request.method();
     String path = request.path();
+    if (path.startsWith(PIPELINES)) {
+      return route(
+          method, "/", AdmissionControl.Cost.LIGHT, _ -> completedFuture(noPipeline(method)));
+    }
     if (method.equals(HttpMethod.POST) || method.equals(HttpMethod.PUT)) {
       Matcher bulk = BULK.matcher(path);
       return bulk.matches()
@@ -102,7 +108,7 @@ public final class ElasticsearchApi implements AgentApi {
               call -> bulk(call, requireNonNullElse(bulk.group(1), "")))
           : null;
     }
-    // Beats would upload templates and pipelines that are missing. None is needed, so all exist.
+    // Beats would upload templates that are missing. None is needed, so all exist.
     Object greeting = SETUP.matcher(path).matches() ? Map.of() : GREETINGS.get(path);
     boolean reads = method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD);
     if (greeting == null || !reads || (path.equals("/") && isForConsole(request))) {
@@ -134,6 +140,19 @@ public final class ElasticsearchApi implements AgentApi {
         status, headers, HttpReply.json(status, Map.of("error", error, "status", status)).body());
   }
 
+  @Override
+  public Dialect dialectOf(HttpServerRequest request) {
+    return RsyslogDialect.fits(request) ? new RsyslogDialect(this) : this;
+  }
+
+  /** Filebeat sends nothing until its modules' pipelines are loaded, so it keeps their records. */
+  private HttpReply noPipeline(HttpMethod method) {
+    return refusal(
+        new Refusal(
+            method.equals(HttpMethod.PUT) ? Code.INVALID_REQUEST : Code.NOT_FOUND,
+            "Ringstream runs no ingest pipelines. Turn the shipper's modules off, and send each log's own lines."));
+  }
+
   private static boolean isForConsole(HttpServerRequest request) {
     String accepted = requireNonNullElse(request.getHeader("Accept"), "");
     String authorization = requireNonNullElse(request.getHeader("Authorization"), "Bearer");
@@ -148,7 +167,8 @@ public final class ElasticsearchApi implements AgentApi {
 
   private CompletableFuture<HttpReply> bulk(AdmittedRequest call, String index) {
     long startNanos = System.nanoTime();
-    var body = new BulkBody(ingest.formatsOfEvents(call, index));
+    String pipeline = requireNonNullElse(call.query().optional("pipeline"), "");
+    var body = new BulkBody(ingest.formatsOfEvents(call, index), index, pipeline);
     return ingest
         .saveEvents(call, "links", body)
         .thenApply(

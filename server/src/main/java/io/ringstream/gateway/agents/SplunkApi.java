@@ -114,7 +114,7 @@ public final class SplunkApi implements AgentApi {
   }
 
   private CompletableFuture<HttpReply> events(AdmittedRequest call) {
-    var body = new CollectorBody(ingest.formatsOfEvents(call, sourceType(call)));
+    var body = new CollectorBody(ingest.formatsOfEvents(call, sourceType(call)), sourceType(call));
     return ingest.saveEvents(call, "links", body).thenApply(this::success);
   }
 

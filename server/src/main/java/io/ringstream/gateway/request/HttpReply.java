@@ -29,6 +29,7 @@ public record HttpReply(int status, Map<String, String> headers, byte[] body) {
   /** The member of a problem that lists a path's methods. It is sent as a header too. */
   public static final String ALLOW = "allow";
 
+  private static final String CONTENT_LENGTH = "content-length";
   private static final Logger LOG = LoggerFactory.getLogger(HttpReply.class);
   private static final Map<String, String> JSON = Map.of("content-type", "application/json");
 
@@ -62,11 +63,26 @@ public record HttpReply(int status, Map<String, String> headers, byte[] body) {
     return Refusal.unavailable("This node failed to serve the request; its log says why.");
   }
 
+  /**
+   * This reply, one byte short of the length that it states. Its connection must then be closed.
+   */
+  public HttpReply cutShort() {
+    var stated = new HashMap<>(headers);
+    stated.put(CONTENT_LENGTH, Integer.toString(body.length + 1));
+    stated.put("connection", "close");
+    return new HttpReply(status, stated, body);
+  }
+
+  public boolean isCutShort() {
+    String stated = headers.get(CONTENT_LENGTH);
+    return stated != null && Long.parseLong(stated) > body.length;
+  }
+
   /** Completes once the last byte has been handed to the kernel. */
   public Future<Void> writeTo(HttpServerResponse response, Executor loop) {
     response.setStatusCode(status);
-    headers.forEach(response::putHeader);
     response.putHeader(HttpHeaders.CONTENT_LENGTH, Integer.toString(body.length));
+    headers.forEach(response::putHeader);
     Promise<Void> written = Promise.promise();
     writeFrom(0, response, loop, written);
     return written.future();

@@ -3,6 +3,7 @@ package io.ringstream.gateway.agents;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Code;
 import io.ringstream.api.Link;
 import io.ringstream.api.Refusal;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AgentApisTest extends GatewayFixture {
   private static final String SENSOR = FakeCluster.SECRETS.get(Token.Role.SENSOR);
@@ -80,6 +82,35 @@ class AgentApisTest extends GatewayFixture {
     assertThat(bulk("GET /_license?human=false", "").json().at("/license/status").asText())
         .isEqualTo("active");
     assertThat(bulk("GET /_ilm/policy/winlogbeat", "").status()).isEqualTo(200);
+  }
+
+  @Test
+  void noPipelineExistsOrCanBeStored() throws IOException {
+    String event = "{'@timestamp':1767225600,'source.ip':'10.0.0.1','destination.ip':'10.0.0.2'}";
+
+    assertThat(bulk("GET /_ingest/pipeline/zeek", "").status()).isEqualTo(404);
+    assertThat(bulk("PUT /_ingest/pipeline/zeek", "{}").status()).isEqualTo(400);
+    assertThat(bulk("POST /_bulk?pipeline=zeek", "{'index':{}}\n" + event).json().toString())
+        .contains("ingest pipeline");
+    assertThat(saved()).isEmpty();
+  }
+
+  @Test
+  void theIndexOfAPathOrOfAnEventNamesAMapping() throws IOException {
+    bulk("POST /vpn-2026.01.01/_bulk", "{'index':{}}\n{'a':'x','b':'y'}");
+    collect("", "{'index':'vpn','event':{'a':'x','b':'z'}}");
+
+    assertThat(saved()).extracting(Link::dst).containsExactly("y", "z");
+  }
+
+  @Test
+  @ExpectedToFail(value = "The ids of documents are not stored", withExceptions = KnownBug.class)
+  void aDocumentThatIsSentAgainWithItsIdCountsOnce() throws IOException {
+    String first = "{'create':{'_id':'1'}}\n" + ZEEK + "\n";
+    bulk("POST /_bulk", first + first.replace("'1'", "'2'"));
+    bulk("POST /_bulk", first);
+
+    KnownBug.showsAs(AssertionError.class, () -> assertThat(saved()).hasSize(2));
   }
 
   @Test

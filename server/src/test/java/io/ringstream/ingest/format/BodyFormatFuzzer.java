@@ -123,12 +123,12 @@ class BodyFormatFuzzer {
 
   @FuzzTest(maxDuration = LIMIT)
   void bulk(byte[] body) {
-    checkWrapped(new BulkBody(BodyFormatFuzzer::logFormat), body);
+    checkWrapped(new BulkBody(BodyFormatFuzzer::logFormat, "", ""), body);
   }
 
   @FuzzTest(maxDuration = LIMIT)
   void collector(byte[] body) {
-    checkWrapped(new CollectorBody(BodyFormatFuzzer::logFormat), body);
+    checkWrapped(new CollectorBody(BodyFormatFuzzer::logFormat, ""), body);
   }
 
   private static Optional<BodyFormat> logFormat(String name) {

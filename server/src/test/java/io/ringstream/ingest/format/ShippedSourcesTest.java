@@ -111,15 +111,15 @@ class ShippedSourcesTest {
   }
 
   @Test
-  void anOuterObjectMayBeLargerThanARecordAndABareRecordAfterItIsReported() {
+  void anOuterObjectMayBeLargerThanARecordAndABareRecordAfterItIsRead() {
     String record =
         "{'eventName':'Get','eventTime':1767225600,'sourceIPAddress':'192.0.2.1','userIdentity':{'arn':'arn:a'}}";
     ParsedBody body =
         read(
             as(BodyFormat.CLOUDTRAIL),
             json("\ufeff{'Records':[" + (record + ",").repeat(20_000) + record + "]}\n" + record));
-    assertThat(body.links()).isEqualTo(20_001);
-    assertThat(body.skipped()).isEqualTo(Map.of("unreadable", 1L));
+    assertThat(body.links()).isEqualTo(20_002);
+    assertThat(body.skipped()).isEmpty();
   }
 
   @ParameterizedTest

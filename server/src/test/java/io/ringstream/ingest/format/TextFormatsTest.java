@@ -7,16 +7,13 @@ import static io.ringstream.ingest.format.Bodies.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.KnownBug;
 import io.ringstream.api.Link;
 import io.ringstream.api.Receipt.Problem;
-import io.ringstream.api.Refusal;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TextFormatsTest {
   @Test
@@ -51,37 +48,21 @@ class TextFormatsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A stray object makes Zeek's rows without a header pass for broken JSON",
-      withExceptions = KnownBug.class)
   void aStrayObjectBeforeZeekRowsWithoutAHeaderCostsNoRow() {
     String bare = "1.0 Cabc 10.0.0.1 5000 10.0.0.2 80 tcp - 0.1 5 6 SF T F 0 ShAD 1 2 3 4 -";
 
-    KnownBug.showsAs(
-        Refusal.class,
-        () ->
-            assertThat(
-                    pairs(
-                        read(
-                            as(BodyFormat.ZEEK),
-                            "{\"level\":\"warn\"}\n" + bare.replace(' ', '\t'))))
-                .containsExactly("host:10.0.0.1 host:10.0.0.2"));
+    assertThat(pairs(read(as(BodyFormat.ZEEK), "{\"level\":\"warn\"}\n" + bare.replace(' ', '\t'))))
+        .containsExactly("host:10.0.0.1 host:10.0.0.2");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "After a header of TSV, JSON passes for stray lines unless its first has orig_h",
-      withExceptions = KnownBug.class)
   void indentedJsonAfterAZeekHeaderIsRead() {
     String header = "#path\tconn\n#fields\tts\tid.orig_h\tid.resp_h\n";
     String json =
         "{\n\"ts\":1,\"id.orig_h\":\"10.0.0.1\",\"id.resp_h\":\"10.0.0.2\",\"_path\":\"conn\"}";
 
-    KnownBug.showsAs(
-        Refusal.class,
-        () ->
-            assertThat(pairs(read(as(BodyFormat.ZEEK), header + json)))
-                .containsExactly("host:10.0.0.1 host:10.0.0.2"));
+    assertThat(pairs(read(as(BodyFormat.ZEEK), header + json)))
+        .containsExactly("host:10.0.0.1 host:10.0.0.2");
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.ringstream.ingest.format.logs.LogSchema.Field;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -62,6 +63,27 @@ public final class EcsFormat implements LogFormat {
   private static final Field OF_TLS = SCHEMA.field("tls.version", "tls.established");
   private static final Field OF_HTTP = SCHEMA.field("http.request.method");
   private static final Field PROVIDER = SCHEMA.field("event.provider", "winlog.provider_name");
+  private static final Field LINE = wrappedLine(SCHEMA);
+  private static final Field SURICATA_ACTION = SCHEMA.field("suricata.eve.alert.action");
+
+  /** The ingest pipelines of Filebeat's module move these to {@code @timestamp}. */
+  private static final Field UNMOVED_TIME =
+      SCHEMA.field(
+          Stream.of(
+                  "connection",
+                  "dns",
+                  "ssl",
+                  "http",
+                  "kerberos",
+                  "ntlm",
+                  "rdp",
+                  "ssh",
+                  "smb_files",
+                  "smb_mapping",
+                  "dce_rpc")
+              .map(log -> "zeek." + log + ".ts")
+              .toArray(String[]::new));
+
   private static final WindowsEvents WINDOWS = new WindowsEvents(SCHEMA);
 
   /** The places of the account that logs on, the surest first. */
@@ -96,6 +118,18 @@ public final class EcsFormat implements LogFormat {
 
   private record Endpoint(List<String> ips, String port) {}
 
+  private final Predicate<String> isRecord;
+
+  /** {@code isRecord} tells whether a line of text is a record of some format. */
+  public EcsFormat(Predicate<String> isRecord) {
+    this.isRecord = isRecord;
+  }
+
+  /** Declares the field in which shippers put the line that they have read. */
+  public static Field wrappedLine(LogSchema schema) {
+    return schema.field("message", "log", "MESSAGE");
+  }
+
   private static UserFields user(String prefix) {
     return new UserFields(
         SCHEMA.field(prefix + "name"),
@@ -110,6 +144,7 @@ public final class EcsFormat implements LogFormat {
     boolean isBlocked =
         record.has(TYPE, "denied")
             || BLOCKING.contains(Ascii.toLowerCase(record.one(ACTION)))
+            || record.has(SURICATA_ACTION, "blocked")
             || WINDOWS.isBlocked(record);
     return isBlocked ? Outcome.BLOCKED : Outcome.SUCCEEDED;
   }
@@ -124,6 +159,10 @@ public final class EcsFormat implements LogFormat {
     if (!record.has(TIME)) {
       throw new BadRecordException("@timestamp is missing, so this is not an ECS event");
     }
+    if (record.has(UNMOVED_TIME)) {
+      throw new BadRecordException(
+          "Filebeat's module left this event to an ingest pipeline, so send Zeek's own lines without the module");
+    }
     boolean isReply = isReply(record);
     Endpoint client = endpoint(record, CLIENT, isReply ? DESTINATION : SOURCE);
     Endpoint server = endpoint(record, SERVER, isReply ? SOURCE : DESTINATION);
@@ -134,6 +173,9 @@ public final class EcsFormat implements LogFormat {
             : Optional.empty();
     if (unmapped.isPresent()) {
       return unmapped.get();
+    } else if (client.ips().isEmpty() && record.has(LINE) && isRecord.test(record.one(LINE))) {
+      throw new BadRecordException(
+          "this is a shipper's wrapper around a record, so send that record in its own format");
     } else if (record.has(KIND, "alert")) {
       return new LogEvent.Alert(ends);
     } else if (isAuthentication(record)) {

@@ -61,6 +61,11 @@ public final class LogFieldValues {
     return List.of();
   }
 
+  /** How many of the schema's paths have a value. */
+  public int fieldCount() {
+    return filled.size();
+  }
+
   /** The length of all values together. */
   public long chars() {
     return filled.stream().flatMap(List::stream).mapToLong(String::length).sum();
@@ -73,7 +78,7 @@ public final class LogFieldValues {
   }
 
   /** The first value of each of the field's paths that the record has. */
-  List<String> oneOfEach(Field field) {
+  public List<String> oneOfEach(Field field) {
     var firsts = new ArrayList<String>(field.slots().length);
     for (int slot : field.slots()) {
       if (!slots.get(slot).isEmpty()) {
@@ -98,12 +103,12 @@ public final class LogFieldValues {
     return !name(field).isEmpty();
   }
 
-  boolean has(Field field) {
+  public boolean has(Field field) {
     return !all(field).isEmpty();
   }
 
   /** Whether the field has that value, in any letter case. */
-  boolean has(Field field, String value) {
+  public boolean has(Field field, String value) {
     for (String found : all(field)) {
       if (Ascii.equalsIgnoreCase(found, value)) {
         return true;

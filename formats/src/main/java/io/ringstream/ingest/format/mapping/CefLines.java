@@ -30,6 +30,12 @@ public final class CefLines {
       Pattern.compile(
           "(?:\\d++ )?(?:<\\d++>(?:1 )?)?(\\d{4}-\\d\\d-\\d\\dT\\S++|[A-Z][a-z]{2} {1,2}\\d\\d? (?:\\d{4} )?\\d\\d:\\d\\d:\\d\\d)");
 
+  private static final Pattern JSON_BEFORE = Pattern.compile("\": ?\"|\"$");
+
+  /** A record that a value quotes does not match, since its first = is escaped. */
+  private static final Pattern WHOLE_HEADER =
+      Pattern.compile("CEF: ?\\d\\|(?:(?:[^|\\\\]|\\\\.)*+\\|){6} ?[\\w.]++=");
+
   private final LogSchema schema;
   private final int[] headerSlots;
   private final int syslogTimeSlot;
@@ -48,6 +54,14 @@ public final class CefLines {
     int start = line.indexOf(MARK);
     if (start < 0) {
       throw new BadRecordException("CEF: is missing, so this is not a CEF record");
+    }
+    if (start > 0 && JSON_BEFORE.matcher(line).region(0, start).find()) {
+      throw new BadRecordException("the CEF record is inside quotes or broken JSON");
+    }
+    int second = line.indexOf(MARK, start + 1);
+    if (second >= 0 && WHOLE_HEADER.matcher(line).find(second)) {
+      throw new BadRecordException(
+          "the line has several CEF records, so end each with a line feed");
     }
     into.clear();
     if (start > 0 && syslogTimeSlot != LogSchema.UNWANTED) {

@@ -16,9 +16,11 @@ public final class WordRows {
   private static final Pattern TITLES = Pattern.compile("(?:[a-zA-Z][\\w-]*+[ \t]*+)++");
 
   private final Mapping mapping;
+  private final boolean allowsMoreColumns;
   private int[] slots;
 
-  public WordRows(Mapping mapping) {
+  public WordRows(Mapping mapping, boolean allowsMoreColumns) {
+    this.allowsMoreColumns = allowsMoreColumns;
     this.mapping = mapping;
     this.slots = slotsOf(mapping.columns());
   }
@@ -47,6 +49,11 @@ public final class WordRows {
     }
     if (column < slots.length) {
       throw new BadRecordException("the row has " + column + " of " + slots.length + " columns");
+    }
+    if (column > slots.length && !allowsMoreColumns) {
+      throw new BadRecordException(
+          "the row has %d columns and only %d are known, so send its header in each batch, or store a copy of the mapping with your columns"
+              .formatted(column, slots.length));
     }
     return true;
   }

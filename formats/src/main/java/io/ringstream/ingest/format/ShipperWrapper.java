@@ -1,0 +1,168 @@
+package io.ringstream.ingest.format;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import io.ringstream.ingest.format.field.BadRecordException;
+import io.ringstream.ingest.format.logs.EcsFormat;
+import io.ringstream.ingest.format.logs.LogFieldValues;
+import io.ringstream.ingest.format.logs.LogSchema;
+import io.ringstream.ingest.format.logs.LogSchema.Field;
+import java.io.IOException;
+import java.util.Optional;
+
+/**
+ * A JSON object from a shipper. It is either a record, or a wrapper that has a log's line in one
+ * field and says in others where the shipper read it.
+ */
+final class ShipperWrapper {
+  private static final JsonFactory JSON =
+      JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build();
+
+  private static final LogSchema SCHEMA = new LogSchema();
+  private static final Field LINE = EcsFormat.wrappedLine(SCHEMA);
+  private static final Field ORIGINAL = SCHEMA.field("event.original");
+  private static final Field ORIGIN =
+      SCHEMA.field(
+          "agent.id",
+          "host",
+          "host.name",
+          "hostname",
+          "log.file.path",
+          "log.file.inode",
+          "log.source.address",
+          "file",
+          "path",
+          "source");
+  private static final Field CLIENT =
+      SCHEMA.field("source.ip", "source.address", "client.ip", "client.address");
+  private static final Field OTHER_END =
+      SCHEMA.field(
+          "destination.ip",
+          "destination.address",
+          "destination.domain",
+          "server.ip",
+          "server.address",
+          "server.domain",
+          "dns.question.name",
+          "tls.client.server_name",
+          "url.domain",
+          "url.full",
+          "url.original",
+          "user.name",
+          "user.email");
+  private static final Field CATEGORY =
+      SCHEMA.field("event.kind", "event.category", "event.type", "event.action", "event.code");
+  private static final Field SRC = SCHEMA.field("src");
+  private static final Field OF_ZEEK = SCHEMA.field("_path", "uid", "id.orig_h", "id_orig_h");
+  private static final Field AGENT = SCHEMA.field("agent.type");
+  private static final Field MODULE = SCHEMA.field("event.module");
+  private static final Field INGESTED = SCHEMA.field("event.ingested");
+
+  private final String text;
+  private final LogFieldValues fields;
+
+  /** Text that is not one whole object has no fields, so it wraps nothing. */
+  ShipperWrapper(String text) {
+    this.text = text;
+    this.fields = valuesOf(SCHEMA, text);
+  }
+
+  /** Reads the rest of an object that can only be a wrapper, since its format is one of text. */
+  static String lineIn(JsonParser json) throws IOException, BadRecordException {
+    LogFieldValues fields = SCHEMA.newValues();
+    SCHEMA.read(json, fields);
+    String line = lineIn(fields.whole());
+    if (line.isBlank()) {
+      throw new BadRecordException(
+          "expected a line of text, or JSON that has one in its field message or log");
+    }
+    return line;
+  }
+
+  /** A shipper that has parsed a line keeps it in event.original, and may reuse message. */
+  private static String lineIn(LogFieldValues fields) {
+    String original = fields.one(ORIGINAL);
+    return !original.isEmpty()
+            && (!fields.has(LINE) || FormatDetector.ofEvent(original).isPresent())
+        ? original
+        : String.join("\n", fields.all(LINE));
+  }
+
+  /** The machine and the file that the line came from, as far as the shipper says. */
+  String origin() {
+    return String.join("\n", fields.oneOfEach(ORIGIN));
+  }
+
+  /** Every shipper adds {@code @timestamp}, so that alone does not make an event of ECS. */
+  Optional<BodyFormat> ownFormat() {
+    return FormatDetector.ofEvent(text).filter(it -> it != BodyFormat.ECS || hasFieldsOfEcs());
+  }
+
+  /** Filebeat's modules leave times and outcomes to a pipeline, which sets event.ingested. */
+  boolean awaitsPipeline() {
+    return fields.has(AGENT, "filebeat") && fields.has(MODULE) && !fields.has(INGESTED);
+  }
+
+  /**
+   * The line inside, unless the object is itself the record.
+   *
+   * @param named the format that the sender states
+   * @param isUnfinished whether an ingest pipeline was to complete the object
+   */
+  Optional<String> open(Optional<BodyFormat> named, boolean isUnfinished)
+      throws BadRecordException {
+    String line = lineIn(fields.whole());
+    if (line.isBlank()) {
+      return Optional.empty();
+    }
+    Optional<BodyFormat> own = ownFormat();
+    BodyFormat format = named.or(() -> own).orElse(null);
+    boolean isWrapper;
+    if (format == null || format.isText()) {
+      isWrapper = true;
+    } else if (format == BodyFormat.ECS) {
+      boolean isParsed = fields.has(CLIENT) && fields.has(OTHER_END) && !isUnfinished;
+      isWrapper =
+          (!isParsed && FormatDetector.ofEvent(line).isPresent())
+              || (own.isEmpty() && line.startsWith("{"));
+    } else if (!BodyFormat.builtIn().contains(format)) {
+      LogSchema wanted = format.mapping().orElseThrow().schema();
+      isWrapper =
+          format.recordKeys().stream().anyMatch(key -> line.startsWith("{\"" + key + "\""))
+              || (fields.has(AGENT, "filebeat") && line.startsWith("{"))
+              || valuesOf(wanted, line).fieldCount() > valuesOf(wanted, text).fieldCount();
+    } else if (own.equals(Optional.of(format))) {
+      // Zeek's records are known only by ts, which a wrapper may have too.
+      isWrapper =
+          format == BodyFormat.ZEEK
+              && !fields.has(OF_ZEEK)
+              && FormatDetector.ofEvent(line).isPresent();
+    } else {
+      isWrapper =
+          format == BodyFormat.ZEEK || (line.stripLeading().startsWith("{") && !isLink(format));
+    }
+    return isWrapper ? Optional.of(line) : Optional.empty();
+  }
+
+  private boolean isLink(BodyFormat format) {
+    return format == BodyFormat.LINKS && fields.has(SRC);
+  }
+
+  private boolean hasFieldsOfEcs() {
+    return fields.has(CLIENT) || fields.has(OTHER_END) || fields.has(CATEGORY);
+  }
+
+  private static LogFieldValues valuesOf(LogSchema schema, String text) {
+    LogFieldValues values = schema.newValues();
+    if (!text.stripLeading().startsWith("{")) {
+      return values;
+    }
+    try (JsonParser json = JSON.createParser(text)) {
+      json.nextToken();
+      schema.read(json, values);
+      return json.nextToken() == null ? values : schema.newValues();
+    } catch (IOException broken) {
+      return schema.newValues(); // The format's own parser reports the fault.
+    }
+  }
+}
