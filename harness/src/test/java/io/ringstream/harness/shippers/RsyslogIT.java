@@ -1,0 +1,73 @@
+package io.ringstream.harness.shippers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Token;
+import io.ringstream.client.Ringstream;
+import io.ringstream.harness.Clusters;
+import io.ringstream.harness.cluster.ClusterSpec;
+import io.ringstream.harness.cluster.LocalCluster;
+import io.ringstream.harness.http.Await;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Runs the configuration in {@code docs/agents.md}. Needs {@code rsyslogd} on the path, with its
+ * module omelasticsearch, as {@code .ci/run} provides them.
+ */
+@Tag("long")
+class RsyslogIT {
+  @RegisterExtension static final Clusters clusters = new Clusters();
+
+  private static final int RECORDS = 2000;
+  private static final String QUESTION =
+      """
+      {"timestamp":"2026-01-01T00:00:00Z","event_type":"dns","src_ip":"10.0.0.1",\
+      "dest_ip":"10.0.0.53","dns":{"type":"query","rrname":"n%d.example"}}""";
+
+  @Test
+  void losesNothingThatANodeHoldsBack(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
+      throws IOException {
+    LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(1));
+    URI url = cluster.endpoint(0).url();
+    String secret;
+    try (var admin =
+        Ringstream.at(List.of(url)).token(cluster.token()).timeout(Await.LIMIT).connect()) {
+      secret = admin.tokens().create("branch", Token.Role.SENSOR);
+      admin.tokens().limit("branch", new Token.Limits(null, null, 100L));
+    }
+    Path log =
+        Files.write(
+            folder.resolve("eve.json"),
+            IntStream.range(0, RECORDS).mapToObj(QUESTION::formatted).toList());
+    Path page = Path.of(System.getProperty("ringstream.home"), "docs", "agents.md");
+    String documented = Files.readString(page).split("```rsyslog")[1].split("```")[0];
+    Path file =
+        Files.writeString(
+            folder.resolve("rsyslog.conf"),
+            "global(processInternalMessages=\"on\" workDirectory=\"%s\")\naction(type=\"omfile\" file=\"%<s/own.log\")"
+                    .formatted(folder)
+                + documented
+                    .replace("https://ringstream:7400", url.toString())
+                    .replace("tls.cacert=\"/etc/ringstream/ca.pem\"", "")
+                    .replace("/var/log/suricata/eve.json", log.toString()));
+    List<String> words = List.of("rsyslogd", "-n", "-f", file.toString(), "-i", folder + "/pid");
+
+    try (var _ = new Background(words, Map.of("RINGSTREAM_TOKEN", secret), folder)) {
+      Await.until(
+          "every record's link", cluster.client()::summary, it -> it.entities() == RECORDS + 1);
+    }
+
+    assertThat(folder.resolve("own.log")).content().contains("suspending");
+  }
+}
