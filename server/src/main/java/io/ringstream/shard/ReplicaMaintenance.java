@@ -7,6 +7,7 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.ShardPositions;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.disk.DiskLedger.Priority;
 import io.ringstream.platform.loop.LoopRpc;
@@ -111,6 +112,9 @@ final class ReplicaMaintenance {
       return;
     }
     ClusterMetadata metadata = metadataCache.metadata();
+    if (metadata.featureLevel() >= FeatureLevels.SECOND) {
+      machine.startListingPurgedFiles();
+    }
     List<Integer> others =
         metadata.placement(shard).holders().stream()
             .filter(node -> node != maintenance.self())
@@ -365,7 +369,7 @@ final class ReplicaMaintenance {
     } else {
       migration.purgeReport();
       endPurge();
-      machine.notePurged(now.rules().jobsThrough());
+      machine.notePurged(now.rules().jobsThrough(), end);
       now.logCost();
       rest();
     }
@@ -379,7 +383,7 @@ final class ReplicaMaintenance {
     int retired = Math.min(now.rules().jobsThrough(), metadata.retiredJobs());
     if (machine.purgedThrough() < retired) {
       endPurge();
-      machine.notePurged(retired);
+      machine.notePurged(retired, now.rules().end());
     }
   }
 

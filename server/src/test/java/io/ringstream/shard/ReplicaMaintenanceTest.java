@@ -1,6 +1,5 @@
 package io.ringstream.shard;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Job;
@@ -22,14 +21,11 @@ import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.disk.TestLedgers;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
-import io.ringstream.platform.raft.LogEntryId;
-import io.ringstream.platform.raft.MemberElectionState;
 import io.ringstream.platform.raft.RaftReplicaHandle;
 import io.ringstream.platform.raft.RecoveryEpoch;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.raft.ReplicatedStateMachine;
 import io.ringstream.platform.rpc.ManualRpc;
-import io.ringstream.platform.rpc.RpcRequest.Done;
 import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.StringExpr;
 import io.ringstream.shard.index.Indexer;
@@ -43,9 +39,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -270,72 +263,5 @@ class ReplicaMaintenanceTest {
       ReplicatedStateMachine<R> machine) {
     machine.open(null);
     return new LoneLog<>(machine, () -> afterGapCheck.run());
-  }
-
-  /** The log of a group of one, which keeps nothing. */
-  private record LoneLog<R>(ReplicatedStateMachine<R> machine, Runnable whenAsked)
-      implements ReplicatedLog<R> {
-    @Override
-    public CompletableFuture<R> append(byte[] entry) {
-      return completedFuture(machine.apply(entry));
-    }
-
-    @Override
-    public CompletableFuture<Done> erase() {
-      machine.snapshot();
-      return completedFuture(Done.DONE);
-    }
-
-    @Override
-    public boolean isLeader() {
-      return true;
-    }
-
-    @Override
-    public CompletableFuture<Done> confirmLeadership() {
-      return completedFuture(Done.DONE);
-    }
-
-    @Override
-    public Optional<LogEntryId> lastCommitted() {
-      return Optional.empty();
-    }
-
-    @Override
-    public Optional<MemberElectionState> candidacy() {
-      return Optional.empty();
-    }
-
-    @Override
-    public boolean isReadableIn(int epoch) {
-      return true;
-    }
-
-    @Override
-    public int leader() {
-      return 0;
-    }
-
-    @Override
-    public boolean isCaughtUp() {
-      whenAsked.run();
-      return true;
-    }
-
-    @Override
-    public Set<Integer> members() {
-      return Set.of(0);
-    }
-
-    @Override
-    public void reconfigure(List<Integer> wanted, boolean firstIsReady) {}
-
-    @Override
-    public boolean isAlive() {
-      return true;
-    }
-
-    @Override
-    public void close() {}
   }
 }

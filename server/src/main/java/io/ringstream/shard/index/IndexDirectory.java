@@ -103,10 +103,23 @@ final class IndexDirectory {
     }
     try (IndexRunFile opened = IndexRunFile.open(file)) {
       IndexRun run = opened.run().withSerial(Long.parseLong(name.group(1)));
-      return opened.hasAllKeys() && fileOf(run, IndexLayer.MAIN).equals(file) ? run : null;
+      return opened.hasAllKeys() && fileOf(run, IndexLayer.MAIN).equals(file)
+          ? withLateFile(run)
+          : null;
     } catch (CorruptFileException damage) {
       LOG.warn("{}. That part of the index is built again.", damage.getMessage());
       return null;
+    }
+  }
+
+  /** A run is only as far purged as the older of its files. */
+  private IndexRun withLateFile(IndexRun run) throws IOException {
+    Path file = fileOf(run, IndexLayer.LATE);
+    if (!run.layers().contains(IndexLayer.LATE) || Files.notExists(file)) {
+      return run;
+    }
+    try (IndexRunFile late = IndexRunFile.open(file)) {
+      return run.withPurgedThrough(Math.min(run.purgedThrough(), late.run().purgedThrough()));
     }
   }
 }

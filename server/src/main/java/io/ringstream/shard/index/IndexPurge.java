@@ -117,7 +117,6 @@ public final class IndexPurge implements AutoCloseable {
   }
 
   private StretchScan startCounting() throws IOException {
-    // The main file goes last: after a crash, its footer says how far the whole run is purged.
     for (IndexLayer layer : run.layers().reversed()) {
       LinkCounts before = index.counts(run, layer);
       layersLeft.add(new Layer(layer, before, before.withoutLinks()));

@@ -1,6 +1,7 @@
 package io.ringstream.shard.index;
 
 import io.ringstream.shard.store.PositionRange;
+import io.ringstream.shard.store.PurgedFiles;
 import java.util.List;
 
 /**
@@ -63,6 +64,17 @@ public record IndexRun(
   /** Such a run serves readers until its links have been indexed again. */
   boolean isOutdated() {
     return layout == Layout.LATE_LINKS_MIXED;
+  }
+
+  /** Identifies a file whose footer describes this run. */
+  long fingerprint(IndexLayer layer) {
+    return PurgedFiles.fingerprint(
+        span.from(),
+        span.to(),
+        purgedThrough,
+        earliestMillis,
+        latestMillis,
+        layer == IndexLayer.LATE ? 1 : 0);
   }
 
   IndexRun withSerial(long other) {

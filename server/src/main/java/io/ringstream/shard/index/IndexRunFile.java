@@ -1,5 +1,8 @@
 package io.ringstream.shard.index;
 
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
@@ -55,6 +58,7 @@ public final class IndexRunFile implements AutoCloseable {
   private static final int COUNTS_HEADER_BYTES = 8;
   private static final int MAX_COUNTS_BYTES = 16 << 20;
   private static final int FOOTER_BYTES = 68;
+  private static final int PURGED_THROUGH_AT = 24;
   private static final int MAX_STORED_BYTES = MAX_BLOCK_BYTES + 512;
 
   private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
@@ -175,6 +179,20 @@ public final class IndexRunFile implements AutoCloseable {
       }
     }
     throw new CorruptFileException(path, "its counts of links are wrong");
+  }
+
+  /** Makes a file that is not yet published say that it is purged at least that far. */
+  static void raisePurgedThrough(Path path, int jobs) throws IOException {
+    try (IndexRunFile file = open(path);
+        FileChannel channel = FileChannel.open(path, READ, WRITE)) {
+      long offset = channel.size() - FOOTER_BYTES;
+      ByteBuffer footer = ByteBuffer.allocate(FOOTER_BYTES);
+      if (file.run.purgedThrough() < jobs && FileIo.read(channel, offset, footer)) {
+        footer.putInt(PURGED_THROUGH_AT, jobs);
+        footer.putInt(FOOTER_BYTES - 4, FileIo.checksum(footer, 0, FOOTER_BYTES - 4));
+        FileIo.write(channel.position(offset), footer.flip());
+      }
+    }
   }
 
   boolean hasAllKeys() {

@@ -2,12 +2,14 @@ package io.ringstream.shard.index;
 
 import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.shard.store.PositionRange;
+import io.ringstream.shard.store.PurgedFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -123,6 +125,36 @@ public final class LinkIndex implements AutoCloseable {
       purge = new Purge(purge.through(), purge.through(), _ -> false);
     }
     return left;
+  }
+
+  /** Identifies the files of all runs, and of those that are being written. */
+  public synchronized Set<Long> fingerprints() {
+    var fingerprints = new HashSet<Long>();
+    for (RunDraft draft : drafts) {
+      draft.run().layers().forEach(layer -> fingerprints.add(draft.run().fingerprint(layer)));
+    }
+    for (IndexRun run : runs) {
+      footersOf(run).forEach((layer, footer) -> fingerprints.add(footer.fingerprint(layer)));
+    }
+    return fingerprints;
+  }
+
+  /** Deletes each run with a file that the last purge replaced or deleted. Call it on opening. */
+  public synchronized void deleteRunsOlderThan(PurgedFiles purged) {
+    for (IndexRun run : runs) {
+      footersOf(run)
+          .forEach(
+              (layer, footer) -> {
+                if (footer.purgedThrough() < purge.doneThrough()
+                    && !purged.covers(run.span(), footer.fingerprint(layer))) {
+                  discard(
+                      run,
+                      new CorruptFileException(
+                          fileOf(run, layer), "it is from before the last purge"));
+                }
+              });
+    }
+    directory.sync();
   }
 
   /** Deletes the runs over links that are about to change. No {@link Indexer} may be running. */
@@ -334,6 +366,19 @@ public final class LinkIndex implements AutoCloseable {
   /** The index was closed or purged while a run was being built for it. */
   static final class Superseded extends IOException {
     private static final long serialVersionUID = 1;
+  }
+
+  /** What each of a run's files says of itself. A run that cannot be read is deleted. */
+  private Map<IndexLayer, IndexRun> footersOf(IndexRun run) {
+    var footers = new EnumMap<IndexLayer, IndexRun>(IndexLayer.class);
+    for (IndexLayer layer : run.layers()) {
+      try (IndexRunFile file = open(run, layer)) {
+        footers.put(layer, file.run());
+      } catch (IOException failure) {
+        discard(run, failure);
+      }
+    }
+    return footers;
   }
 
   private void add(IndexRun added) {

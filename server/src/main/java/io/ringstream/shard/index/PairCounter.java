@@ -126,7 +126,8 @@ public final class PairCounter {
     var busy = new BusyNames(store, span, seed, heapBytes, threshold);
     // A late file that is left from before counts other names.
     counts.deleteIn(span);
-    var file = new PairFileWriter(counts.main, span, purgedThrough, busy.times);
+    var file =
+        new PairFileWriter(counts.main, counts.main.nextSerial(), span, purgedThrough, busy.times);
     return new WindowCount(store, busy, file, seed, heapBytes);
   }
 
@@ -170,7 +171,9 @@ public final class PairCounter {
       counts.deleteIn(main.span());
       return;
     }
-    try (var file = new PairFileWriter(counts.late, main.span(), purgedThrough, late.times())) {
+    try (var file =
+        new PairFileWriter(
+            counts.late, counts.lateSerialFor(main), main.span(), purgedThrough, late.times())) {
       file.addPairs(late, 0);
       file.publish(busy, late::hasPairs);
     }

@@ -1,9 +1,13 @@
 package io.ringstream.shard.index;
 
+import com.google.common.collect.Sets;
 import io.ringstream.shard.store.PositionRange;
+import io.ringstream.shard.store.PurgedFiles;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +53,26 @@ public final class PairCounts implements AutoCloseable {
   public PairCounts(Path replicaFolder, long end, int purgedThrough) {
     main = new LinkIndex(replicaFolder.resolve(FOLDERS.getFirst()), end, purgedThrough);
     late = new LinkIndex(replicaFolder.resolve(FOLDERS.getLast()), end, purgedThrough);
+    for (Window window : windows()) {
+      try {
+        if (window.late() != null && window.late().serial() != lateSerialFor(window.main())) {
+          late.deleteRunsIn(window.main().span());
+        }
+      } catch (IOException failure) {
+        main.discard(window.main(), failure);
+      }
+    }
+  }
+
+  /** See {@link LinkIndex#fingerprints}. */
+  public Set<Long> fingerprints() {
+    return Sets.union(main.fingerprints(), late.fingerprints());
+  }
+
+  /** See {@link LinkIndex#deleteRunsOlderThan}. */
+  public void deleteFilesOlderThan(PurgedFiles purged) {
+    main.deleteRunsOlderThan(purged);
+    late.deleteRunsOlderThan(purged);
   }
 
   /** Returns the windows in order. They do not overlap. */
@@ -83,6 +107,15 @@ public final class PairCounts implements AutoCloseable {
       }
     }
     return left == 0;
+  }
+
+  /** A late file fits only the main file that it was counted for, so its serial names that one. */
+  long lateSerialFor(IndexRun mainFile) throws IOException {
+    long fingerprint =
+        PurgedFiles.fingerprint(
+            mainFile.fingerprint(IndexLayer.MAIN), mainFile.serial(), main.fileBytes(mainFile));
+    // A serial has at most 18 digits.
+    return fingerprint >>> Byte.SIZE;
   }
 
   /** Deletes the files over links that are missing, or are about to be counted again. */

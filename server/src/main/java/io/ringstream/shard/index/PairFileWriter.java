@@ -14,13 +14,17 @@ final class PairFileWriter implements AutoCloseable {
 
   /** {@code times} must include those of all links that it will count. */
   PairFileWriter(
-      LinkIndex files, PositionRange span, int purgedThrough, LongSummaryStatistics times)
+      LinkIndex files,
+      long serial,
+      PositionRange span,
+      int purgedThrough,
+      LongSummaryStatistics times)
       throws IOException {
     this.files = files;
     draft =
         files.startDraft(
             new IndexRun(
-                files.nextSerial(),
+                serial,
                 span,
                 purgedThrough,
                 times.getMin(),

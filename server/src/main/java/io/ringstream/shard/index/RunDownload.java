@@ -1,5 +1,7 @@
 package io.ringstream.shard.index;
 
+import static java.util.Objects.requireNonNull;
+
 import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.disk.DiskLedger.Priority;
 import io.ringstream.platform.disk.DiskLedger.Reservation;
@@ -59,6 +61,9 @@ final class RunDownload implements AutoCloseable {
     offset += part.bytes().length;
     target.room().noteWritten(offset);
     if (offset == part.fileBytes()) {
+      // Only the source knows that its later purges left the file as it was.
+      IndexRunFile.raisePurgedThrough(
+          requireNonNull(draft.results().get(layersLeft.element())), draft.run().purgedThrough());
       IndexRunWriter.sync(target.channel());
       target.room().close();
       target = null;

@@ -5,12 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
+import com.google.common.collect.Sets;
 import io.ringstream.controller.protocol.WatermarkRange;
 import io.ringstream.model.Batch;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.codec.StoredFormat;
-import io.ringstream.platform.disk.ChecksummedFile;
-import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.raft.RaftReplicaHandle;
 import io.ringstream.platform.raft.ReplicatedStateMachine;
@@ -20,6 +19,7 @@ import io.ringstream.shard.index.LinkIndex;
 import io.ringstream.shard.index.PairCounts;
 import io.ringstream.shard.protocol.BatchFragment;
 import io.ringstream.shard.store.LinkStore;
+import io.ringstream.shard.store.PurgedFiles;
 import io.ringstream.shard.store.TermHistory;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -29,7 +29,6 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -38,6 +37,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The Raft state machine of a shard replica: it moves batches from the log into the store, each
@@ -51,6 +52,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShardStateMachine implements ReplicatedStateMachine<List<AppendResult>> {
   public static final int PURGED_MAGIC = 0x52535047; // RSPG
 
+  private static final Logger LOG = LoggerFactory.getLogger(ShardStateMachine.class);
   private static final String LINKS = "links";
 
   /** Holds salvaged links until the snapshot that replaces their entries is in place. */
@@ -72,6 +74,8 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
   private TermHistory savedHistory = TermHistory.EMPTY;
   private volatile long stampedThrough;
   private volatile int purgedThrough;
+  private long purgedEnd;
+  private boolean listsPurgedFiles;
   private int snapshotSpills;
 
   /**
@@ -152,17 +156,41 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     return purgedThrough;
   }
 
+  /** Records a purge of the links before {@code end}, up to which the log must have been erased. */
+  public void notePurged(int through, long end) {
+    purgedEnd = Math.max(purgedEnd, end);
+    notePurged(through);
+  }
+
   public void notePurged(int through) {
-    ChecksummedFile.write(
-        folder.resolve("purged"),
-        PURGED_MAGIC,
-        ByteBuffer.allocate(Long.BYTES).putLong(through).array());
-    purgedThrough = through;
+    PurgedFiles files = PurgedFiles.NONE;
+    if (listsPurgedFiles && through > 0) {
+      files =
+          store()
+              .listPurged(
+                  through,
+                  purgedEnd,
+                  Sets.union(index().fingerprints(), pairCounts().fingerprints()));
+    }
+    save(new PurgeMark(through, files));
+  }
+
+  /**
+   * Makes the record of purges list the files from now on, which takes the second feature level.
+   */
+  public void startListingPurgedFiles() {
+    if (!listsPurgedFiles) {
+      listsPurgedFiles = true;
+      if (purgedThrough > 0 && !PurgeMark.readIn(folder).listsFiles()) {
+        notePurged(purgedThrough);
+      }
+    }
   }
 
   /** Has the jobs after the first {@code jobs} purged again. Call it before the log is opened. */
   public void forgetPurgesAfter(int jobs) {
-    notePurged(Math.min(readPurged(), jobs));
+    PurgeMark mark = PurgeMark.readIn(folder);
+    save(new PurgeMark(Math.min(mark.through(), jobs), mark.files()));
   }
 
   @Override
@@ -237,15 +265,22 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
       RaftReplicaHandle.setAside(links);
     }
     setSalvagedAside();
+    PurgeMark mark = PurgeMark.readIn(folder);
+    purgedThrough = mark.through();
+    purgedEnd = end;
+    store = LinkStore.open(links, end, mark.files());
     // Without a snapshot the log starts again from nothing, and may bring back what was purged.
-    if (snapshot == null && Files.exists(folder.resolve("purged"))) {
-      notePurged(0);
+    if (purgedThrough > 0 && (snapshot == null || store.predatesPurge())) {
+      LOG.info(
+          "The log or a segment in {} is from before its last purge, so it is purged again",
+          folder);
+      save(PurgeMark.NONE);
     }
-    purgedThrough = readPurged();
-    store = LinkStore.open(links, end);
     saveHistory();
     index = new LinkIndex(folder.resolve("index"), end, purgedThrough);
+    index.deleteRunsOlderThan(mark.files());
     pairCounts = new PairCounts(folder, end, purgedThrough);
+    pairCounts.deleteFilesOlderThan(mark.files());
     snapshotSpills = producers.spillCount();
     archive = new ProducerArchive(folder.resolve(ProducerArchive.FOLDER), producers.spills());
   }
@@ -431,15 +466,8 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     }
   }
 
-  private int readPurged() {
-    Path file = folder.resolve("purged");
-    try {
-      byte[] bytes =
-          Files.exists(file) ? ChecksummedFile.readIntact(file, PURGED_MAGIC) : new byte[0];
-      // Version 0.1 wrote four bytes, and its purges left out the taggings.
-      return bytes.length == Long.BYTES ? (int) ByteBuffer.wrap(bytes).getLong() : 0;
-    } catch (CorruptFileException _) {
-      return 0; // Purging is idempotent, so it is simply repeated.
-    }
+  private void save(PurgeMark mark) {
+    mark.saveIn(folder);
+    purgedThrough = mark.through();
   }
 }

@@ -30,6 +30,11 @@ record ClosedSegment(long serial, Footer main, @Nullable Footer side) {
     return new SegmentName(main.contents().from(), serial);
   }
 
+  long fingerprint() {
+    return PurgedFiles.fingerprint(
+        serial, span().from(), span().to(), contents().links(), main.fileBytes(), sideBytes());
+  }
+
   SegmentInfo describe() {
     return describe(contents(), bytes());
   }

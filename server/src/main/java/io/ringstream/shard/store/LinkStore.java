@@ -6,8 +6,10 @@ import io.ringstream.platform.disk.CorruptFileException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
@@ -24,9 +26,12 @@ import org.jspecify.annotations.Nullable;
  * used.
  */
 public final class LinkStore implements AutoCloseable {
+  private static final long SERIALS_PER_JOB = 1_000_000_000;
+
   private final SegmentDirectory directory;
   private final SegmentSet closed;
   private final SegmentRewriter rewriter;
+  private final boolean predatesPurge;
 
   // Replaced under this object's lock, together with its file, so that readers see a matching pair.
   private volatile SegmentWriter open;
@@ -37,9 +42,11 @@ public final class LinkStore implements AutoCloseable {
   private @Nullable SegmentPurge purge;
   private volatile boolean isMigrated;
 
-  private LinkStore(SegmentDirectory directory, long end) {
+  private LinkStore(SegmentDirectory directory, long end, PurgedFiles purged) {
     this.directory = directory;
     closed = new SegmentSet(directory, directory.recover(end));
+    predatesPurge = end < purged.end() || !closed.segments().stream().allMatch(purged::covers);
+    directory.raiseSerial(purged.lastSerial());
     rewriter = new SegmentRewriter(directory, closed);
     MigratedMark.deleteIfUntrue(directory.path(), end, closed.segments());
     isMigrated = MigratedMark.isIn(directory.path());
@@ -54,7 +61,12 @@ public final class LinkStore implements AutoCloseable {
    * @param end from the shard's last snapshot; all beyond it is removed, for the log to repeat
    */
   public static LinkStore open(Path directory, long end) {
-    return new LinkStore(new SegmentDirectory(directory), end);
+    return open(directory, end, PurgedFiles.NONE);
+  }
+
+  /** The same, for a store that has been purged. See {@link #predatesPurge}. */
+  public static LinkStore open(Path directory, long end, PurgedFiles purged) {
+    return new LinkStore(new SegmentDirectory(directory), end, purged);
   }
 
   /** Frees the room of a closed store's open segment, which is never read again. */
@@ -150,6 +162,11 @@ public final class LinkStore implements AutoCloseable {
     return isMigrated;
   }
 
+  /** Whether it was opened with a segment, or at a snapshot, from before its last purge. */
+  public boolean predatesPurge() {
+    return predatesPurge;
+  }
+
   /** The closed segments, in order. */
   public List<SegmentInfo> segments() {
     return closed.segments().stream().map(ClosedSegment::describe).toList();
@@ -216,6 +233,16 @@ public final class LinkStore implements AutoCloseable {
     directory.distrustDamagedBefore(end);
     MigratedMark.write(directory.path(), end, closed.segments());
     isMigrated = true;
+  }
+
+  /**
+   * Lists the segments, which are purged through that many jobs. The serials jump ahead with the
+   * jobs, so that they also order the files from before and after a folder was emptied.
+   */
+  public PurgedFiles listPurged(int jobs, long end, Set<Long> otherFingerprints) {
+    var fingerprints = new HashSet<>(otherFingerprints);
+    closed.segments().forEach(segment -> fingerprints.add(segment.fingerprint()));
+    return new PurgedFiles(end, directory.raiseSerial(jobs * SERIALS_PER_JOB), fingerprints);
   }
 
   /** Consecutive sound chunks of a damaged segment, from the start of a gap on, or none. */

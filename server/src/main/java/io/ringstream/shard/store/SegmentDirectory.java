@@ -1,5 +1,6 @@
 package io.ringstream.shard.store;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import io.ringstream.platform.disk.CorruptFileException;
@@ -86,6 +87,11 @@ final class SegmentDirectory {
     return path.resolve("draft-" + lastDraft.incrementAndGet() + DurableFiles.TEMPORARY_SUFFIX);
   }
 
+  /** Makes all later serials higher than that one, and returns the highest so far. */
+  long raiseSerial(long least) {
+    return lastSerial.accumulateAndGet(least, Math::max);
+  }
+
   long nextSerial() {
     return lastSerial.incrementAndGet();
   }
@@ -93,6 +99,15 @@ final class SegmentDirectory {
   /** Gives a finished file its name, which is durable once {@link #sync} is called. */
   void admit(SegmentWriter finished, ClosedSegment segment) {
     finished.moveInto(path, segment.name());
+  }
+
+  /** Gives a segment's main file the name of its successor, which shares that file. */
+  void renameMainFile(ClosedSegment segment, ClosedSegment successor) {
+    try {
+      Files.move(fileOf(segment), fileOf(successor), ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot rename " + fileOf(segment), e);
+    }
   }
 
   Path fileOf(ClosedSegment segment) {

@@ -79,8 +79,18 @@ final class SegmentRewriter {
       }
       SegmentFile.Footer footer =
           writer.finishBeside(segment.main().contents(), segment.contents().links() - droppedLinks);
-      var changed = new ClosedSegment(segment.serial(), segment.main(), footer);
-      segmentSet.replaceSide(segment, writer, changed);
+      // Under a new name, no older copy of the side file can pass for this one.
+      var changed = new ClosedSegment(directory.nextSerial(), segment.main(), footer);
+      writer.moveTo(directory.sideFileOf(changed));
+      directory.sync();
+      try {
+        segmentSet.replaceSide(segment, changed);
+      } catch (MissingLinksException damaged) {
+        directory.delete(changed);
+        throw damaged;
+      }
+      directory.sync();
+      directory.delete(segment);
       directory.sync();
       return changed;
     }

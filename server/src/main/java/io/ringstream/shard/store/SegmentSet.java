@@ -95,11 +95,10 @@ final class SegmentSet {
     }
   }
 
-  /** Puts a finished file in place of a segment's side file, which makes it {@code changed}. */
-  synchronized void replaceSide(
-      ClosedSegment segment, SegmentFileWriter side, ClosedSegment changed) {
+  /** Pairs a segment's main file with the side file of {@code changed}, which must be durable. */
+  synchronized void replaceSide(ClosedSegment segment, ClosedSegment changed) {
     requireListed(segment);
-    side.moveTo(directory.sideFileOf(segment));
+    directory.renameMainFile(segment, changed);
     put(changed);
   }
 

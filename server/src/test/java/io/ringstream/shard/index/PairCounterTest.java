@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.api.Link;
 import io.ringstream.model.Chunks;
 import io.ringstream.platform.disk.DiskLedger;
+import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.shard.store.LinkStore;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -45,6 +49,36 @@ class PairCounterTest {
             .hasSize(PAIRS_OF_HOSTS / HOSTS)
             .allMatch(pair -> pair.links() == 15 && pair.isOutgoing());
       }
+    }
+  }
+
+  @Test
+  void aLateFileCountsOnlyBesideTheMainFileThatItWasMadeFor() throws IOException {
+    count(folder.resolve("before"), Instant.EPOCH);
+    count(folder, Instant.ofEpochSecond(1));
+    try (var counts = new PairCounts(folder, 50_000, 0)) {
+      assertThat(counts.windows().getFirst().late()).isNotNull();
+    }
+
+    DurableFiles.deleteTree(folder.resolve("late-pairs"));
+    Files.move(folder.resolve("before/late-pairs"), folder.resolve("late-pairs"));
+
+    try (var counts = new PairCounts(folder, 50_000, 0)) {
+      assertThat(counts.windows().getFirst().late()).isNull();
+    }
+  }
+
+  private static void count(Path replica, Instant time) {
+    try (var store = LinkStore.open(replica.resolve("links"), 0);
+        var counts = new PairCounts(replica, 0, 0)) {
+      for (int chunk = 0; chunk < 50; chunk++) {
+        store.append(
+            Chunks.pack(Collections.nCopies(1_000, new Link("a", "b", time, "", List.of()))));
+      }
+      store.commit();
+      var loop = new ManualEventLoop();
+      new PairCounter(loop, store, counts, SETTINGS, DiskLedger.unlimited(), () -> true);
+      loop.runFor(5_000);
     }
   }
 

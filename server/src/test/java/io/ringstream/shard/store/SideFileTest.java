@@ -10,6 +10,7 @@ import io.ringstream.model.Chunk;
 import io.ringstream.model.Chunks;
 import io.ringstream.platform.disk.FileIo;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +39,7 @@ class SideFileTest {
   private Path main;
   private Path side;
   private byte[] mainBytes;
+  private Object mainKey;
 
   @BeforeEach
   void save() throws IOException {
@@ -55,6 +57,7 @@ class SideFileTest {
     main = Stores.segmentFiles(directory).getFirst();
     side = Stores.files(directory).stream().filter(SegmentFile::isSideFile).findAny().orElseThrow();
     mainBytes = Files.readAllBytes(main);
+    mainKey = keyOf(main);
   }
 
   @Test
@@ -195,7 +198,22 @@ class SideFileTest {
       for (var chunk = purge.next(); chunk.isPresent(); chunk = purge.next()) {
         purge.replace(change.apply(chunk.get()));
       }
-      return purge.finish();
+      long written = purge.finish();
+      // A main file that stays as it is gets the name of its new side file.
+      Path named = Stores.segmentFiles(directory).getFirst();
+      if (keyOf(named).equals(mainKey)) {
+        main = named;
+        side = SegmentName.of(named).orElseThrow().sideNextTo(named);
+      }
+      return written;
+    }
+  }
+
+  private static Object keyOf(Path file) {
+    try {
+      return Files.getAttribute(file, "fileKey");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

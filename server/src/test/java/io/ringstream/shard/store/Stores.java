@@ -80,7 +80,7 @@ public final class Stores {
     return links;
   }
 
-  static NavigableMap<Long, Link> linksIn(LinkStore store, PositionRange span) {
+  public static NavigableMap<Long, Link> linksIn(LinkStore store, PositionRange span) {
     var links = new TreeMap<Long, Link>();
     for (long from = span.from(); from < span.to(); ) {
       List<StoredChunk> chunks = store.read(new PositionRange(from, span.to()), Integer.MAX_VALUE);
