@@ -20,11 +20,13 @@ import java.util.logging.Logger;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Dimension;
+import org.openqa.selenium.ElementNotInteractableException;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.Point;
 import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.WebElement;
+import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -71,7 +73,8 @@ final class Browser implements AutoCloseable {
         "--disable-dev-shm-usage",
         "--disable-background-networking",
         "--disable-component-update",
-        "--disable-sync");
+        "--disable-sync",
+        "--no-first-run");
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox"); // Chromium will not start as root otherwise.
     }
@@ -105,6 +108,17 @@ final class Browser implements AutoCloseable {
   void open(String address) {
     driver.get("about:blank");
     driver.get(address);
+  }
+
+  void inAnotherTab(Runnable work) {
+    String first = driver.getWindowHandle();
+    driver.switchTo().newWindow(WindowType.TAB);
+    try {
+      work.run();
+    } finally {
+      driver.close();
+      driver.switchTo().window(first);
+    }
   }
 
   void inWindowOf(int width, int height, Runnable work) {
@@ -159,6 +173,25 @@ final class Browser implements AutoCloseable {
 
   void click(String selector) {
     Await.until("a click on " + selector, () -> tryClick(selector), clicked -> clicked);
+  }
+
+  /** Holds the button down for as long as a hand does, so that the page's timers run meanwhile. */
+  void clickSlowly(String selector) {
+    pointAt(selector).clickAndHold().pause(Duration.ofMillis(150)).release().perform();
+  }
+
+  void doubleClick(String selector) {
+    pointAt(selector).doubleClick().perform();
+  }
+
+  private Actions pointAt(String selector) {
+    await(selector, found -> !found.isEmpty());
+    return new Actions(driver).moveToElement(driver.findElement(By.cssSelector(selector)));
+  }
+
+  void type(String selector, CharSequence... keys) {
+    click(selector);
+    press(keys);
   }
 
   void press(CharSequence... keys) {
@@ -298,7 +331,8 @@ final class Browser implements AutoCloseable {
       var found = driver.findElements(By.cssSelector(selector)).stream().findFirst();
       found.ifPresent(element -> element.click());
       return found.isPresent();
-    } catch (StaleElementReferenceException redrawn) {
+    } catch (StaleElementReferenceException
+        | ElementNotInteractableException redrawnOrNotYetShown) {
       return false;
     }
   }

@@ -46,8 +46,27 @@ export function lookup(entities, terms) {
   return ask("lookup", terms, USUAL_TRIES, { entities });
 }
 
+/** For everything but a PUT or a DELETE, which need `readRevision`. */
 export function call(method, path, body, tries = USUAL_TRIES) {
   return request(method, () => path, body, tries);
+}
+
+/**
+ * Read this before the subject that the user is shown. `change` then gives a function that sends
+ * the same request however often it is called, so that no try can undo a newer change.
+ *
+ * @param {string} path
+ * @returns {Promise<{change: (method: "PUT" | "DELETE", body?: object) => () => Promise<any>}>}
+ */
+export async function readRevision(path) {
+  const { etag } = await call("GET", `${path}?revision_only=true`);
+  return {
+    change(method, body) {
+      const key = crypto.getRandomValues(new BigUint64Array(2)).join("-");
+      const condition = { "if-match": etag, "idempotency-key": key };
+      return () => request(method, () => path, body, USUAL_TRIES, `${method} ${path}`, condition);
+    },
+  };
 }
 
 /**
@@ -89,10 +108,9 @@ function pause(millis) {
 }
 
 /** `change` is the same for all tries of one change, including those that a user asks for. */
-async function request(method, path, body, tries, change = `${method} ${path()}`) {
+async function request(method, path, body, tries, change = `${method} ${path()}`, condition) {
   await signedIn();
   const isChange = method !== "GET" && !POSTED_QUESTION.test(path());
-  const condition = ["PUT", "DELETE"].includes(method) ? await conditionFor(path(), tries) : null;
   for (;;) {
     const used = token();
     const { status, json } = await exchange(method, path(), body, used, condition);
@@ -111,18 +129,6 @@ async function request(method, path, body, tries, change = `${method} ${path()}`
       throw new Refusal(json, inDoubt.has(change));
     }
   }
-}
-
-/**
- * The headers that all tries of one change share, so that none of them can undo a newer change.
- * @param {string} path
- * @param {number} tries
- * @returns {Promise<Record<string, string>>}
- */
-async function conditionFor(path, tries) {
-  const { etag } = await call("GET", `${path.split("?")[0]}?revision_only=true`, undefined, tries);
-  const key = crypto.getRandomValues(new BigUint64Array(2)).join("-");
-  return { "if-match": etag, "idempotency-key": key };
 }
 
 async function exchange(method, path, body, bearer, condition) {

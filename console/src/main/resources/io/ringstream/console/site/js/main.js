@@ -1,5 +1,6 @@
 // Shows the view that the address names. A view gets a signal that ends when it is left.
 import { address, here } from "./address.js";
+import { ignoreSecondClick } from "./changes.js";
 import { fill } from "./dom.js";
 import { holdsView } from "./holds/view.js";
 import { onKey } from "./keys.js";
@@ -59,6 +60,7 @@ document.getElementById("theme").onclick = () => {
   setTheme(localStorage.getItem(THEME));
 };
 document.getElementById("show-keys").onclick = () => document.getElementById("keys").showModal();
+addEventListener("click", ignoreSecondClick, { capture: true });
 addEventListener("keydown", onKey);
 addEventListener("hashchange", show);
 addEventListener("rolechange", show);

@@ -13,7 +13,7 @@
  */
 
 /**
- * Null for an admin, and while the role is unknown. Everything is then offered.
+ * Null for an admin, and while the role is unknown. Until it is known, the style sheet hides the forms.
  * @type {Identity | null}
  */
 let limited = null;
@@ -41,6 +41,7 @@ export function tagPrefix() {
  * @param {Identity} identity
  */
 export function adoptRole(identity) {
+  document.documentElement.dataset.role = identity.role;
   const before = JSON.stringify(limited);
   limited = identity.may.includes("administer") ? null : identity;
   if (JSON.stringify(limited) !== before) dispatchEvent(new Event("rolechange"));

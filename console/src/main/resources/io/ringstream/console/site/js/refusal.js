@@ -59,15 +59,15 @@ const LABELS = {
   },
 };
 
-const IN_DOUBT =
-  "It may have been done all the same, by this try or an earlier one. It is safe to send it again unchanged.";
+const IN_DOUBT = "It may have been done all the same, by this try or an earlier one.";
 
 /** Anything but a Refusal is a bug, and is thrown on. */
 export function explain(refusal, retry) {
   if (!(refusal instanceof Refusal)) throw refusal;
   const { code, status, title } = refusal.problem;
   const [heading, usual] = MEANINGS[code] ?? [title];
-  const meaning = refusal.afterDoubt && code !== "precondition_failed" ? IN_DOUBT : usual;
+  const doubt = `${IN_DOUBT} ${retry ? "It is safe to try again." : "Check before you repeat it."}`;
+  const meaning = refusal.afterDoubt && code !== "precondition_failed" ? doubt : usual;
   return el(
     "div.refusal",
     { role: "alert", "data-code": code },

@@ -17,7 +17,7 @@ export function statement(correction, ...content) {
 }
 
 /**
- * Reads the live list, and corrects the form's statement by it. A statement that is made during
+ * Reads the live list, and corrects the form's statements by it. A statement that is made during
  * the read may be newer than the list, so it waits for the next one.
  *
  * @template List
@@ -26,9 +26,11 @@ export function statement(correction, ...content) {
  * @returns {Promise<List>}
  */
 export async function readAndCorrect(form, read) {
-  const element = form?.querySelector(".preview");
+  const elements = [...(form?.querySelectorAll(".preview") ?? [])];
   const list = await read();
-  const correction = element && corrections.get(element)?.(list);
-  if (correction) element.replaceWith(el("p.warning", {}, correction));
+  for (const element of elements) {
+    const correction = corrections.get(element)?.(list);
+    if (correction) element.replaceWith(el("p.warning", {}, correction));
+  }
   return list;
 }

@@ -1,6 +1,8 @@
 // Holds: the predicates whose links no cut may drop. Only an admin sets or lifts one.
-import { call, poll } from "../api.js";
+import { call, poll, readRevision } from "../api.js";
+import { removalButton, sendFromForm } from "../changes.js";
 import { el, fill, patch } from "../dom.js";
+import { keepDraft } from "../drafts.js";
 import { NAMES_HAVE_PREFIXES } from "../orders/form.js";
 import { bar, button, confirm, idField, note, panel, table } from "../parts.js";
 import { may } from "../permissions.js";
@@ -17,41 +19,44 @@ const EXAMPLES = {
 };
 
 export function holdsView(terms, signal) {
-  const [trouble, list] = [el("div"), el("div", {}, note("Asking…"))];
-  const lift = async (id) => {
-    const agreed = await confirm(
-      `Lift the hold ${id}?`,
-      "Cuts that are ordered from now on, by a policy too, may delete its links for good.",
-      "Lift it",
-    );
-    if (agreed) fill(trouble, await call("DELETE", `holds/${id}`).then(() => null, explain));
-  };
+  const list = el("div", {}, note("Asking…"));
   const form = holdForm(terms);
   poll(PERIOD_MILLIS, signal, async () => {
     const read = readAndCorrect(form, () => call("GET", "holds"));
-    patch(list, await read.then(({ holds }) => holdsTable(holds, lift), explain));
+    patch(list, await read.then(({ holds }) => holdsTable(holds), explain));
   });
   const remark = !may("administer") && el("span.stamp", {}, "only an admin sets or lifts one");
-  const holds = panel("Holds", remark, trouble, list);
+  const holds = panel("Holds", remark, list);
   return el("div.columns.orders", {}, may("administer") && form, holds);
 }
 
-function holdsTable(holds, lift) {
+function holdsTable(holds) {
   const rows = Object.entries(holds).map(([id, hold]) => ({ id, ...hold }));
   if (rows.length === 0) return note("No hold is in force, so a cut may delete any link.");
   const columns = [
     ["Hold", (hold) => [el("strong", {}, hold.id), el("pre", {}, legible(hold.keep))]],
     ["Set by", (hold) => disarm(hold.set_by), "tight"],
     ["Set at (UTC)", (hold) => time(hold.set_at), "tight"],
-    [
-      "",
-      (hold) =>
-        may("administer") &&
-        button("Lift", () => lift(hold.id), { "aria-label": `Lift hold ${hold.id}` }),
-      "number",
-    ],
+    ["", (hold) => may("administer") && liftButton(hold), "number"],
   ];
   return table(columns, rows, (hold) => ({ "data-hold": hold.id }));
+}
+
+function liftButton(hold) {
+  const identify = (it) => it && `${it.set_at} ${it.keep}`;
+  const removal = {
+    path: `holds/${hold.id}`,
+    seen: identify(hold),
+    current: async () => identify((await call("GET", "holds")).holds[hold.id]),
+    agreed: () =>
+      confirm(
+        `Lift the hold ${hold.id}?`,
+        "Cuts that are ordered from now on, by a policy too, may delete its links for good.",
+        "Lift it",
+        el("pre", {}, legible(hold.keep)),
+      ),
+  };
+  return removalButton("Lift", removal, { "aria-label": `Lift hold ${hold.id}` });
 }
 
 function holdForm(terms) {
@@ -64,7 +69,7 @@ function holdForm(terms) {
   const id = idField(terms.id, { required: true });
   const use = (predicate) => () => {
     keep.value = predicate;
-    fill(result);
+    keep.dispatchEvent(new Event("input", { bubbles: true }));
     keep.focus();
   };
   const draft = () => ({ id: id.value, keep: typedPredicate(keep.value) });
@@ -102,11 +107,13 @@ function holdForm(terms) {
     ),
     result,
   );
+  keepDraft(form);
   return panel("New hold", null, form);
 }
 
 /** A dry run of the same predicate counts apart the links that other holds keep already. */
 async function preview(hold, result) {
+  const revision = await readRevision(`holds/${hold.id}`);
   const [run, { holds }] = await Promise.all([
     call("POST", "dry-runs", { drop: hold.keep }),
     call("GET", "holds"),
@@ -116,7 +123,9 @@ async function preview(hold, result) {
   const matched = run.exact ? run.would_drop + run.held : run.would_drop_at_least;
   const share = all && matched / all;
   const replaces = Object.hasOwn(holds, hold.id);
-  const set = async () => fill(result, await place(hold).catch((refusal) => explain(refusal, set)));
+  const send = revision.change("PUT", { keep: hold.keep });
+  const subject = () => [el("p", {}, `The hold ${hold.id}:`), el("pre", {}, hold.keep)];
+  const set = () => sendFromForm(result, subject, async () => receipt(hold, await send()));
   return statement(
     (now) =>
       now.holds[hold.id]?.keep !== holds[hold.id]?.keep &&
@@ -147,8 +156,7 @@ async function preview(hold, result) {
   );
 }
 
-async function place(hold) {
-  const { cancelled } = await call("PUT", `holds/${hold.id}`, { keep: hold.keep });
+function receipt(hold, { cancelled }) {
   return statement(
     ({ holds }) =>
       holds[hold.id]?.keep !== hold.keep &&

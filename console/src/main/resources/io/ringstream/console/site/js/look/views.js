@@ -1,8 +1,9 @@
 // The cluster's views: choosing the one that questions are about, and making one from a filter.
 import { address, go, here } from "../address.js";
-import { call, poll } from "../api.js";
+import { call, poll, readRevision } from "../api.js";
+import { removalButton, sendFromForm } from "../changes.js";
 import { el, fill } from "../dom.js";
-import { button, confirm, idField, inform, note, panel } from "../parts.js";
+import { button, confirm, idField, note, panel } from "../parts.js";
 import { may, mayChange } from "../permissions.js";
 import { explain } from "../refusal.js";
 import { disarm, legible, percent } from "../text.js";
@@ -12,6 +13,7 @@ import { disarm, legible, percent } from "../text.js";
  * @property {string} id
  * @property {"building" | "ready" | "failed"} state
  * @property {string} owner
+ * @property {string} created_at
  * @property {string} where
  * @property {number | null} refresh_seconds
  * @property {number | null} progress
@@ -19,6 +21,12 @@ import { disarm, legible, percent } from "../text.js";
  */
 
 const POLL_MILLIS = 500;
+
+/**
+ * The view whose predicate was last put on the screen.
+ * @type {View | null}
+ */
+let shown = null;
 
 /**
  * Choosing a view asks the present question again, about that view.
@@ -79,24 +87,31 @@ export function onceReady(id, signal, answers) {
 }
 
 /** @param {View} view */
-function heading({ id, owner, where }) {
-  const drop = async () => {
-    const consequence = "Nobody can choose it any longer. No link is deleted.";
-    if (!(await confirm(`Drop the view ${id}?`, consequence, "Drop it"))) return;
-    await call("DELETE", `views/${id}`, undefined).then(
-      () => line.isConnected && go(address("look", { ...here().terms, view: null })),
-      (refusal) => inform("The view was not dropped", explain(refusal, null)),
-    );
+function identify({ created_at, where }) {
+  return `${created_at} ${where}`;
+}
+
+/** @param {View} view */
+function heading(view) {
+  const { id, owner, where } = view;
+  const consequence = "Nobody can choose it any longer. No link is deleted.";
+  const removal = {
+    path: `views/${id}`,
+    seen: identify(view),
+    current: () => find(id).then(identify),
+    agreed: () =>
+      confirm(`Drop the view ${id}?`, consequence, "Drop it", el("pre", {}, legible(where))),
+    done: () => here().terms.view === id && go(address("look", { ...here().terms, view: null })),
   };
-  const line = el(
+  shown = view;
+  return el(
     "p.hint",
     { id: "view-predicate" },
     `The view ${id} belongs to ${disarm(owner)}, and has the links where `,
     el("code", {}, legible(where)),
     mayChange("create_views", owner) &&
-      button("Drop it…", drop, { class: "quiet", id: "drop-view" }),
+      removalButton("Drop it…", removal, { class: "quiet", id: "drop-view" }),
   );
-  return line;
 }
 
 /**
@@ -110,32 +125,44 @@ export function makeViewButton(where, cleared) {
   if (!may("create_views")) return null;
   const open = () => {
     const id = idField("", { required: true });
-    const trouble = el("div", {});
+    const chosen = here().terms.view;
+    const outer = chosen && shown?.id === chosen ? shown : null;
+    if (chosen && !outer) return;
+    const definition = {
+      where: outer ? `(${outer.where}) && ${where}` : where,
+      refresh_seconds: outer?.refresh_seconds ?? undefined,
+    };
+    const result = el("div.result", {});
     /** @param {Event} event */
     const onsubmit = (event) => {
       event.preventDefault();
-      create(id.value, where).then(
-        (view) =>
-          dialog.isConnected && go(address("look", { ...here().terms, ...cleared, view: view.id })),
-        (refusal) => fill(trouble, explain(refusal, null)),
-      );
+      if (result.querySelector(".sending")) return;
+      const view = id.value;
+      /** @type {() => Promise<View>} */
+      let send;
+      const subject = () => el("p", {}, `The view ${view}:`);
+      sendFromForm(result, subject, async () => {
+        send ??= (await readRevision(`views/${view}`)).change("PUT", definition);
+        await send();
+        if (dialog.isConnected) go(address("look", { ...here().terms, ...cleared, view }));
+      });
     };
     const dialog = el(
       "dialog",
       { onclose: () => dialog.remove(), "aria-label": "Make a view" },
       el(
         "form",
-        { onsubmit },
+        { onsubmit, oninput: () => fill(result) },
         el("h2", {}, "Make this filter a view"),
-        el("pre", {}, legible(where)),
+        el("pre", {}, legible(definition.where)),
         el(
           "p",
           {},
-          here().terms.view && "Links must also match the present view's predicate. ",
+          outer && "Links must also match the present view's predicate. ",
           "The cluster keeps the groups of these links current. Colleagues can choose the view too, and no other answer changes.",
         ),
         el("label", {}, "Name", id),
-        trouble,
+        result,
         el(
           "div.actions",
           {},
@@ -148,19 +175,6 @@ export function makeViewButton(where, cleared) {
     dialog.showModal();
   };
   return button("Make it a view…", open, { class: "quiet", id: "make-view" });
-}
-
-/**
- * @param {string} id
- * @param {string} where
- * @returns {Promise<View>}
- */
-async function create(id, where) {
-  const outer = here().terms.view ? await find(here().terms.view) : null;
-  return call("PUT", `views/${id}`, {
-    where: outer ? `(${outer.where}) && ${where}` : where,
-    refresh_seconds: outer?.refresh_seconds ?? undefined,
-  });
 }
 
 /**

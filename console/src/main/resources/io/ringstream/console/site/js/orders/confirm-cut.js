@@ -12,7 +12,7 @@ import { count, number, percent, readsNow } from "../text.js";
  * @param {string} drop
  * @param {import("../dry-run.js").DryRun} previewed
  * @param {Element} hint shows the progress of a long count
- * @returns {Promise<number | null>} the agreed limit, or null if the user declined
+ * @returns {Promise<number | null>} the agreed limit, or null if the user declined or edited the form
  */
 export async function confirmCut(drop, previewed, hint) {
   /** @type {{holds: Record<string, {keep: string}>}} */
@@ -25,7 +25,7 @@ export async function confirmCut(drop, previewed, hint) {
     const limit = isGrowing ? run.suggested_max_dropped : run.would_drop;
     if (!(await ask(drop, run, limit))) break;
     run = await countExactly({ drop, cursor: run.cursor }, hint);
-    if (run.would_drop <= limit) return limit;
+    if (hint.isConnected && run.would_drop <= limit) return limit;
   }
   return null;
 }

@@ -1,7 +1,9 @@
 // Where an order is written, previewed and given. A cut cannot be given unseen.
 import { address } from "../address.js";
-import { call } from "../api.js";
+import { call, readRevision } from "../api.js";
+import { sendFromForm } from "../changes.js";
 import { el, fill } from "../dom.js";
+import { keepDraft } from "../drafts.js";
 import { countExactly } from "../dry-run.js";
 import { badge, bar, button, idField, panel } from "../parts.js";
 import { may, tagPrefix } from "../permissions.js";
@@ -62,6 +64,7 @@ export function orderForm(terms) {
   const { kind, where, tag, id } = form.elements;
   const first = allowedKinds().includes(terms.kind) ? terms.kind : allowedKinds()[0];
   form.querySelector(`[name=kind][value=${first}]`).checked = true;
+  keepDraft(form);
 
   const draft = () => ({
     kind: kind.value,
@@ -163,14 +166,17 @@ function fields(terms) {
 /** `form` has the element `result`, and the functions `renewId` and `showPreview`. */
 async function preview(order, form) {
   const asked = new Date().toISOString();
-  const run = await countExactly({ drop: order.where }, form.result.firstChild);
+  const [run, revision] = await Promise.all([
+    countExactly({ drop: order.where }, form.result.firstChild),
+    readRevision(`${order.kind}s/${order.id}`),
+  ]);
   const all = run.would_drop + run.would_keep;
   const isCut = order.kind === "cut";
   // Holds save links from a cut only. A mute or a tagging reaches them too.
   const reached = run.would_drop + (isCut ? 0 : run.held);
   const share = all && reached / all;
   const links = count(reached, "link");
-  const give = () => (isCut ? placeCut : place)({ ...order, run }, form);
+  const give = () => (isCut ? placeCut : place)({ ...order, run, revision }, form);
   const hasHeld = isCut && run.held > 0;
   const verb = { cut: "Delete", mute: "Mute", tagging: "Tag" }[order.kind];
   return el(
@@ -191,14 +197,16 @@ async function preview(order, form) {
       {},
       `Counted as of ${asked.slice(11, 19)}Z. More may match by the time it is ordered.`,
     ),
-    el(
-      "div.actions",
-      {},
-      button(`${verb} ${links}${isCut ? "…" : ""}`, give, {
-        id: "give",
-        class: isCut ? "danger" : "primary",
-      }),
-    ),
+    hasHeld && reached === 0
+      ? el("p", {}, "There is nothing to delete, because every matching link is held.")
+      : el(
+          "div.actions",
+          {},
+          button(`${verb} ${links}${isCut ? "…" : ""}`, give, {
+            id: "give",
+            class: isCut ? "danger" : "primary",
+          }),
+        ),
   );
 }
 
@@ -208,44 +216,49 @@ async function placeCut(order, form) {
   fill(form.result, hint);
   try {
     const limit = await confirmCut(order.where, order.run, hint);
-    if (limit !== null) {
-      fill(hint, "Ordering…");
-      return await place({ ...order, limit }, form);
-    }
+    if (limit !== null) return await place({ ...order, limit }, form);
     if (hint.isConnected) fill(form.result, previewed);
     form.result.querySelector("#give")?.focus();
   } catch (refusal) {
-    await showRefusal(refusal, order, form, placeCut);
+    if (await previewAgainIfOutdated(refusal, order, form, hint)) return;
+    const retry = () => form.showPreview();
+    if (hint.isConnected) fill(form.result, explain(refusal, retry));
   }
 }
 
 /** A retry keeps the order's id. Once it is placed, the form's next order needs another. */
 async function place(order, form) {
-  try {
-    const placed = await call("PUT", `${order.kind}s/${order.id}`, KINDS[order.kind].body(order));
-    form.renewId();
-    fill(form.result, receipt(placed, placed.scope > order.run.watermark));
-  } catch (refusal) {
-    await showRefusal(refusal, order, form, place);
-  }
-  form.result.querySelector("a, button")?.focus();
+  const send = order.revision.change("PUT", KINDS[order.kind].body(order));
+  const subject = () => [el("p", {}, `The ${order.kind} ${order.id}:`), el("pre", {}, order.where)];
+  await sendFromForm(form.result, subject, async () => {
+    const waiting = form.result.firstChild;
+    try {
+      const placed = await send();
+      if (waiting.isConnected) form.renewId();
+      return receipt(placed, placed.scope > order.run.watermark);
+    } catch (refusal) {
+      if (await previewAgainIfOutdated(refusal, order, form, waiting)) return null;
+      throw refusal;
+    }
+  });
+  if (document.activeElement === document.body) form.result.querySelector("a, button")?.focus();
 }
 
-/** A taken id is a conflict too, but only a change of the holds also makes the count conflict. */
-async function showRefusal(refusal, order, form, step) {
+/**
+ * A taken id is a conflict too, but only a change of the holds also makes the count conflict.
+ * `waiting` has left the page if the form has been edited.
+ */
+async function previewAgainIfOutdated(refusal, order, form, waiting) {
   const isConflict = (failure) => failure.problem?.code === "conflict";
   const recount = { drop: order.where, cursor: order.run.cursor };
   const haveHoldsChanged =
     order.kind === "cut" &&
     isConflict(refusal) &&
     (await call("POST", "dry-runs", recount).then(() => false, isConflict));
-  if (haveHoldsChanged) {
-    const words = "The holds have changed, so nothing was ordered. This is a new preview.";
-    await form.showPreview(el("p.warning", {}, words));
-  } else {
-    const retry = () => step(order, form);
-    fill(form.result, explain(refusal, retry));
-  }
+  if (!haveHoldsChanged || !waiting.isConnected) return false;
+  const words = "The holds have changed, so nothing was ordered. This is a new preview.";
+  await form.showPreview(el("p.warning", {}, words));
+  return true;
 }
 
 function receipt(placed, isNew) {

@@ -1,7 +1,8 @@
 // Orders: a form for cuts, mutes and taggings, and all that have been given, live.
 import { call, poll } from "../api.js";
+import { removalButton } from "../changes.js";
 import { el, fill, patch } from "../dom.js";
-import { badge, bar, button, name, note, panel, table } from "../parts.js";
+import { badge, bar, name, note, panel, table } from "../parts.js";
 import { mayChange } from "../permissions.js";
 import { explain } from "../refusal.js";
 import { readAndCorrect } from "../statements.js";
@@ -14,16 +15,11 @@ const LISTS = ["cuts", "mutes", "taggings"];
 const TONES = { queued: "plain", running: "busy", done: "good", cancelled: "plain", failed: "bad" };
 
 export function ordersView(terms, signal) {
-  const [trouble, list] = [el("div"), el("div", {}, note("Asking…"))];
-  const withdraw = (path) =>
-    call("DELETE", path).then(
-      () => fill(trouble),
-      (refusal) => fill(trouble, explain(refusal)),
-    );
+  const list = el("div", {}, note("Asking…"));
   const form = orderForm(terms);
   poll(PERIOD_MILLIS, signal, async () => {
     const read = readAndCorrect(form, allOrders);
-    patch(list, await read.then((orders) => ordersTable(orders, withdraw), explain));
+    patch(list, await read.then(ordersTable, explain));
   });
   const holds = el("div");
   poll(PERIOD_MILLIS, signal, async () => {
@@ -37,7 +33,6 @@ export function ordersView(terms, signal) {
     panel(
       "Jobs",
       el("span.stamp", {}, "newest first; each job sees only the jobs before it"),
-      trouble,
       list,
       holds,
     ),
@@ -45,9 +40,9 @@ export function ordersView(terms, signal) {
 }
 
 /** Newest first. */
-export async function allOrders() {
+export async function allOrders(names = LISTS) {
   const lists = await Promise.all(
-    LISTS.map(async (list) =>
+    names.map(async (list) =>
       (await call("GET", list))[list].map((order) => ({ ...order, path: `${list}/${order.id}` })),
     ),
   );
@@ -61,7 +56,7 @@ export function progress(order) {
   return [bar(share, "busy"), el("div.hint", {}, percent(share), step, left)];
 }
 
-function ordersTable(orders, withdraw) {
+function ordersTable(orders) {
   if (orders.length === 0) return note("Nothing has been cut, muted or tagged yet.");
   const inForce = mutesInForce(orders);
   // A mute stays in the list for as long as it hides anything, however old it is.
@@ -71,7 +66,7 @@ function ordersTable(orders, withdraw) {
     ["Job", describe, "wide"],
     ["State", (order) => badge(TONES[order.state], inForce.has(order) ? "in force" : order.state)],
     ["Outcome", (order) => [outcome(order), warning(order.warning)], "outcome"],
-    ["", (order) => undoing(order, inForce.has(order), withdraw), "number"],
+    ["", (order) => undoing(order, inForce.has(order)), "number"],
   ];
   return [
     table(columns, shown, (order) => ({ "data-order": `${order.kind}/${order.id}` })),
@@ -136,12 +131,18 @@ function outcome(order) {
   ];
 }
 
-function undoing(order, isInForce, withdraw) {
+function undoing(order, isInForce) {
   const isUnderWay = ["queued", "running"].includes(order.state) && order.kind !== "unmute";
   const verb = isInForce ? "Lift" : isUnderWay && "Cancel";
+  // A mute's id can be used again once it has been lifted.
+  const identify = (it) => it && `${it.scope} ${it.ordered_at}`;
+  const { path, kind } = order;
+  const current = async () =>
+    identify((await allOrders([`${kind}s`])).find((it) => it.path === path && it.kind === kind));
+  const removal = { path, seen: identify(order), current };
   return (
     verb &&
     mayChange(permissionFor(order.kind), order.ordered_by) &&
-    button(verb, () => withdraw(order.path), { "aria-label": `${verb} ${order.kind} ${order.id}` })
+    removalButton(verb, removal, { "aria-label": `${verb} ${order.kind} ${order.id}` })
   );
 }

@@ -241,6 +241,7 @@ function nodes(status, generations) {
     [
       "Disk",
       (node) =>
+        node.up &&
         el(
           "span.gauge",
           {},

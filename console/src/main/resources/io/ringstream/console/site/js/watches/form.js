@@ -1,18 +1,22 @@
 // Where a watch is set. The lists are pasted, one name a line.
-import { call } from "../api.js";
+import { call, readRevision } from "../api.js";
+import { sendFromForm } from "../changes.js";
 import { el, fill } from "../dom.js";
-import { confirm, idField, panel } from "../parts.js";
+import { keepDraft } from "../drafts.js";
+import { idField, panel } from "../parts.js";
 import { mayChange } from "../permissions.js";
 import { explain } from "../refusal.js";
 import { statement } from "../statements.js";
 import { count, disarm, rearm } from "../text.js";
+import { confirmReplacing } from "./replace.js";
 
 /** Neither a URL's scheme nor the beginning of an IPv6 address is a prefix. */
 const PREFIX = /^(?![a-f]{1,4}:[\da-f]{0,4}:)[a-z]+:(?!\/\/)/;
 
 /** Logs give hosts and domains in lower case, without wildcards, brackets, masks or a final dot. */
-const NOT_AS_LOGGED = /^(?:host|domain):.*(?:[A-Z\s*[]|\.$|\/\d+$)|^host:(?=.*:)(?:.*:)?0[\da-f]/;
+const NOT_AS_LOGGED = /^(?:host|domain):.*(?:[A-Z\s*[,;]|\.$|\/\d+$)|^host:(?=.*:)(?:.*:)?0[\da-f]/;
 const PATTERN = /^(?:domain:)?\*\.[^A-Z]+$|^(?:host:)?(?:[^/:]+\/)?[\da-f.:]+\/\d{1,3}$/;
+const BEFORE_ANOTHER_NAME = /(?<![\s,;|])[\s,;|]+(?=host:|domain:|account:)/;
 const PLAIN = { spellcheck: "false", autocomplete: "off" };
 
 export function watchForm(terms) {
@@ -74,22 +78,40 @@ export function watchForm(terms) {
   );
   form.addEventListener("submit", async (event) => {
     event.preventDefault();
-    fill(result);
-    fill(result, await save(form).catch((refusal) => explain(refusal, () => form.requestSubmit())));
+    if (result.querySelector(".sending")) return;
+    const waiting = el("p.hint.sending", {}, "Nothing is set yet.");
+    fill(result, waiting);
+    const retry = () => form.requestSubmit();
+    await save(form, result, waiting).then(
+      () => waiting.remove(),
+      (refusal) => waiting.replaceWith(explain(refusal, retry)),
+    );
     result.scrollIntoView({ block: "nearest" });
   });
+  // A receipt stays, since it may show a secret only once.
+  form.addEventListener("input", () => result.querySelector(".preview") || fill(result));
+  keepDraft(form);
   return panel("New watch", null, form);
 }
 
+export async function findWatch(id) {
+  return (await call("GET", "watches")).watches.find((watch) => watch.id === id);
+}
+
+/** A line that seems to hold several names could also be one, so it is watched both ways. */
 function names(text) {
   return text
     .split("\n")
     .map((line) => line.trim())
     .filter((line) => line && !line.startsWith("#"))
+    .flatMap((line) => {
+      const parts = line.split(BEFORE_ANOTHER_NAME);
+      return parts.length === 1 || line.includes("\t") ? parts : [...parts, line];
+    })
     .map(rearm);
 }
 
-async function save(form) {
+async function save(form, result, waiting) {
   const id = form.elements.id.value;
   const [a, b] = [names(form.elements.a.value), names(form.elements.b.value)];
   const { webhook, format, view, max_alerts: most } = form.elements;
@@ -102,18 +124,22 @@ async function save(form) {
     each_neighbor: most.value !== "",
     max_alerts: most.value === "" ? null : Number(most.value),
   };
-  const old = (await call("GET", "watches")).watches.find((watch) => watch.id === id);
-  if (old && !mayChange("watch", old.owner))
-    return el("p.warning", {}, `${id} belongs to ${disarm(old.owner)}. Choose another id.`);
-  const agreed =
-    !old ||
-    (await confirm(
-      `Replace the watch ${id}?`,
-      `This takes the place of its ${count(old.names, "name")}, its targets and its webhook. Names that have alerted do not alert again.`,
-      "Replace it",
-    ));
-  if (!agreed) return null;
-  const { watch, secret } = await call("PUT", `watches/${id}`, body);
+  const revision = await readRevision(`watches/${id}`);
+  const old = await findWatch(id);
+  if (!waiting.isConnected) return;
+  if (old && !mayChange("watch", old.owner)) {
+    const words = `${id} belongs to ${disarm(old.owner)}. Choose another id.`;
+    return fill(result, el("p.warning", {}, words));
+  }
+  const next = { ...body, names: new Set(a).size, targets: new Set(b).size || null };
+  if (old && !(await confirmReplacing(old, next))) return;
+  const send = revision.change("PUT", body);
+  const subject = () => el("p", {}, `The watch ${id}, of ${count(next.names, "name")}:`);
+  await sendFromForm(result, subject, async () => receipt(a, b, await send()));
+}
+
+function receipt(a, b, { watch, secret }) {
+  const { id } = watch;
   const whole = b.length > 0 ? [...a, ...b] : a.filter((name) => !PATTERN.test(name));
   const bare = whole.filter((name) => !PREFIX.test(name)).length;
   const odd = whole.filter((name) => NOT_AS_LOGGED.test(name));

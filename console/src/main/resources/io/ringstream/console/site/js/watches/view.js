@@ -1,36 +1,29 @@
 // Watches: a form that sets one, those that are set, and their alerts, live.
 import { address, lookAt } from "../address.js";
 import { call, poll } from "../api.js";
-import { el, fill, patch } from "../dom.js";
+import { removalButton } from "../changes.js";
+import { el, patch } from "../dom.js";
 import { badge, button, confirm, entity, name, note, panel, table } from "../parts.js";
 import { may, mayChange } from "../permissions.js";
 import { explain } from "../refusal.js";
 import { readAndCorrect } from "../statements.js";
 import { count, disarm, number, time } from "../text.js";
-import { watchForm } from "./form.js";
+import { findWatch, watchForm } from "./form.js";
 import { showNames } from "./names.js";
+import { scopeOf } from "./replace.js";
 import { markSeen } from "./unseen.js";
 
 const PERIOD_MILLIS = 700;
 const PAGE = 50;
 
 export function watchesView(terms, signal) {
-  const [trouble, watches] = [el("div"), el("div", {}, note("Asking…"))];
+  const watches = el("div", {}, note("Asking…"));
   const alerts = el("div", {}, panel("Alerts", null, note("Asking…")));
-  const remove = async (watch) => {
-    const agreed = await confirm(
-      `Remove the watch ${watch.id}?`,
-      "Its alerts stay. Those that its webhook has not taken yet are no longer posted.",
-      "Remove it",
-    );
-    if (agreed)
-      fill(trouble, await call("DELETE", `watches/${watch.id}`).then(() => null, explain));
-  };
   const before = Number(terms.before) >= 1 ? Math.floor(Number(terms.before)) : Infinity;
   const form = watchForm(terms);
   poll(PERIOD_MILLIS, signal, async () => {
     const read = readAndCorrect(form, () => call("GET", "watches"));
-    const list = read.then((all) => watchesTable(all.watches, remove), explain);
+    const list = read.then((all) => watchesTable(all.watches), explain);
     const page = alertsBefore(before).then(alertsPanel, (refusal) =>
       panel("Alerts", null, explain(refusal)),
     );
@@ -41,7 +34,7 @@ export function watchesView(terms, signal) {
     "div.columns.orders.watches",
     {},
     may("watch") && form,
-    el("div.stack", {}, alerts, panel("Watches", null, trouble, watches)),
+    el("div.stack", {}, alerts, panel("Watches", null, watches)),
   );
 }
 
@@ -105,7 +98,24 @@ function evidence(alert) {
   );
 }
 
-function watchesTable(watches, remove) {
+function removeButton(watch) {
+  const identify = (it) => it && `${it.set_at} ${it.owner} ${scopeOf(it)}`;
+  const removal = {
+    path: `watches/${watch.id}`,
+    seen: identify(watch),
+    current: async () => identify(await findWatch(watch.id)),
+    agreed: () =>
+      confirm(
+        `Remove the watch ${watch.id}?`,
+        "Its alerts stay. Those that its webhook has not taken yet are no longer posted.",
+        "Remove it",
+        el("div", {}, describe(watch)),
+      ),
+  };
+  return removalButton("Remove", removal, { "aria-label": `Remove watch ${watch.id}` });
+}
+
+function watchesTable(watches) {
   if (watches.length === 0) return note("Nothing is watched yet.");
   const columns = [
     ["Watch", describe, "wide"],
@@ -117,8 +127,7 @@ function watchesTable(watches, remove) {
       (watch) => [
         button("Names", () => showNames(watch.id), { "aria-label": `Names of watch ${watch.id}` }),
         " ",
-        mayChange("watch", watch.owner) &&
-          button("Remove", () => remove(watch), { "aria-label": `Remove watch ${watch.id}` }),
+        mayChange("watch", watch.owner) && removeButton(watch),
       ],
       "number",
     ],
@@ -127,14 +136,9 @@ function watchesTable(watches, remove) {
 }
 
 function describe(watch) {
-  const names = count(watch.names, "name");
   return [
     el("strong", {}, watch.id),
-    watch.targets === null
-      ? ` · ${names}, when seen`
-      : ` · ${names}, when connected to ${count(watch.targets, "target")}`,
-    watch.view && ` in the view ${watch.view}`,
-    watch.each_neighbor && ", for each neighbour",
+    ` · ${scopeOf(watch)}`,
     watch.suspended && el("div", {}, badge("warn", "suspended until its view is ready")),
     watch.limited && el("div", {}, badge("bad", `stopped at ${count(watch.max_alerts, "alert")}`)),
     el("div.hint", {}, `Set by ${disarm(watch.set_by)} · ${time(watch.set_at)} UTC`),
