@@ -16,7 +16,8 @@ export class Refusal extends Error {
   /** `afterDoubt`: an earlier try of the same change may have had its effect. */
   constructor(problem, afterDoubt = false) {
     super(problem.detail);
-    Object.assign(this, { problem, afterDoubt });
+    this.problem = problem;
+    this.afterDoubt = afterDoubt;
   }
 }
 

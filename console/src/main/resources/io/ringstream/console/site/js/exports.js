@@ -1,6 +1,7 @@
 // Files that the console saves. An export is whole, or it is refused: it is never cut short.
 import { Refusal } from "./api.js";
 import { el } from "./dom.js";
+import { whileCurrent } from "./graph-version.js";
 import { button, inform } from "./parts.js";
 import { explain } from "./refusal.js";
 import { csv, number } from "./text.js";
@@ -21,7 +22,7 @@ export function incomplete(advice) {
   return new Refusal({
     title: "This list is not complete",
     code: "incomplete",
-    detail: `A file would lack some entities. ${advice}`,
+    detail: `A file would lack some rows. ${advice}`,
   });
 }
 
@@ -30,7 +31,7 @@ export function exportButton(label, file, produce) {
   const save = async ({ currentTarget: self }) => {
     self.setAttribute("aria-disabled", "true");
     try {
-      const href = URL.createObjectURL(await produce());
+      const href = URL.createObjectURL(await whileCurrent(produce));
       el("a", { href, download: file }).click();
       setTimeout(() => URL.revokeObjectURL(href), 10_000);
     } catch (refusal) {

@@ -18,21 +18,6 @@ export const samples = [];
 /** Sends "status" after each attempt, with the Refusal as its detail if there was one. */
 export const heartbeat = new EventTarget();
 
-/** Calls `replaced` when a cut or a mute has taken effect, until `signal` ends. */
-export function onNewGraph(signal, replaced) {
-  const serving = () =>
-    samples
-      .findLast(({ status }) => status.generations.length > 0)
-      ?.status.generations.find((it) => it.serving)?.id;
-  let known = serving();
-  const compare = () => {
-    const before = known;
-    known = serving();
-    if (before !== undefined && before !== known) replaced();
-  };
-  heartbeat.addEventListener("status", compare, { signal });
-}
-
 export function startMasthead() {
   const forever = new AbortController().signal;
   const [graph, health] = [el("span"), el("a", { href: address("ring") })];

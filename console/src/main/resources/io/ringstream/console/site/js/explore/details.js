@@ -84,7 +84,7 @@ async function charted(work) {
   const chip = ([kind, its]) =>
     button(
       [kindName(kind), el("span.hint", {}, ` ${number(its.length)}${links.isComplete ? "" : "+"}`)],
-      () => work.change({ filter: { ...filter, kinds: toggled(filter.kinds, kind) } }),
+      () => work.changeFilter({ kinds: toggled(filter.kinds, kind) }),
       { class: "chip", "aria-pressed": String(filter.kinds.includes(kind)), "data-kind": kind },
     );
   const rare = kinds.slice(MOST_KINDS);
@@ -98,7 +98,7 @@ async function charted(work) {
       ),
     links !== all && el("p.hint", {}, "Only links in your range of time are charted."),
     times.length > 0
-      ? histogram(times, filter, (from, to) => work.change({ filter: { ...filter, from, to } }))
+      ? histogram(times, filter, (from, to) => work.changeFilter({ from, to }))
       : note(links.isComplete ? "It has no such links." : "The sample has no such links."),
     el("div.kinds", { role: "group", "aria-label": "Kinds" }, kinds.slice(0, MOST_KINDS).map(chip)),
     rare.length > 0 &&

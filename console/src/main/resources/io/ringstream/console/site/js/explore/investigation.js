@@ -37,13 +37,23 @@ export class Investigation {
 
   change(parts, focus = this.state.pick) {
     this.#earlier.push(this.state);
-    this.state = { ...this.state, ...parts };
+    this.#adopt({ ...this.state, ...parts });
     this.changed(focus);
+  }
+
+  changeFilter(parts, focus) {
+    this.change({ filter: { ...this.state.filter, ...parts } }, focus);
+  }
+
+  /** Another filter gets new answers, beside which the older ones must not be shown. */
+  #adopt(state) {
+    if (where(state.filter).where !== where(this.state.filter).where) this.#listings.clear();
+    this.state = state;
   }
 
   undo() {
     if (this.canUndo) {
-      this.state = this.#earlier.pop();
+      this.#adopt(this.#earlier.pop());
       this.changed(this.state.pick);
     }
   }
@@ -100,7 +110,7 @@ export class Investigation {
     return listing.atLeast(FIRST_NEIGHBOURS);
   }
 
-  /** A question is asked once, so that an undo needs no answer, and the drawing keeps still. */
+  /** A question is asked once under a filter, so that the drawing keeps still. */
   listing(question, terms) {
     const key = JSON.stringify([question, terms]);
     if ([...this.#listings.values()].some((it) => it.hasExpired)) this.#listings.clear();

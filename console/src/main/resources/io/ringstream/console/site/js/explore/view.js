@@ -10,7 +10,6 @@ import { membersPanel } from "../look/members.js";
 import { mutedPanels } from "../look/muted.js";
 import { storedLinks } from "../look/stored-links.js";
 import { unknownPanel } from "../look/unknown.js";
-import { onNewGraph } from "../masthead.js";
 import { button, name, panel, stamp } from "../parts.js";
 import { explain } from "../refusal.js";
 import { count, number } from "../text.js";
@@ -20,21 +19,7 @@ import { Investigation } from "./investigation.js";
 import { arrange } from "./layout.js";
 import { edgeSummary, entityTools, foldTools } from "./toolbar.js";
 
-/** An investigation keeps its answers, so it starts again from its address if links are dropped. */
 export function explore(terms, freshness, signal) {
-  const place = el("div.answered");
-  let current = new AbortController();
-  const start = () => {
-    current.abort();
-    current = new AbortController();
-    fill(place, investigation(terms, freshness, AbortSignal.any([signal, current.signal])));
-  };
-  onNewGraph(signal, start);
-  start();
-  return place;
-}
-
-function investigation(terms, freshness, signal) {
   return answered("Group", async () => {
     const found = await ask("group", { entity: terms.a, ...freshness });
     if (found.group !== null) return workspace(here().terms, found, freshness, signal);
@@ -64,6 +49,8 @@ function workspace(terms, group, freshness, signal) {
   let [steps, choosing] = [0, new AbortController()];
   // The state that the panels beside and below the canvas describe.
   let described = null;
+  let drawn = [];
+  const drawnNames = () => [state.subject, ...drawn.map((place) => place.name)];
   signal.addEventListener("abort", () => choosing.abort());
 
   async function redraw(focus) {
@@ -72,14 +59,14 @@ function workspace(terms, group, freshness, signal) {
     work.updateAddress();
     refill(
       filter,
-      filterBar(now.filter, (next) => work.change({ filter: next }, null)),
+      filterBar(now.filter, (parts) => work.changeFilter(parts, null)),
     );
     canvas.element.setAttribute("aria-busy", "true");
     try {
       const lists = await neighboursOfOpen(work);
       if (step !== steps || signal.aborted) return;
       const arrangement = arrange(now, lists);
-      const drawn = arrangement.places.filter((place) => !place.fold);
+      drawn = arrangement.places.filter((place) => !place.fold);
       const shown = canvas.show(arrangement, focus);
       refill(
         status,
@@ -143,7 +130,7 @@ function workspace(terms, group, freshness, signal) {
       {},
       panel(
         `Group of ${count(group.size, "entity")}`,
-        el("span.stamp", {}, status, exportButtons(work, canvas)),
+        el("span.stamp", {}, status, exportButtons(work, canvas, drawnNames)),
         trouble,
         canvas.element,
       ),
@@ -190,7 +177,7 @@ function describe(work, drawn, answers) {
 }
 
 /** The CSV and the GraphML have every neighbour of every expanded entity, folded or not. */
-function exportButtons(work, canvas) {
+function exportButtons(work, canvas, drawnNames) {
   const everyEdge = async () => {
     const [edges, hidden] = [new Map(), new Set(work.state.hidden)];
     for (const [a, list] of await neighboursOfOpen(work)) {
@@ -207,7 +194,7 @@ function exportButtons(work, canvas) {
     );
   const graph = async () => {
     const edges = await everyEdge();
-    const names = new Set([work.state.subject].concat(edges.flatMap(({ a, b }) => [a, b])));
+    const names = new Set(drawnNames().concat(edges.flatMap(({ a, b }) => [a, b])));
     return graphml([...names], edges);
   };
   return el(

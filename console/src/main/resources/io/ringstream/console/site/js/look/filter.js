@@ -3,6 +3,7 @@
 import { el, fill } from "../dom.js";
 import { button, name } from "../parts.js";
 import { quote, touching } from "../text.js";
+import { afterLeaving } from "./leaving.js";
 import { readRange } from "./time-range.js";
 import { makeViewButton } from "./views.js";
 
@@ -21,7 +22,21 @@ export function listTerm(list) {
   return list.length > 0 && JSON.stringify(list);
 }
 
-/** The caller has made sure that `readRange` finds no problem with the terms. */
+/** What is wrong with the filter in an address, and the terms that take that part out. Or null. */
+export function filterFault(terms) {
+  const unusable = (part) => `The ${part} in this page's address cannot be used.`;
+  const { problem } = readRange(terms);
+  if (problem)
+    return { problem: `${unusable("range of time")} ${problem}`, without: { from: null, to: null } };
+  const isDamaged = (json) =>
+    json !== "[]" && (strings(json).length === 0 || strings(json).length < JSON.parse(json).length);
+  const term = ["kinds", "not"].find((it) => terms[it] && isDamaged(terms[it]));
+  if (!term) return null;
+  const part = term === "kinds" ? "list of kinds" : "list of excluded entities";
+  return { problem: `${unusable(part)} It must be like ["a","b"].`, without: { [term]: null } };
+}
+
+/** The caller has made sure that `filterFault` finds nothing in the terms. */
 export function readFilter(terms) {
   return { ...readRange(terms).range, kinds: strings(terms.kinds), not: strings(terms.not) };
 }
@@ -49,7 +64,7 @@ export function kindName(kind) {
   return kind === "" ? "no kind" : name(kind);
 }
 
-/** `change` gets the next filter. */
+/** `change` gets the parts that change. One click may call it twice, so it must add them up. */
 export function filterBar(filter, change) {
   const trouble = el("p.warning", { role: "alert", hidden: true });
   let isEdited = false;
@@ -60,7 +75,7 @@ export function filterBar(filter, change) {
     const { range, problem } = readRange({ from: typed(from), to: typed(to) });
     trouble.hidden = !problem;
     if (problem) fill(trouble, problem, " The results below still use the previous filter.");
-    else change({ ...filter, ...range });
+    else change(range);
   };
   // A field does not show milliseconds, so one that is untouched keeps its exact time.
   const typed = (input) =>
@@ -75,11 +90,11 @@ export function filterBar(filter, change) {
       oninput: () => (isEdited = true),
       onkeydown: ({ key }) => key === "Enter" && apply(),
       // The bar is then built again, so this waits until the focus has left both fields.
-      onblur: ({ relatedTarget }) => [from, to].includes(relatedTarget) || setTimeout(apply),
+      onblur: ({ relatedTarget }) => [from, to].includes(relatedTarget) || afterLeaving(apply),
     }),
   );
   const chip = (list, item, ...words) =>
-    button([words, " ×"], () => change({ ...filter, [list]: toggled(filter[list], item) }), {
+    button([words, " ×"], () => change({ [list]: toggled(filter[list], item) }), {
       class: "chip",
       title: "Take this out of the filter",
     });

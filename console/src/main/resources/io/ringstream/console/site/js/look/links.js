@@ -8,7 +8,7 @@ import { may } from "../permissions.js";
 import { disarm, time, touching } from "../text.js";
 
 /** `point` is told which row is pointed at, and `everyLink` gives those beyond the table too. */
-export function linksPanel(links, { point = () => {}, everyLink = () => links, actions, footer }) {
+export function linksPanel(links, { point = () => {}, everyLink, actions, footer }) {
   const columns = [
     ["#", (_, index) => index + 1, "number faint"],
     ["Source", (link) => entity(link.src), "roomy"],

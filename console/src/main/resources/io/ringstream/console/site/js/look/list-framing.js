@@ -22,10 +22,15 @@ export function withoutFraming(lines, hasIndicator) {
     hasIndicator(row) || cellsOf(row).length !== titles.length
       ? row
       : cellsOf(row).filter(isUnderTitle);
+  /** @param {string} line */
+  const itemsOf = (line) => {
+    const items = stringsOf(parsed(line.replace(/,$/, "")), hasIndicator);
+    return items.length > 0 ? items : line;
+  };
   const hasHeader = lines.length > 1 && !hasIndicator(first) && titles.some(isUnderTitle);
   return hasHeader
     ? lines.slice(1).flatMap(namesOf)
-    : lines.filter((line) => !ONLY_BRACKETS.test(line));
+    : lines.filter((line) => !ONLY_BRACKETS.test(line)).flatMap(itemsOf);
 }
 
 /** @param {string} line */
@@ -47,7 +52,7 @@ function parsed(text) {
 
 /**
  * Every string in an array is an item of a list. An object is like a row of a feed, so its keys and
- * values count only if they hold an indicator.
+ * values count if they hold an indicator. If none does, the values with a key such as "value" count.
  *
  * @param {unknown} json
  * @param {(text: string) => boolean} hasIndicator
@@ -61,5 +66,9 @@ function stringsOf(json, hasIndicator) {
     : Object.entries(json)
         .flat()
         .filter((part) => typeof part !== "string" || hasIndicator(part));
-  return parts.flatMap((part) => stringsOf(part, hasIndicator));
+  const found = parts.flatMap((part) => stringsOf(part, hasIndicator));
+  if (found.length > 0) return found;
+  return Object.entries(json)
+    .filter(([key]) => COLUMN_TITLE.test(key))
+    .flatMap(([, value]) => (typeof value === "string" ? stringsOf(value, hasIndicator) : []));
 }

@@ -28,6 +28,7 @@ export async function investigate(question, terms, signal) {
 /** `rows` grows as pages are read. `answer` is the first page, and `next` is null after the last. */
 export class Listing {
   rows = [];
+  answer;
   hasExpired = false;
   isApproximate = false;
   #reading = Promise.resolve();

@@ -12,12 +12,14 @@ import { rememberRealms } from "./realms.js";
 import { atSites, mayHaveSite } from "./sites.js";
 import {
   PREFIXED,
+  cellsIn,
   inAscii,
   indicatorsIn,
   isDomain,
   isPattern,
   namesToWatch,
   otherReadingsOf,
+  piecesOf,
   refang,
   spellings,
   wholeNamesIn,
@@ -94,14 +96,21 @@ export function indicators(text, freshness) {
     const surely = pasted.slice(0, MOST_INDICATORS);
     if (surely.length === 0)
       return panel("Indicators", null, notChecked(patterns) || note("The list has no names."));
+    const pieces = surely.flatMap(allPiecesOf);
     const readings = otherReadingsOf(text);
     await readRealms(text);
     const sited = await searchEach(surely, mayHaveSite, (host) => atSites(host, freshness));
-    const users = await searchEach(surely, mayHaveRealm, (user) => inRealms(user, freshness));
+    const words = [...surely, ...pieces, ...cellsIn(text)];
+    const users = await searchEach(words, mayHaveRealm, (user) => inRealms(user, freshness));
     const fuller = (it) => sited.found.get(it) ?? users.found.get(it) ?? [];
     const namesOf = (indicator) => spellings(indicator).flatMap((it) => [it, ...fuller(it)]);
-    const { answer, known } = await lookUpAll([...surely, ...readings].flatMap(namesOf), freshness);
-    const checked = withKnownReadings(surely, readings, known);
+    const asked = [...surely, ...pieces, ...readings].flatMap(namesOf);
+    const { answer, known } = await lookUpAll(asked, freshness);
+    const isKnown = (indicator) => namesOf(indicator).some((it) => known.has(it));
+    // What is unknown as a whole, but has a known piece, is a list.
+    const split = (it) =>
+      !isKnown(it) && allPiecesOf(it).some(isKnown) ? piecesOf(it).flatMap(split) : it;
+    const checked = withKnownReadings([...new Set(surely.flatMap(split))], readings, known, namesOf);
     const rows = checked
       .flatMap((indicator) => {
         const hits = namesOf(indicator).filter((spelling) => known.has(spelling));
@@ -114,11 +123,12 @@ export function indicators(text, freshness) {
     const isMuting = answer.mutes.length > 0;
     const absent = isMuting ? "no unmuted link" : "not seen";
     const isUnsure = (it) => sited.unsure.has(it) || users.unsure.has(it);
+    const isPartial = (it) => [it, ...allPiecesOf(it)].flatMap(spellings).some(isUnsure);
     const verdict = (row) =>
-      row.group ? "known" : spellings(row.indicator).some(isUnsure) ? "partly checked" : absent;
+      row.group ? "known" : isPartial(row.indicator) ? "partly checked" : absent;
     return panel(
       `${number(seen)} of ${count(checked.length, "indicator")} known`,
-      el("span.stamp", {}, indicatorActions(rows, text, verdict), stamp(answer)),
+      el("span.stamp", {}, indicatorActions(rows, text, verdict, answer.view), stamp(answer)),
       notChecked(patterns),
       sited.unsure.size > 0 &&
         note(
@@ -151,10 +161,14 @@ export function indicators(text, freshness) {
         rows,
       ),
       note(
-        "Only whole names are compared. To find a domain's subdomains, search for *.example.com. In a line with an address or a domain, other words count only with a prefix, as in host:laptop-7. With another prefix than host:, domain: or account:, they are shown only if they are known.",
+        "Only whole names are compared, in lower case and as they were pasted. To find a domain's subdomains, search for *.example.com. In a line with an address or a domain, other words are shown only if they are known, or have a prefix as in host:laptop-7.",
       ),
     );
   });
+}
+
+function allPiecesOf(indicator) {
+  return piecesOf(indicator).flatMap((piece) => [piece, ...allPiecesOf(piece)]);
 }
 
 /** Reads the realm table if the text may name an account. If that fails, the last one serves. */
@@ -165,11 +179,14 @@ async function readRealms(text) {
 /** Searches for the fuller names of those spellings that may lack a part, such as a site. */
 async function searchEach(indicators, mayLackPart, searchFor) {
   const all = [...new Set(indicators.flatMap(spellings))].filter(mayLackPart);
-  const asked = all.slice(0, MOST_SEARCHES);
-  const found = await Promise.all(asked.map((it) => searchFor(it).catch(() => null)));
+  // A name counts once, in however many letter cases it is tried.
+  const first = new Set([...new Set(all.map((it) => it.toLowerCase()))].slice(0, MOST_SEARCHES));
+  const search = async (it) => [it, await searchFor(it).catch(() => null)];
+  const asked = all.filter((it) => first.has(it.toLowerCase()));
+  const answers = new Map(await Promise.all(asked.map(search)));
   return {
-    found: new Map(asked.map((it, at) => [it, found[at]?.entities ?? []])),
-    unsure: new Set(all.filter((_, at) => !found[at]?.complete)),
+    found: new Map(asked.map((it) => [it, answers.get(it)?.entities ?? []])),
+    unsure: new Set(all.filter((it) => !answers.get(it)?.complete)),
   };
 }
 
@@ -184,10 +201,10 @@ async function lookUpAll(names, freshness) {
 }
 
 /** The indicators, and the other readings that find an entity which none of those does. */
-function withKnownReadings(indicators, readings, known) {
-  const covered = new Set(indicators.flatMap(spellings));
+function withKnownReadings(indicators, readings, known, namesOf) {
+  const covered = new Set(indicators.flatMap(namesOf));
   const findsMore = (reading) => {
-    const more = spellings(reading).filter((it) => known.has(it) && !covered.has(it));
+    const more = namesOf(reading).filter((it) => known.has(it) && !covered.has(it));
     more.forEach((it) => covered.add(it));
     return more.length > 0;
   };
@@ -216,13 +233,26 @@ function notChecked(patterns) {
 export async function entityMeant(text) {
   if (PREFIXED.test(text)) return text;
   await readRealms(text);
-  const question = { entities: spellings(text) };
-  const found = await ask("lookup", { allow_stale: true }, 1, question).catch(() => null);
-  const known = found?.entities.filter((it) => it.group) ?? [];
+  const known = await knownOf(spellings(text));
   return known.length === 1 ? known[0].entity : text;
 }
 
-function indicatorActions(rows, text, verdict) {
+/** Whether one typed line is no entity, but a list of indicators or the framing of one. */
+export async function isList(text) {
+  if (isPattern(text)) return false;
+  const items = indicatorsIn(text);
+  const isFramed = items.length > 1 || /^[[{"]/.test(text) || (/[,;|]/.test(text) && !PREFIXED.test(text));
+  const pieces = [...allPiecesOf(text), ...items.filter((it) => it !== text)];
+  if (pieces.length === 0 || (await knownOf(spellings(text))).length > 0) return false;
+  return isFramed || (await knownOf(pieces.flatMap(spellings))).length > 0;
+}
+
+async function knownOf(entities) {
+  const found = await ask("lookup", { allow_stale: true }, 1, { entities }).catch(() => null);
+  return found?.entities.filter((it) => it.group) ?? [];
+}
+
+function indicatorActions(rows, text, verdict, view) {
   const cells = (row) => [row.indicator, row.entity, row.group ?? "", `${row.size}`, verdict(row)];
   const toWatch = (row) => (row.group ? row.entity : namesToWatch(row.indicator));
   const names = [...new Set([...rows.flatMap(toWatch), ...wholeNamesIn(text)])].join("\n");
@@ -236,8 +266,8 @@ function indicatorActions(rows, text, verdict) {
         "Watch these…",
       ),
     csvButton("indicators.csv", () => [
-      ["indicator", "entity", "group", "size", "known"],
-      ...rows.map(cells),
+      ["indicator", "entity", "group", "size", "known"].concat(view ? "view" : []),
+      ...rows.map((row) => cells(row).concat(view ?? [])),
     ]),
   );
 }

@@ -2,7 +2,7 @@
 import { lookAt } from "../address.js";
 import { ask } from "../api.js";
 import { el } from "../dom.js";
-import { exportButton } from "../exports.js";
+import { exportButton, incomplete } from "../exports.js";
 import { badge, entity, figure, graphOf, name, note, panel, stamp } from "../parts.js";
 import { count, quote } from "../text.js";
 import { answered } from "./answered.js";
@@ -15,6 +15,7 @@ import { mutedPanels } from "./muted.js";
 import { unknownPanel } from "./unknown.js";
 
 const MOST_LINKS = 200;
+const MOST_EXPORTED = 1000;
 const MOST_TO_EXPAND = 12;
 
 export function pair(a, b, filter, rule, freshness, signal) {
@@ -46,6 +47,12 @@ export function pair(a, b, filter, rule, freshness, signal) {
     const length = `${chain.truncated ? "more than " : ""}${count(steps.length, "link")}`;
     const tag = orderLink("Tag these links", { kind: "tagging", where: exactly(chain.links) });
     const picture = exportButton("PNG", "path.png", drawing.picture);
+    const everyLink = async () => {
+      const all = { ...terms, limit: MOST_EXPORTED };
+      const whole = chain.truncated ? await investigate("path", all, signal) : chain;
+      if (whole.connected && !whole.truncated) return whole.links;
+      throw incomplete(`Export the path in parts of up to ${count(MOST_EXPORTED, "link")}.`);
+    };
     return [
       panel(
         `Connected by ${length}`,
@@ -61,7 +68,7 @@ export function pair(a, b, filter, rule, freshness, signal) {
           chain.truncated && " Only its beginning is shown.",
         ),
       ),
-      linksPanel(steps, { point: drawing.point, actions: tag }),
+      linksPanel(steps, { point: drawing.point, everyLink, actions: tag }),
     ];
   });
 }

@@ -11,7 +11,9 @@ const DOMAIN = String.raw`(?:[\p{L}\p{M}\d_-]+\.)+\p{L}[\p{L}\p{M}\d-]+`;
 const ADDRESS = new RegExp(`^(?:${IPV4}|${IPV6})$`, "i");
 const PATTERN = new RegExp(String.raw`^\*\.|^(?:[\d.]+|${IPV6})/\d{1,3}$`, "i");
 const SEPARATOR = /[,;|\t]/;
-const ACCOUNT = /.[@\\]./;
+const BULLET = /^(?:[-*+–—>]\s+|[•◦▪●‣·]\s*|\d{1,4}[.)]\s+)/;
+const ACCOUNT = /.(?:[@\\]|[[({]at[\])}])./i;
+const SPACED_MARK = / ?([[({](?:[.@]|dot|at)[\])}]) ?/gi;
 const AUTHORITY = /^[a-z]+:\/\/(?:[^/?#]*@)?([^/?#]+).*/i;
 const HOST = new RegExp(
   String.raw`^(?:(${IPV4}|${DOMAIN})\.?|\[(${IPV6})\])(?::\d+)?(?:[/?#].*)?$`,
@@ -45,7 +47,12 @@ export function isDomain(text) {
 
 /** Feeds defang names, as in hxxp[:]//a[.]b, so that nobody clicks on them. */
 export function refang(text) {
-  return text.replace(/[[({]([.:@]|:\/\/)[\])}]/g, "$1").replace(/[[({]dot[\])}]/gi, ".");
+  return text
+    .replace(SPACED_MARK, "$1")
+    .replace(/[[({]([.:@]|:\/\/)[\])}]/g, "$1")
+    .replace(/[[({]dot[\])}]|\\\./gi, ".")
+    .replace(/[[({]at[\])}]/gi, "@")
+    .replace(/[[(]s[\])](?=:\/\/)/gi, "s");
 }
 
 /** A domain as DNS and TLS carry it, with its other letters in Punycode. */
@@ -61,8 +68,31 @@ export function inAscii(domain) {
  * and its other words are dropped. Any other line is one name, since names may hold spaces and commas.
  */
 export function indicatorsIn(text) {
-  const lines = withoutFraming(linesOf(text), hasIndicator);
+  const plain = linesOf(text).map((line) => line.replace(BULLET, "").replace(SPACED_MARK, "$1"));
+  const lines = withoutFraming(plain.filter(Boolean), hasIndicator);
   return [...new Set(lines.flatMap(indicatorsOfLine).map(rearm))];
+}
+
+/** The names that an indicator may be a list of, if it is not plainly one: its cells, or its words. */
+export function piecesOf(indicator) {
+  if (isSure(indicator)) return [];
+  const pieces = trimmed(indicator.split(SEPARATOR.test(indicator) ? SEPARATOR : /\s+/));
+  return pieces.filter((piece) => piece !== indicator);
+}
+
+/** The cells of every row, and the strings of JSON. Any of them may be a host or a user. */
+export function cellsIn(text) {
+  const cells = linesOf(text).flatMap((line) => line.replace(BULLET, "").split(/[,;|\t"]/));
+  return [...new Set(trimmed(cells).filter(isPlainWord))];
+}
+
+function isPlainWord(text) {
+  return /^[\p{L}\p{M}\d_$.-]+$/u.test(text) && /\p{L}/u.test(text) && !hostIn(text);
+}
+
+function trimmed(pieces) {
+  const bare = (piece) => piece.replaceAll('"', " ").trim().replace(OPENING, "").replace(CLOSING, "");
+  return pieces.map((piece) => bare(piece).trim()).filter((it) => /[\p{L}\d]/u.test(it));
 }
 
 function hasIndicator(line) {
@@ -80,6 +110,7 @@ export function otherReadingsOf(text) {
     return [
       ...partsOf(line),
       ...words.filter((trimmings) => trimmings.some(mayBeName)).flat(),
+      ...words.flat().filter(isPlainWord),
       ...shapesIn(line),
       ...inQuotes(line),
       line,
@@ -120,7 +151,7 @@ function inQuotes(line) {
 
 function shapesIn(line) {
   const plain = rearm(line).replace(/\p{Default_Ignorable_Code_Point}|\\(?=[./])/gu, "");
-  return refang(plain.replaceAll(" [.] ", ".")).match(SHAPE) ?? [];
+  return refang(plain).match(SHAPE) ?? [];
 }
 
 function linesOf(text) {
@@ -140,7 +171,7 @@ function indicatorsOfLine(line) {
   if (fields.some(isSure)) return fields.filter((it) => isSure(it) || ACCOUNT.test(it));
   return cells.length > 1 && fields.some((it) => ACCOUNT.test(it))
     ? fields.filter((it) => ACCOUNT.test(it))
-    : cells.length === 1
+    : cells.length === 1 || line.includes("\t")
       ? cells
       : line;
 }
@@ -209,9 +240,22 @@ export function spellings(indicator) {
     if (host) names.unshift(`domain:${inAscii(host)}`);
     if (!host && text.includes("/")) names.unshift(asLoggedAccount(lower));
   }
+  // Only the log formats change a name's case. CSV and JSON store it as it comes.
+  const kinds = new Set(names.map((name) => name.toLowerCase().match(PREFIXED)[0]));
+  const asPasted = inPastedCase(kind ? text.slice(kind.length + 1) : indicator);
+  names.push(...[...kinds].map((prefix) => prefix + asPasted));
+  // As in CORP\.svc, a backslash before a dot may also end a realm.
+  if (/^[\w-]+\\\.[^\\]+$/.test(indicator)) names.push(asLoggedAccount(indicator.toLowerCase()));
   return [...new Set([...names, ...shorter, indicator])].filter(
     (it) => it.isWellFormed() && new TextEncoder().encode(it).length <= MOST_NAME_BYTES,
   );
+}
+
+/** The indicator, or the address or domain in it, in the letter case in which it was pasted. */
+function inPastedCase(indicator) {
+  const [text, host] = [refang(indicator), hostIn(indicator)];
+  const at = host ? text.toLowerCase().indexOf(host) : -1;
+  return at < 0 ? text : text.slice(at, at + host.length);
 }
 
 /**

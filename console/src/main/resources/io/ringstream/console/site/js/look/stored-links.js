@@ -1,6 +1,6 @@
 // The stored links of an entity or a pair, in the order of their times.
 import { el } from "../dom.js";
-import { button } from "../parts.js";
+import { button, stamp } from "../parts.js";
 import { count, number } from "../text.js";
 import { answered } from "./answered.js";
 import { linksPanel } from "./links.js";
@@ -36,7 +36,7 @@ export function storedLinks(listing, about, onRead = () => {}) {
     const caveat = !links.isComplete && ". Others may come before, between or after these.";
     return linksPanel(rows, {
       everyLink: () => links.anew().all("links"),
-      actions: null,
+      actions: stamp(links.answer),
       footer: [
         el("span", {}, `${extent} of `, about, caveat),
         !isAll && button("More", () => show(produce(wanted + MORE_ROWS)), { id: "more-links" }),
@@ -51,7 +51,7 @@ export function storedLinks(listing, about, onRead = () => {}) {
     const more = () => show(produceInOrder(order, wanted + MORE_ROWS));
     return linksPanel(links.rows, {
       everyLink: () => links.anew().all("links"),
-      actions: null,
+      actions: stamp(links.answer),
       footer: [
         el("span", {}, extent, about),
         !links.isComplete && button("More", more, { id: "more-links" }),

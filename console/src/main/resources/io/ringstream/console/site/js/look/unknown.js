@@ -11,7 +11,7 @@ export async function unknownPanel(subjects, answer, instead) {
   const muted =
     answer.mutes.length > 0 && ` Links muted by ${answer.mutes.join(", ")} are no part of it.`;
   const explain = async (subject) => {
-    const offers = (await suggestions(subject)).map((meant) => [
+    const offers = (await suggestions(subject, answer.view)).map((meant) => [
       " Did you mean ",
       el("a.entity.suggestion", { href: instead(subject, meant) }, name(meant)),
       "?",
@@ -33,13 +33,12 @@ export async function unknownPanel(subjects, answer, instead) {
 }
 
 /** Warns, once it knows, if a name is an entity both as it is and with a prefix. */
-export function twinsWarning(subjects, instead) {
+export function twinsWarning(subjects, instead, view) {
   const warning = el("div", { hidden: true });
   const explain = async (subject) => {
     if (PREFIXES.some((prefix) => prefix && subject.startsWith(prefix))) return [];
     const entities = PREFIXES.map((prefix) => prefix + subject);
-    const found = await call("POST", "lookup?allow_stale=true", { entities }, 1).catch(() => null);
-    const known = (found?.entities ?? []).filter((it) => it.group).map((it) => it.entity);
+    const known = await knownOf(entities, view);
     const offer = (twin) =>
       el(
         "p.warning",
@@ -58,18 +57,24 @@ export function twinsWarning(subjects, instead) {
   return warning;
 }
 
-async function suggestions(subject) {
+function anyAge(view) {
+  return { allow_stale: true, ...(view && { view }) };
+}
+
+/** None if that is refused, since the answer stands without a suggestion. */
+async function knownOf(entities, view) {
+  const path = `lookup?${new URLSearchParams(anyAge(view))}`;
+  const found = await call("POST", path, { entities }, 1).catch(() => null);
+  return (found?.entities ?? []).filter((it) => it.group).map((it) => it.entity);
+}
+
+async function suggestions(subject, view) {
   const spellings = [subject, subject.toLowerCase()].flatMap((text) =>
     PREFIXES.map((prefix) => prefix + text),
   );
   const entities = [...new Set(spellings)].filter((spelling) => spelling !== subject);
-  try {
-    const found = await call("POST", "lookup?allow_stale=true", { entities }, 1);
-    const known = found.entities.filter((each) => each.group !== null).map((each) => each.entity);
-    const host = spellings.find(mayHaveSite);
-    const sited = host && (await atSites(host, { allow_stale: true }).catch(() => null));
-    return [...known, ...(sited?.entities ?? [])];
-  } catch {
-    return []; // The answer stands without a suggestion.
-  }
+  const known = await knownOf(entities, view);
+  const host = spellings.find(mayHaveSite);
+  const sited = host && (await atSites(host, anyAge(view)).catch(() => null));
+  return [...known, ...(sited?.entities ?? [])];
 }

@@ -1,7 +1,7 @@
 // Finds the accounts of a user whose realm was not given, such as account:svc-backup@depot.
 import { investigate } from "./listing.js";
 
-const USER = /^account:(?![\da-f]{32,}$)[\p{L}\d_$-]{1,64}$/u;
+const USER = /^account:(?![\da-f]{32,}$)[\p{L}\d_$-]{1,64}$/iu;
 const MOST_REALMS = 100;
 
 /** @param {string} name */

@@ -4,24 +4,32 @@ import { el } from "../dom.js";
 import { explore } from "../explore/view.js";
 import { disarm, rearm } from "../text.js";
 import { readRule, ruleBoxes } from "./chain-rule.js";
-import { filterBar, filterTerms, readFilter } from "./filter.js";
-import { entityMeant, indicators, matches } from "./matches.js";
+import { keptCurrent } from "./current.js";
+import { filterBar, filterFault, filterTerms, readFilter } from "./filter.js";
+import { entityMeant, indicators, isList, matches } from "./matches.js";
 import { overview } from "./overview.js";
 import { pair } from "./pair.js";
 import { indicatorsIn, isPattern, refang } from "./spellings.js";
 import { suggestions } from "./suggest.js";
-import { readRange } from "./time-range.js";
 import { twinsWarning } from "./unknown.js";
-import { onceReady, viewPicker } from "./views.js";
+import { viewPicker } from "./views.js";
 
 export function lookView(terms, signal) {
   const { a, b, view } = terms;
   // Every question on the page gets these terms, so the view goes with them.
   const freshness = { allow_stale: Boolean(terms.stale), ...(view && { view }) };
   const instead = (typed, meant) => lookAt(a === typed ? meant : a, b === typed ? meant : b);
-  const twins = twinsWarning([a, b].filter(Boolean), instead);
-  const answers = () => answer(terms, freshness, signal);
-  return [question(terms, freshness), twins, view ? onceReady(view, signal, answers) : answers()];
+  const fault = a && filterFault(terms);
+  if (fault) return [question(terms, freshness), unusableFilter(terms, fault)];
+  const answers = (asking) => [
+    twinsWarning([a, b].filter(Boolean), instead, view),
+    answer(terms, freshness, asking),
+  ];
+  return [
+    question(terms, freshness),
+    a && b ? pathFilter(terms) : null,
+    keptCurrent(view, signal, answers),
+  ];
 }
 
 function answer(terms, freshness, signal) {
@@ -29,24 +37,22 @@ function answer(terms, freshness, signal) {
   if (list) return indicators(list, freshness);
   if (q) return matches(q, freshness);
   if (!a) return overview(freshness);
-  const { problem } = readRange(terms);
-  if (problem) return unusableRange(terms, problem);
   if (!b) return explore(terms, freshness, signal);
-  const filter = readFilter(terms);
-  const bar = filterBar(filter, (next) => go(lookAt(a, b, filterTerms(next))));
-  const rule = readRule(terms);
-  bar.append(ruleBoxes(rule, (changed) => go(lookAt(a, b, changed))));
-  return [bar, pair(a, b, filter, rule, freshness, signal)];
+  return pair(a, b, readFilter(terms), readRule(terms), freshness, signal);
 }
 
-function unusableRange(terms, problem) {
-  const href = address("look", { ...terms, from: null, to: null });
-  return el(
-    "p.warning",
-    { role: "alert" },
-    `The range of time in this page's address cannot be used. ${problem} `,
-    el("a", { href }, "Ask without it"),
+function pathFilter(terms) {
+  const change = (more) => go(lookAt(terms.a, terms.b, more));
+  const bar = filterBar(readFilter(terms), (parts) =>
+    change(filterTerms({ ...readFilter(here().terms), ...parts })),
   );
+  bar.append(ruleBoxes(readRule(terms), change));
+  return bar;
+}
+
+function unusableFilter(terms, { problem, without }) {
+  const href = address("look", { ...terms, ...without });
+  return el("p.warning", { role: "alert" }, problem, " ", el("a", { href }, "Ask without it"));
 }
 
 function question(terms, freshness) {
@@ -66,8 +72,10 @@ function question(terms, freshness) {
     const [first, second] = await Promise.all(
       typed.map((text) => (isPattern(text) ? text : entityMeant(text))),
     );
+    const isTypedList = typed.length === 1 && first === typed[0] && (await isList(first));
     if (!a.isConnected) return;
     const more = { view: terms.view, stale: stale.checked && "1" };
+    if (isTypedList) return go(address("look", { list: first, ...more }));
     const shown = here().terms;
     // Asking again about the entity on the canvas keeps what has been drawn around it.
     if (first && first === shown.a && !second && !shown.b)
@@ -81,7 +89,7 @@ function question(terms, freshness) {
   };
   a.addEventListener("paste", (event) => {
     const list = event.clipboardData.getData("text").trim();
-    if (/[\r\n]/.test(list) || indicatorsIn(list).length > 1) {
+    if (/[\r\n\t]/.test(list) || indicatorsIn(list).length > 1) {
       event.preventDefault();
       go(address("look", { list, view: terms.view, stale: terms.stale }));
     }

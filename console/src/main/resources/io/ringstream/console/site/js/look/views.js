@@ -1,6 +1,6 @@
 // The cluster's views: choosing the one that questions are about, and making one from a filter.
 import { address, go, here } from "../address.js";
-import { call, poll, readRevision } from "../api.js";
+import { call, readRevision } from "../api.js";
 import { removalButton, sendFromForm } from "../changes.js";
 import { el, fill } from "../dom.js";
 import { button, confirm, idField, note, panel } from "../parts.js";
@@ -15,12 +15,11 @@ import { disarm, legible, percent } from "../text.js";
  * @property {string} owner
  * @property {string} created_at
  * @property {string} where
+ * @property {string | null} now
  * @property {number | null} refresh_seconds
  * @property {number | null} progress
  * @property {string | null} reason
  */
-
-const POLL_MILLIS = 500;
 
 /**
  * The view whose predicate was last put on the screen.
@@ -58,32 +57,19 @@ export function viewPicker(chosen) {
 /**
  * Shows a view's predicate, and then its progress, its failure, or the `answers` once it is ready.
  *
- * @param {string} id
- * @param {AbortSignal} signal
+ * @param {import("../graph-version.js").Version} version
  * @param {() => unknown} answers
- * @returns {Element}
+ * @returns {unknown}
  */
-export function onceReady(id, signal, answers) {
-  const place = el("div.answered", {});
-  const waiting = new AbortController();
-  /** @param {View} view */
-  const describe = ({ state, progress, reason }) =>
+export function inView({ view, refusal }, answers) {
+  const retry = () => go(location.hash);
+  if (!view) return panel("View", null, explain(refusal, retry));
+  const { state, progress, reason } = view;
+  const describe = () =>
     state === "failed"
       ? panel("This view has failed", null, note(disarm(reason ?? "")))
       : panel("This view is being built", null, note(reason ?? `${percent(progress ?? 0)} done.`));
-  poll(POLL_MILLIS, AbortSignal.any([signal, waiting.signal]), async () => {
-    try {
-      const view = await find(id);
-      if (signal.aborted) return;
-      if (view.state !== "building") waiting.abort();
-      fill(place, heading(view), view.state === "ready" ? answers() : describe(view));
-    } catch (refusal) {
-      waiting.abort();
-      const retry = () => go(location.hash);
-      fill(place, panel("View", null, explain(refusal, retry)));
-    }
-  });
-  return place;
+  return [heading(view), state === "ready" ? answers() : describe()];
 }
 
 /** @param {View} view */
