@@ -201,6 +201,22 @@ class CommandsIT {
   }
 
   @Test
+  void cutAsksAgainIfMoreLinksMatchThanItAskedAbout() {
+    ok("echo q1 q2 | ringstream send --format edges --sensor asked");
+
+    shell(
+        """
+        { for try in $(seq 600); do grep -qs y/N asked && break; sleep 0.1; done
+          yes q1 q2 | head -200 | ringstream send --format edges --sensor asked >/dev/null
+          echo y
+        } | ringstream cut --id asked --where 'sensor == "asked"' >asked 2>&1
+        """);
+
+    assertThat(dir.resolve("asked")).content().contains("1 link would go", "201 links would go");
+    assertThat(ok("ringstream cut list")).doesNotContain("asked");
+  }
+
+  @Test
   void holdSavesLinksFromASlipAndTheCutCarriesALimit() throws IOException {
     ok("echo h1 h2 | ringstream send --format edges --sensor slip");
     ok("echo h2 h3 1000 | ringstream send --format edges --sensor slip");

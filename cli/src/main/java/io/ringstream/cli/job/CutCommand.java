@@ -57,33 +57,47 @@ public final class CutCommand extends JobCommand {
         return Exit.OK;
       }
       terminal.note("Drop: " + selection.predicate());
-      terminal.note(describe(dryRun));
-      Long limit = limit(earlier, dryRun);
-      if (limit != null) {
-        terminal.note(
-            "The cut fails, and drops nothing, if more than "
-                + Formatting.number(limit)
-                + (isLimitGiven
-                    ? " would go."
-                    : " would go, besides links that arrive until it is ordered."));
-      }
-      if (!yes && !terminal.confirm("Delete them for good?")) {
-        terminal.note("Nothing was ordered.");
-        return Exit.NO;
-      }
-      // The links may still be arriving, and both the count and the answer may have taken minutes.
-      Long finalLimit =
-          isLimitGiven
-              ? limit
-              : limit(earlier, cluster.updateDryRun(selection.predicate(), dryRun));
-      return place(
-          cluster,
-          Job.Kind.CUT,
-          (id, drop) ->
-              finalLimit == null
-                  ? cluster.cut(id, drop)
-                  : cluster.cut(id, drop, finalLimit, dryRun));
+      DryRun latest = dryRun;
+      Long limit;
+      do {
+        limit = limit(earlier, latest);
+        if (!isAgreed(latest, limit, yes && !isLimitGiven)) {
+          terminal.note("Nothing was ordered.");
+          return Exit.NO;
+        }
+        if (isLimitGiven) {
+          break;
+        }
+        // Links may still be arriving, and both the count and the answer may have taken minutes.
+        latest = cluster.updateDryRun(selection.predicate(), latest);
+        if (yes) {
+          limit = latest.suggestedMaxDropped();
+        }
+      } while (limit != null && latest.wouldDrop() > limit);
+      return order(cluster, limit, dryRun);
     }
+  }
+
+  private boolean isAgreed(DryRun count, @Nullable Long limit, boolean mayLimitGrow)
+      throws IOException {
+    Terminal terminal = remote.terminal();
+    terminal.note(describe(count));
+    if (limit != null) {
+      terminal.note(
+          "The cut fails, and drops nothing, if more than "
+              + Formatting.number(limit)
+              + (mayLimitGrow
+                  ? " would go, besides links that arrive until it is ordered."
+                  : " would go."));
+    }
+    return yes || terminal.confirm("Delete them for good?");
+  }
+
+  private int order(Ringstream cluster, @Nullable Long limit, DryRun count) throws IOException {
+    return place(
+        cluster,
+        Job.Kind.CUT,
+        (id, drop) -> limit == null ? cluster.cut(id, drop) : cluster.cut(id, drop, limit, count));
   }
 
   @Command(description = "Cancel a cut that has not yet taken effect.")
