@@ -8,6 +8,7 @@ import io.ringstream.controller.state.StallTracker.Kind;
 import io.ringstream.controller.state.StallTracker.Work;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.ReplicaRoom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -41,6 +42,7 @@ record RecoveryWarnings(ControllerState state, NodeLiveness liveness, DiskRoom r
       }
       whatDoesNotCatchUp(node).ifPresent(warnings::add);
     }
+    whoHasTooManyReplicas().ifPresent(warnings::add);
     purgeWarning().ifPresent(warnings::add);
     liveness
         .largeBatches()
@@ -69,6 +71,12 @@ record RecoveryWarnings(ControllerState state, NodeLiveness liveness, DiskRoom r
     return metadata().workers().stream().filter(worker -> !liveness.isDown(worker)).count()
             >= ClusterMetadata.REPLICAS
         && whatLacksRoom(node).isEmpty()
+        && shardsOf(node)
+            .noneMatch(
+                shard ->
+                    fitsNowhere(
+                        metadata().placement(shard).target(),
+                        new ReplicaRoom(metadata())::takesAnother))
         && shardsOf(node).allMatch(shard -> whyLeaderless(shard).isEmpty());
   }
 
@@ -113,6 +121,17 @@ record RecoveryWarnings(ControllerState state, NodeLiveness liveness, DiskRoom r
         ? "bring back nodes %s. If they are gone for good, see the trust-disk setting for nodes %s."
             .formatted(down, holders.stream().filter(liveness::isUp).toList())
         : "bring back nodes %s, or free some space on nodes %s.".formatted(down, full);
+  }
+
+  private Optional<String> whoHasTooManyReplicas() {
+    var memory = new ReplicaRoom(metadata());
+    List<Integer> full =
+        metadata().workers().stream().filter(node -> !memory.takesAnother(node)).toList();
+    return full.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "The nodes %s each hold %d shard replicas or more, and are given no others, so repairs, drains and moves between zones may wait: add nodes, in their zones if they have any."
+                .formatted(full, ReplicaRoom.MAX_PER_NODE));
   }
 
   private Optional<String> whatLacksRoom(int leaver) {

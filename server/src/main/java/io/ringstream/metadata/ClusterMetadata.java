@@ -139,7 +139,12 @@ public record ClusterMetadata(
             .mapToObj(first -> foundingPlacement(founders, first).members())
             .toList();
     List<ReplicaPlacement> shards =
-        zones.spread(neighbours, founders.stream().map(NodeAddress::id).toList()).stream()
+        zones
+            .spread(
+                neighbours,
+                founders.stream().map(NodeAddress::id).toList(),
+                ReplicaRoom::isBelowLimit)
+            .stream()
             .map(ReplicaPlacement::at)
             .toList();
     return new ClusterMetadata(

@@ -51,8 +51,7 @@ public final class MetadataCache {
     this.auditMark = new AuditMark(file.resolveSibling(AuditMark.FILE));
     if (Files.exists(file)) {
       try {
-        ClusterMetadata saved =
-            CborCodec.decodeStored(ChecksummedFile.readIntact(file, MAGIC), ClusterMetadata.class);
+        ClusterMetadata saved = read(file);
         if (!clusterId.bindTo(saved)) {
           throw new CorruptFileException(file, "it is another cluster's");
         }
@@ -62,6 +61,11 @@ public final class MetadataCache {
         LOG.warn("{}; the controller will send the metadata again", damage.getMessage());
       }
     }
+  }
+
+  /** Reads a node's stored metadata, and changes nothing. */
+  public static ClusterMetadata read(Path file) throws CorruptFileException {
+    return CborCodec.decodeStored(ChecksummedFile.readIntact(file, MAGIC), ClusterMetadata.class);
   }
 
   /** See {@link ClusterId}. */

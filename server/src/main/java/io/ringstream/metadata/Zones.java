@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -77,6 +78,12 @@ public record Zones(Map<Integer, String> byNode) {
    * its first member, which is to lead it.
    */
   public List<List<Integer>> spread(List<List<Integer>> groups, List<Integer> nodes) {
+    return spread(groups, nodes, _ -> true);
+  }
+
+  /** The same, where a node joins a group only if {@code takesAnother} is true of its count. */
+  List<List<Integer>> spread(
+      List<List<Integer>> groups, List<Integer> nodes, LongPredicate takesAnother) {
     if (groups.stream().allMatch(group -> mostInOneZone(group) == 1)) {
       return groups;
     }
@@ -85,8 +92,10 @@ public record Zones(Map<Integer, String> byNode) {
     for (List<Integer> group : groups) {
       var members = new ArrayList<>(group.subList(0, 1));
       while (members.size() < group.size()) {
+        Stream<Integer> candidates =
+            nodes.stream().filter(node -> takesAnother.test(loads.count(node)));
         members.add(
-            place(members, nodes.stream(), Comparator.comparingInt(loads::count)).orElseThrow());
+            place(members, candidates, Comparator.comparingInt(loads::count)).orElseThrow());
         loads.add(members.getLast());
       }
       spread.add(List.copyOf(members));

@@ -1,5 +1,6 @@
 package io.ringstream.cli.local;
 
+import io.ringstream.node.StoredReplicas;
 import io.ringstream.platform.config.ConfigFile;
 import io.ringstream.platform.config.CoreBudget;
 import io.ringstream.platform.config.NodeConfig;
@@ -55,7 +56,7 @@ final class NodeJvm {
     var command = new ArrayList<>(List.of("env", "MALLOC_ARENA_MAX=2"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     NodeConfig config = ConfigFile.read(configFiles.getFirst());
-    command.addAll(config.budget().jvmOptions());
+    command.addAll(config.budget().jvmOptions(StoredReplicas.mostToOpen(config)));
     command.addAll(TUNING);
     command.addAll((pinned ? new CoreBudget(1) : config.cores()).jvmOptions());
     if (System.getProperty("os.name").equals("Linux")) {

@@ -7,6 +7,7 @@ import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.ReplicaRoom;
 import io.ringstream.platform.config.NodeAddress;
 import java.util.Comparator;
 import java.util.List;
@@ -72,6 +73,7 @@ public final class MembershipReconciler {
       // Cuts are not purged until a lost member is removed. Its replicas go only where they fit.
       if (!liveness.isDown(id)) {
         requireNoFullDisk(next, id);
+        requireMemoryForShards(next, id);
       }
       if (!liveness.isDown(id)
           && next.workers().stream().filter(node -> !liveness.isDown(node)).count()
@@ -137,6 +139,15 @@ public final class MembershipReconciler {
         throw Refusal.unavailable(
             "The ring is too long just now to do without node " + id + ": ask again in a moment.");
       }
+    }
+  }
+
+  private static void requireMemoryForShards(ClusterMetadata without, int id) {
+    if (without.shards().size() > new ReplicaRoom(without).maxShards()) {
+      throw conflict(
+          "Without node {} the others would each hold over %d replicas of the %d shards: add a node first, or restore a backup into a smaller cluster."
+              .formatted(ReplicaRoom.PLANNED_PER_NODE, without.shards().size()),
+          id);
     }
   }
 

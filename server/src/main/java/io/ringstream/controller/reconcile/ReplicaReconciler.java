@@ -7,6 +7,7 @@ import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ReplicaPlacement;
+import io.ringstream.metadata.ReplicaRoom;
 import io.ringstream.metadata.Zones;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -193,7 +194,10 @@ public final class ReplicaReconciler {
         .filter(node -> liveness.isUp(node) && !placement.target().contains(node))
         .filter(node -> !hasReplicaToDelete(placement, group, node))
         .filter(
-            node -> group == ClusterMetadata.CONTROLLER_GROUP || room.get().fitsShard(node, group));
+            node ->
+                group == ClusterMetadata.CONTROLLER_GROUP
+                    || (new ReplicaRoom(metadata).takesAnother(node)
+                        && room.get().fitsShard(node, group)));
   }
 
   /** A target that is better spread over the zones, for a group that has all its replicas. */

@@ -1,8 +1,8 @@
 package io.ringstream.controller.reconcile;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
+import com.google.common.primitives.Ints;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Shards;
@@ -12,12 +12,14 @@ import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ReplicaPlacement;
+import io.ringstream.metadata.ReplicaRoom;
 import io.ringstream.model.LinkAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -81,7 +83,7 @@ public record ShardGrowth(NodeLiveness liveness) {
     if (count > limit(metadata)) {
       throw new Refusal(
           Code.CONFLICT,
-          "These nodes can grow to %d shards at most, so nothing was changed: add nodes first."
+          "These nodes can grow to %d shards at most, so nothing was changed: add nodes first, to the smallest zone if there are zones."
               .formatted(limit(metadata)));
     }
     if (!metadata.migration().areLinksFinal()) {
@@ -128,19 +130,24 @@ public record ShardGrowth(NodeLiveness liveness) {
   }
 
   private static int limit(ClusterMetadata metadata) {
-    return Math.min(LinkAddress.MAX_SHARDS, MAX_SHARDS_PER_NODE * metadata.workers().size());
+    return Ints.min(
+        LinkAddress.MAX_SHARDS,
+        MAX_SHARDS_PER_NODE * metadata.workers().size(),
+        new ReplicaRoom(metadata).maxSpreadShards());
   }
 
   /** All leaders are chosen first, so that both they and the replicas end up even. */
   private ClusterMetadata withShards(ClusterMetadata metadata, int count, List<Integer> nodes) {
     var groups = new ArrayList<>(metadata.shards().stream().map(ReplicaPlacement::target).toList());
     Multiset<Integer> led = HashMultiset.create(groups.stream().map(List::getFirst).toList());
-    Multiset<Integer> held = HashMultiset.create(Iterables.concat(groups));
+    Multiset<Integer> held = HashMultiset.create();
+    metadata.shards().forEach(shard -> held.addAll(shard.holders()));
     Comparator<Integer> hasRoom = Comparator.comparing(node -> fill(node) >= HIGH_FILL);
     while (groups.size() < count) {
       int leader =
-          Collections.min(
-              nodes, hasRoom.thenComparingInt(led::count).thenComparingInt(held::count));
+          withMemory(nodes, held)
+              .min(hasRoom.thenComparingInt(led::count).thenComparingInt(held::count))
+              .orElseThrow(ShardGrowth::noMemory);
       led.add(leader);
       held.add(leader);
       groups.add(new ArrayList<>(List.of(leader)));
@@ -155,15 +162,24 @@ public record ShardGrowth(NodeLiveness liveness) {
                 .zones()
                 .place(
                     group,
-                    nodes.stream(),
+                    withMemory(nodes, held),
                     hasRoom.thenComparingInt(held::count).thenComparingInt(partners::count))
-                .orElseThrow();
+                .orElseThrow(ShardGrowth::noMemory);
         held.add(joiner);
         group.add(joiner);
       }
       next = next.withPlacement(shard, ReplicaPlacement.at(List.copyOf(group)));
     }
     return next;
+  }
+
+  private static Stream<Integer> withMemory(List<Integer> nodes, Multiset<Integer> held) {
+    return nodes.stream().filter(node -> ReplicaRoom.isBelowLimit(held.count(node)));
+  }
+
+  private static Refusal noMemory() {
+    return Refusal.unavailable(
+        "The nodes that are up cannot hold so many replicas now: start the others, and let the replicas even out.");
   }
 
   /** The more nodes share a shard with a lost one, the more send its links at once. */

@@ -12,12 +12,17 @@ import java.util.List;
  * heap       421    507   requests, queues, producers, ring messages, questions, the index
  * forest     299   1237   up to four stages, and two caches for each of two generations
  * </pre>
+ *
+ * <p>The direct memory counts on twelve shard replicas. Each further one takes 2 MiB of the slack.
  */
 public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
   public static final long MIB = 1 << 20;
   public static final long MIN_TOTAL_BYTES = 1024 * MIB;
   public static final long MIN_FOREST_BYTES = 4 * MIB;
   public static final int STAGES_PER_NODE = 4;
+
+  /** No node is given more shard replicas. Each has a write buffer, and caches on the heap. */
+  public static final int MAX_REPLICAS_PER_NODE = 24;
 
   /** On an idle core, a stage of this size loads in a third of a second and retires in two. */
   private static final long MAX_STAGE_BYTES = 62 * MIB;
@@ -26,6 +31,8 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
   private static final long MIN_BUILD_BYTES = 16 * MIB;
   private static final long JVM_BYTES = 240 * MIB;
   private static final long DIRECT_BYTES = 64 * MIB;
+  private static final int USUAL_REPLICAS = 12;
+  private static final long LOG_BUFFER_BYTES = 2 * MIB;
 
   /** Added to the heap for the index and its questions, which seldom all reach their limits. */
   private static final long QUERY_HEAP_BYTES = 48 * MIB;
@@ -99,8 +106,13 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
     return Math.min(heapBytes / 24, forestBytes / 2);
   }
 
-  /** What a node's JVM must be started with, to stay inside this budget. */
-  public List<String> jvmOptions() {
+  /**
+   * What a node's JVM must be started with, to stay inside this budget.
+   *
+   * @param replicas how many shard replicas it must be able to open
+   */
+  public List<String> jvmOptions(int replicas) {
+    long directBytes = DIRECT_BYTES + (replicas - USUAL_REPLICAS) * LOG_BUFFER_BYTES;
     return List.of(
         "-Xms" + heapBytes,
         "-Xmx" + heapBytes,
@@ -109,7 +121,7 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
         "-XX:MaxTenuringThreshold=2",
         // RE2/J recurses once for each optional repeat in a pattern. Unused stack is not resident.
         "-Xss2m",
-        "-XX:MaxDirectMemorySize=" + DIRECT_BYTES,
+        "-XX:MaxDirectMemorySize=" + directBytes,
         "-XX:ReservedCodeCacheSize=64m",
         "-XX:+UseCompactObjectHeaders",
         "-XX:+ExitOnOutOfMemoryError",
