@@ -3,9 +3,13 @@
 #   ringstream init --dir keys --set data=/var/lib/ringstream/data --set listen=0.0.0.0 \
 #     --balancer ringstream,ringstream.default,ringstream.default.svc,ringstream.default.svc.cluster.local \
 #     ringstream-{0,1,2}.ringstream.default.svc
-#   tar -czf nodes.tar.gz -C keys node-0 node-1 node-2
+#   tar -czf nodes.tar.gz --exclude new-cluster -C keys node-0 node-1 node-2
 #   kubectl create secret generic ringstream-nodes --from-file=nodes.tar.gz
 #   kubectl apply -f kubernetes.yaml
+#
+# When the pods run, let them found the cluster. Do this only once:
+#
+#   for n in 0 1 2; do kubectl exec ringstream-$n -- touch /var/lib/ringstream/data/new-cluster; done
 #
 # The data is a folder inside the volume, since a node must own its folder, and root owns the volume.
 # Pod N is node N, and every pod can read every node's key. To grow: "init --add", the secret again,

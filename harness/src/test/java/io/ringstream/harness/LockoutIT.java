@@ -14,6 +14,7 @@ import io.ringstream.harness.http.Reply;
 import io.ringstream.harness.http.Request;
 import io.ringstream.platform.config.ConfigFile;
 import io.ringstream.platform.config.ConfigKey;
+import io.ringstream.platform.config.FoundingPermit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,6 +57,7 @@ class LockoutIT {
     Files.write(
         settings,
         Files.readAllLines(settings).stream().filter(it -> !it.contains("admin-token")).toList());
+    new FoundingPermit(cluster.data(0)).grant();
     cluster.restart(0);
 
     Reply early =

@@ -58,39 +58,30 @@ import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.ReplicaPlacement;
-import io.ringstream.metadata.Zones;
 import io.ringstream.model.Label;
-import io.ringstream.platform.codec.CborCodec;
-import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.raft.RaftReplicaHandle;
 import io.ringstream.platform.raft.RecoveryEpoch;
 import io.ringstream.platform.raft.ReplicatedLog;
-import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.Author;
 import io.ringstream.watch.WatchEnvironment;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * This node's replica of the controller, if it has one. It keeps the Raft log, and runs the {@link
  * ActiveController} while it is the leader.
  */
 public final class ControllerReplica {
-  private static final Logger LOG = LoggerFactory.getLogger(ControllerReplica.class);
+
   private static final long SNAPSHOT_BYTES = 4 << 20;
   private static final long CHECK_EVERY_MILLIS = 200;
   private static final Author READER = Author.cluster(AuditEntryBuilder.CLUSTER);
@@ -101,7 +92,7 @@ public final class ControllerReplica {
   private final MetadataCache metadataCache;
   private final ControllerClient client;
   private final ClusterClock calendar;
-  private final Supplier<Label> newKey;
+  private final ClusterFounder founder;
   private final WatchEnvironment watches;
   private final RaftReplicaHandle<Boolean, ControllerStateMachine> replicaHandle;
   private final BiConsumer<NextControllerState, NodeLiveness> migration;
@@ -110,9 +101,6 @@ public final class ControllerReplica {
   private @Nullable ActiveController activeController;
   private volatile Supplier<List<String>> moreWarnings = List::of;
   private volatile BooleanSupplier isUnreachable = () -> false;
-  private boolean mayFound;
-  private boolean asking;
-  private boolean warnedOfDisagreement;
 
   public ControllerReplica(
       NodeConfig config,
@@ -133,7 +121,6 @@ public final class ControllerReplica {
     this.endpoint = endpoint;
     this.metadataCache = metadataCache;
     this.client = client;
-    this.newKey = newKey;
     this.watches = watches;
     this.replicaHandle =
         new RaftReplicaHandle<>(
@@ -143,7 +130,10 @@ public final class ControllerReplica {
             logs,
             maintenance,
             ControllerStateMachine::new);
+    this.founder = new ClusterFounder(config, endpoint.loop(), client, replicaHandle, newKey);
+    metadataCache.watch(endpoint.loop(), _ -> founder.noteCluster());
     this.soleMemberGuard = new SoleMemberGuard(config, endpoint, metadataCache, replicaHandle);
+    new Invitations(config, endpoint, metadataCache, client);
     this.witnesses = new WitnessCheck(config, endpoint, client.witness(), replicaHandle::taken);
     client
         .witness()
@@ -327,7 +317,7 @@ public final class ControllerReplica {
     witnesses.review();
     ClusterMetadata metadata = metadataCache.latest();
     if (metadata == null) {
-      lookForCluster();
+      founder.lookForCluster();
     } else if (metadata.control().holders().contains(config.id())) {
       if (soleMemberGuard.passes(metadata)) {
         ReplicaPlacement placement = metadata.control();
@@ -365,76 +355,9 @@ public final class ControllerReplica {
     }
     return new MetadataResponse(
         metadata == null ? null : PeerMetadata.passOn(config.id(), metadata, ask).orElse(null),
-        configured(),
+        founder.cofounders(),
         client.isControllerReachable(),
         config.zone());
-  }
-
-  private Set<Integer> configured() {
-    return config.members().stream().map(NodeAddress::id).collect(Collectors.toSet());
-  }
-
-  /**
-   * A node that came to join has other members in its settings than the founders have in theirs.
-   */
-  private boolean areFounders(List<MetadataResponse> all) {
-    boolean blank = all.stream().allMatch(its -> its.revision() == null);
-    boolean agree = all.stream().allMatch(its -> its.configured().equals(configured()));
-    if (blank && !agree && !warnedOfDisagreement) {
-      warnedOfDisagreement = true;
-      LOG.warn(
-          "No member knows of a cluster, and their members settings differ: to found one, make them the same");
-    }
-    return blank && agree;
-  }
-
-  /** A node with an empty disk founds a cluster only if no member at all knows of one. */
-  private void lookForCluster() {
-    ReplicaPlacement founders = ClusterMetadata.foundingPlacement(config.members(), 0);
-    if (mayFound && founders.members().contains(config.id())) {
-      replicaHandle.take(founders.members(), RecoveryEpoch.FIRST);
-    }
-    if (asking || !founders.members().contains(config.id())) {
-      return;
-    }
-    asking = true;
-    List<CompletableFuture<MetadataResponse>> replies =
-        config.members().stream().map(member -> client.askForMetadata(member.id(), 2_000)).toList();
-    endpoint
-        .loop()
-        .when(
-            Futures.all(replies),
-            all -> {
-              asking = false;
-              mayFound = areFounders(all);
-              replicaHandle
-                  .taken()
-                  .filter(
-                      taken ->
-                          mayFound && taken.log().isLeader() && taken.machine().state() == null)
-                  .ifPresent(taken -> found(taken.log(), all));
-            },
-            _ -> asking = false);
-  }
-
-  private void found(ReplicatedLog<Boolean> log, List<MetadataResponse> founders) {
-    var zones = new HashMap<Integer, String>();
-    for (int i = 0; i < founders.size(); i++) {
-      zones.put(config.members().get(i).id(), founders.get(i).zone());
-    }
-    ClusterMetadata metadata =
-        ClusterMetadata.founding(config.members(), new Zones(zones), newKey.get());
-
-    log.append(CborCodec.encode(ControllerStateMachine.Round.founding(metadata)))
-        .thenAccept(
-            counted -> {
-              if (counted) {
-                LOG.info(
-                    "Founded the cluster {} with {} nodes",
-                    config.cluster(),
-                    metadata.members().size());
-              }
-            });
   }
 
   /**

@@ -6,6 +6,7 @@ import io.ringstream.controller.client.Witness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.config.FoundingPermit;
 import io.ringstream.platform.disk.ChecksummedFile;
 import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.disk.DurableFiles;
@@ -41,7 +42,7 @@ final class Disk {
     this.world = world;
     this.home = home;
     this.data = home.resolve("data");
-    DurableFiles.createDirectories(data);
+    new FoundingPermit(data).grant();
     DurableFiles.createDirectories(home.resolve("backup"));
   }
 

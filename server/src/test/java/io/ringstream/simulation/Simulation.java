@@ -14,12 +14,14 @@ import io.ringstream.api.Link;
 import io.ringstream.api.Status;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.node.PlannedStop;
+import io.ringstream.platform.config.FoundingPermit;
 import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.shard.index.IndexFiles;
 import io.ringstream.simulation.EventCounts.Event;
 import java.io.IOException;
 import java.nio.file.FileSystem;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -86,6 +88,7 @@ final class Simulation {
   private void run() {
     world.note(0, () -> fleet.shape().toString());
     fleet.hosts().forEach(host -> world.after(world.around(100 * MILLI), host::start));
+    permitFounding();
     new Storm(world, fleet, sensors).start();
     new ForestInspector(world, fleet).start();
     if (world.hasZones()) {
@@ -175,6 +178,15 @@ final class Simulation {
             .isTrue();
       }
     }
+  }
+
+  /** A disk may lose its permit before the first founding, and the operator then gives another. */
+  private void permitFounding() {
+    List<Path> folders = fleet.hosts().stream().map(host -> host.disk().data()).toList();
+    if (folders.stream().noneMatch(data -> Files.exists(data.resolve("plan")))) {
+      folders.forEach(data -> new FoundingPermit(data).grant());
+    }
+    world.after(SECOND, this::permitFounding);
   }
 
   private static Link untagged(Link link) {

@@ -6,6 +6,7 @@ import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.platform.config.ConfigFile;
 import io.ringstream.platform.config.ConfigKey;
+import io.ringstream.platform.config.FoundingPermit;
 import io.ringstream.platform.config.NodeAddress;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -133,8 +134,12 @@ public final class InitCommand implements Callable<Integer> {
             .with(ConfigKey.CLUSTER, "ringstream-" + UUID.randomUUID())
             .with(ConfigKey.ADMIN_TOKEN_SHA256, Secrets.sha256(secret));
     issue(members.stream().map(member -> settingsOf(member, common, members)).toList(), terminal);
+    members.forEach(member -> new FoundingPermit(folder(member.id())).grant());
     OwnerOnly.write(dir.resolve(ADMIN_TOKEN), secret + "\n");
     terminal.print("On each, run: ringstream node --config FOLDER/" + SETTINGS);
+    terminal.print(
+        "If a node cannot write to FOLDER, also create the file %s in its data folder, this once."
+            .formatted(FoundingPermit.FILE));
     terminal.print("Then, to use the cluster from here:");
     terminal.print(
         "  export RINGSTREAM_URL="

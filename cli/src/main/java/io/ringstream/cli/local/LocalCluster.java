@@ -12,6 +12,7 @@ import io.ringstream.client.Ringstream;
 import io.ringstream.node.PlannedStop;
 import io.ringstream.platform.config.ConfigFile;
 import io.ringstream.platform.config.ConfigKey;
+import io.ringstream.platform.config.FoundingPermit;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.config.StartupException;
@@ -194,6 +195,10 @@ public final class LocalCluster {
       node(id).makeFolder();
       files.get(id).write();
     }
+    // This folder has all the nodes, so no cluster can live on elsewhere.
+    if (nodes.stream().noneMatch(node -> Files.exists(Path.of(node.data(), "plan")))) {
+      files.forEach(file -> FoundingPermit.inData(file.config()).grant());
+    }
     String ca =
         files.getFirst().config().security().tls() == null
             ? null
@@ -203,7 +208,7 @@ public final class LocalCluster {
         : new Manifest(token, ca, plan.pin() == null ? before.pin() : plan.pin(), nodes);
   }
 
-  /** Every node is told of the newcomer, so that none could found a second cluster after a wipe. */
+  /** Every node is told of the newcomer, so that each has somebody to ask after a wipe. */
   private Manifest enlarge(Manifest before) throws IOException, InterruptedException {
     var files = new ArrayList<>(settingsOf(before));
     var members = new ArrayList<>(files.stream().map(file -> file.config().self()).toList());

@@ -7,6 +7,7 @@ import io.ringstream.api.Secrets;
 import io.ringstream.client.Ringstream;
 import io.ringstream.platform.config.ConfigFile;
 import io.ringstream.platform.config.ConfigKey;
+import io.ringstream.platform.config.FoundingPermit;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.config.StartupException;
 import java.io.IOException;
@@ -105,6 +106,7 @@ public final class TrainCommand implements Callable<Integer> {
           .with(ConfigKey.ADMIN_TOKEN_SHA256, Secrets.sha256(token))
           .withMembers(members)
           .write();
+      FoundingPermit.inData(ConfigFile.read(node.configFile())).grant();
       files.add(node.configFile());
     }
     return files;

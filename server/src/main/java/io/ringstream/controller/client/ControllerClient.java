@@ -56,6 +56,7 @@ public final class ControllerClient {
   private long confirmedVersion = UNCONFIRMED;
   private boolean confirming;
   private boolean toldOfSearch;
+  private boolean invited;
   private int outsider;
   private int nextMetadataSource;
   private volatile boolean controllerReachable;
@@ -124,7 +125,7 @@ public final class ControllerClient {
       return "This node has a new address, and cannot reach the controller: start the other nodes, and if they have moved too, correct their entries in its members setting and restart it.";
     }
     return metadata == null
-        ? "This node knows of no cluster yet: start all the nodes in its members setting, or, if the cluster exists, list a living member there and restart this one."
+        ? "This node knows of no cluster yet: start all the nodes in its members setting, or, if the cluster exists, list a living member there and restart this one. A new cluster also needs the file new-cluster in each data folder."
         : "This node cannot reach the controller, which needs most of its members up. After a restart it needs one more: four of five, three of four, or all three of three. If one too many is gone for good, or folders were copied, see the trust-disk setting.";
   }
 
@@ -200,6 +201,22 @@ public final class ControllerClient {
               }
             });
     return reply;
+  }
+
+  /** A node without metadata asks a member that has called it. Only the main loop may call. */
+  public void invitedBy(NodeAddress caller) {
+    // The members in the settings are asked anyway.
+    if (metadataCache.latest() == null
+        && config.members().stream().noneMatch(listed -> listed.id() == caller.id())) {
+      invited = true;
+      endpoint.peers().meet(List.of(caller));
+      askForMetadata(caller.id(), HEARTBEAT_TIMEOUT_MILLIS);
+    }
+  }
+
+  /** Whether a cluster of this name lives on in a node that the settings do not list. */
+  public boolean wasInvited() {
+    return invited;
   }
 
   public Witness witness() {

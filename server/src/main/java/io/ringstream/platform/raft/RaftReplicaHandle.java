@@ -105,6 +105,10 @@ public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
     return logs.isCopy(log) && logs.hasOneMember(log);
   }
 
+  public boolean hasLog() {
+    return Files.exists(folder.resolve("log"));
+  }
+
   public boolean leadsAlone() {
     return taken()
         .filter(now -> now.log().isLeader() && now.log().members().size() == 1)
