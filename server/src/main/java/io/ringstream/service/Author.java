@@ -27,7 +27,10 @@ public record Author(
     this(name, role, secretSha256, null, null, null);
   }
 
-  /** A part of the cluster, such as a policy. It has no token that could be revoked. */
+  /**
+   * A part of the cluster, such as a policy. It has no token that could be revoked, and no fence.
+   * So its request must state its grounds, for the controller to check as it commits.
+   */
   public static Author cluster(String name) {
     return new Author(name, Token.Role.ADMIN, null);
   }

@@ -21,7 +21,7 @@ import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.metadata.StoredRestore;
 import io.ringstream.metadata.StoredRestore.Progress;
 import io.ringstream.platform.codec.CborCodec;
-import io.ringstream.service.Author;
+import io.ringstream.service.FencingToken;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -213,9 +213,12 @@ final class RestoreRunner {
     return call(() -> context.controller().call(new ReadAudit(number, 1), TIMEOUT_MILLIS));
   }
 
+  /** The commit shows that the restore was still at this step once the token had been issued. */
   private SettingsRestore settingsRestore(SettingsBackup.Head head) {
+    FencingToken fence = call(() -> context.node().fence("/v1/restore"));
+    commit(progress);
     return new SettingsRestore(
-        new NodeTarget(context.node(), Author.cluster(request.by())),
+        new NodeTarget(context.node(), request.by(), fence),
         request.source().id(),
         head.point(),
         request.options().resume(),
