@@ -5,8 +5,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A restore that the nodes run from a store. A cluster has one at most.
+ * A restore. A cluster has one at most.
  *
+ * @param from the store that the nodes read, or empty if a client sends the backup
  * @param backup its id in the store {@code from}
  * @param links how many the backup has
  * @param reason why it has failed, or what it is waiting for
@@ -41,6 +42,16 @@ public record Restore(
     FINISHING,
     FINISHED
   }
+
+  /**
+   * How far a client has got that sends a backup itself.
+   *
+   * @param links how many the backup has
+   * @param step the one that begins now. The nodes go from {@code FOREST} to the next by
+   *     themselves.
+   * @param complete with {@code FINISHED}, whether no setting was left out
+   */
+  public record Report(String backup, long links, Step step, boolean complete) {}
 
   /**
    * What an admin asks for.

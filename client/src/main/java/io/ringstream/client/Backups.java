@@ -70,7 +70,10 @@ public final class Backups {
     return transport.call(request, Backup.class, timeout);
   }
 
-  /** Has the audit log record the backup's id. Refused with {@code CONFLICT} if there are links. */
+  /**
+   * Has the audit log record the backup's id. Refused with {@code CONFLICT} if there are links. It
+   * holds back no answers, as {@link Restores#report} does.
+   */
   public void beginRestore(String id) {
     transport.call(
         new Request("PUT", "/v1/restore/backup").json(new Backup.Restoring(id)),

@@ -4,7 +4,7 @@ import io.ringstream.api.Restore;
 import java.time.Duration;
 import java.util.function.Consumer;
 
-/** Has the nodes of a new cluster restore a backup from a store. */
+/** Starts and follows the restore of a new cluster. */
 public final class Restores {
   private static final String PATH = "/v1/restore";
 
@@ -19,6 +19,20 @@ public final class Restores {
   /** Returns once the restore has begun. Repeating it changes nothing. */
   public Restore start(Restore.Options options) {
     return transport.call(new Request("PUT", PATH).json(options), Restore.class, timeout);
+  }
+
+  /** For a client that sends a backup itself. From {@code PREPARING} on, questions are refused. */
+  public Restore report(Restore.Report report) {
+    return transport.call(
+        new Request("PUT", PATH + "/progress").json(report), Restore.class, timeout);
+  }
+
+  /** Waits until the forest has all links, or the restore has failed. */
+  public Restore awaitForest() {
+    return Polling.asLongAs(
+        it -> it.state() == Restore.State.RUNNING && it.step() == Restore.Step.FOREST,
+        this::find,
+        unused -> {});
   }
 
   public Restore find() {

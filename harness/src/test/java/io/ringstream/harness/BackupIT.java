@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.api.Answer;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Job;
+import io.ringstream.api.Status;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
 import io.ringstream.harness.cluster.LocalCluster;
@@ -27,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -35,6 +37,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Tag("long")
 class BackupIT {
+  private static final Pattern SECOND_PAGES = Pattern.compile("\\?sequence=1 ");
+
   @RegisterExtension static final Clusters clusters = new Clusters();
 
   @TempDir Path dir;
@@ -56,12 +60,34 @@ class BackupIT {
     old.stopAll();
     LocalCluster fresh = clusters.start(ClusterSpec.ofNodes(1));
 
-    Process first =
-        Script.start(dir.resolve("log"), "restore", "--from", folder(), "--dir", fresh.dir());
-    Await.until("a first page", fresh.client()::status, status -> status.linksSaved() > 0);
-    first.destroyForcibly().waitFor();
+    try (var proxy = new StallingProxy(fresh.endpoint(0).url().getPort(), SECOND_PAGES)) {
+      Process first =
+          Script.startWith(
+              Map.of("RINGSTREAM_TOKEN", fresh.token()),
+              dir.resolve("log"),
+              "restore",
+              "--from",
+              folder(),
+              "--url",
+              proxy.endpoint());
+      try {
+        Await.until("a first page", fresh.client()::status, status -> status.linksSaved() > 0);
+      } finally {
+        first.destroyForcibly().waitFor();
+      }
+    }
     fresh.restart(0);
-    assertThat(fresh.client().summary().links()).isBetween(1L, before.links() - 1);
+    Status brokenOff =
+        Await.until("a controller", fresh.client()::status, it -> it.controlLeader() != null);
+    assertThat(brokenOff.linksSaved()).isBetween(1L, before.links() - 1);
+    assertThat(brokenOff.whole()).isFalse();
+    assertThat(brokenOff.warnings()).anyMatch(warning -> warning.contains("has not finished"));
+    Reply summary =
+        Await.until(
+            "a refusal",
+            () -> fresh.client().sendOnce(Request.get("/v1/summary")),
+            it -> it.isSuccess() || it.body().contains("has not finished"));
+    assertThat(summary.status()).isEqualTo(503);
     assertThat(restore(fresh).output()).contains("--resume");
     Script.run("restore", "--from", folder(), "--dir", fresh.dir(), "--resume").requireSuccess();
 
@@ -127,6 +153,8 @@ class BackupIT {
 
     order(fresh.client(), "/v1/mutes/dns", Map.of("where", "src == 'other'"));
     assertThat(restore(fresh).output()).contains("The mute dns cannot be restored");
+    fresh.stopAll();
+    fresh = clusters.start(ClusterSpec.ofNodes(1));
     order(fresh.client(), "/v1/mutes/more", Map.of("where", "src == 'more'"));
     assertThat(restore(fresh).output()).contains("the mute more, which the backup lacks");
   }

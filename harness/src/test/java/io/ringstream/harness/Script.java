@@ -5,6 +5,7 @@ import io.ringstream.harness.cluster.Command;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Runs {@code bin/ringstream} as a user does. */
@@ -25,10 +26,15 @@ public final class Script {
 
   /** Leaves it running, with both of its streams going to a file. */
   static Process start(Path output, Object... arguments) throws IOException {
-    return new ProcessBuilder(words(arguments))
-        .redirectErrorStream(true)
-        .redirectOutput(output.toFile())
-        .start();
+    return startWith(Map.of(), output, arguments);
+  }
+
+  /** The same, with further variables in its environment. */
+  static Process startWith(Map<String, String> variables, Path output, Object... arguments)
+      throws IOException {
+    var process = new ProcessBuilder(words(arguments));
+    process.environment().putAll(variables);
+    return process.redirectErrorStream(true).redirectOutput(output.toFile()).start();
   }
 
   /** A zombie does not count. */

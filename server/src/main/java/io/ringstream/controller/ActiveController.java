@@ -529,8 +529,20 @@ final class ActiveController implements CommitBatcher.Listener {
     return rounds.read(ActiveController::newest);
   }
 
+  /**
+   * The asker may not have heard of a restore. A job that was ordered before it may need to read,
+   * and no restored link is saved until that job has ended.
+   */
   CompletableFuture<ReadResponse> readFinal() {
-    return watches.switchGuard().readThawed(ActiveController::newest);
+    return watches
+        .switchGuard()
+        .readThawed(
+            state -> {
+              if (state.metadata().currentJob().isEmpty()) {
+                state.metadata().requireRestoredLinks();
+              }
+              return newest(state);
+            });
   }
 
   /** The floor includes the reports that have been counted, and are yet to be committed. */

@@ -7,6 +7,7 @@ import io.ringstream.api.Restore;
 import io.ringstream.controller.job.PolicyUpdater;
 import io.ringstream.controller.protocol.RestoreMessages.AdvanceRestore;
 import io.ringstream.controller.protocol.RestoreMessages.ReadRestore;
+import io.ringstream.controller.protocol.RestoreMessages.ReportRestore;
 import io.ringstream.controller.protocol.RestoreMessages.StartRestore;
 import io.ringstream.controller.state.AuditEntryBuilder;
 import io.ringstream.controller.state.NextControllerState;
@@ -27,6 +28,10 @@ record RestoreUpdater(Supplier<ActiveController> controller) {
         StartRestore.class,
         ask -> controller.get().restore(ask.author(), next -> start(next, ask.request())));
     endpoint.serve(
+        ReportRestore.class,
+        ask ->
+            controller.get().restore(ask.author(), next -> SentRestoreUpdater.report(next, ask)));
+    endpoint.serve(
         AdvanceRestore.class,
         ask ->
             controller
@@ -39,18 +44,31 @@ record RestoreUpdater(Supplier<ActiveController> controller) {
     boolean isSameBackup = known != null && known.request().source().equals(wanted.source());
     boolean mayBeginAnew =
         known == null
+            || (known.request().source().isSent() && known.progress().step() != Restore.Step.LINKS)
             || (known.progress().failed() && known.progress().step() == Restore.Step.PREPARING);
     if (known != null && isSameBackup && (wanted.options().resume() || !mayBeginAnew)) {
       resume(pendingState, known, wanted);
-    } else if (!mayBeginAnew || LongStream.of(pendingState.positions()).anyMatch(end -> end > 0)) {
-      throw new Refusal(
-          Code.CONFLICT,
-          "This cluster has links, or a restore, that are not from this backup: use a new one.");
+    } else if (!mayBeginAnew || hasLinks(pendingState)) {
+      throw notFromThisBackup();
     } else {
-      var begun = new StoredRestore(wanted, StoredRestore.Progress.NONE);
-      pendingState.revise(pendingState.metadata().withRestore(begun));
-      audit(pendingState, Backup.Restoring.AUDIT_ACTION, wanted);
+      begin(pendingState, wanted);
     }
+  }
+
+  static boolean hasLinks(NextControllerState pendingState) {
+    return LongStream.of(pendingState.positions()).anyMatch(end -> end > 0);
+  }
+
+  static Refusal notFromThisBackup() {
+    return new Refusal(
+        Code.CONFLICT,
+        "This cluster has links, or a restore, that are not from this backup: use a new one.");
+  }
+
+  static void begin(NextControllerState pendingState, StoredRestore.Request request) {
+    var begun = new StoredRestore(request, StoredRestore.Progress.NONE);
+    pendingState.revise(pendingState.metadata().withRestore(begun));
+    audit(pendingState, Backup.Restoring.AUDIT_ACTION, request);
   }
 
   private static void resume(

@@ -280,7 +280,9 @@ public final class Routes {
         List.of("sequence"),
         backups::restorePage);
     addSubject("/v1/restore", ADMINISTER, LIGHT, _ -> cluster.restores().find());
-    add(PUT, "/v1/restore", ADMINISTER, 202, LIGHT, NONE, new RestoreEndpoints(cluster)::start);
+    var restores = new RestoreEndpoints(cluster);
+    add(PUT, "/v1/restore", ADMINISTER, 202, LIGHT, NONE, restores::start);
+    add(PUT, "/v1/restore/progress", ADMINISTER, 200, LIGHT, NONE, restores::report);
     add(PUT, "/v1/restore/backup", ADMINISTER, 200, LIGHT, NONE, backups::beginRestore);
     add(PUT, "/v1/restore/mutes/{id}", ADMINISTER, 202, LIGHT, NONE, backups::restoreMute);
 

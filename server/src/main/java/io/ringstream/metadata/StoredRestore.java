@@ -8,13 +8,22 @@ import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A restore from a store, and how far it has got. */
+/** A restore, and how far it has got. */
 public record StoredRestore(Request request, Progress progress) {
   /** Shards recognize a page that is sent again for eight days. */
   public static final Duration RESUMABLE_FOR = Duration.ofDays(7);
 
   /** A backup, wherever it is stored. {@code manifest} is its key, which no other backup has. */
-  public record Source(String manifest, String id, long takenMillis, long links) {}
+  public record Source(String manifest, String id, long takenMillis, long links) {
+    /** A backup that a client reads, and sends to the nodes. */
+    public static Source sent(String id, long links) {
+      return new Source("", id, 0, links);
+    }
+
+    public boolean isSent() {
+      return manifest.isEmpty();
+    }
+  }
 
   /** {@code beganMillis} is that of the first try. */
   public record Request(Source source, Restore.Options options, String by, long beganMillis) {}
@@ -100,6 +109,12 @@ public record StoredRestore(Request request, Progress progress) {
     return progress.step() == Restore.Step.FINISHED ? Restore.State.DONE : Restore.State.RUNNING;
   }
 
+  /** Of a backup that is sent to them, the nodes only build the forest. */
+  public boolean isUpToTheNodes() {
+    return state() == Restore.State.RUNNING
+        && (!request.source().isSent() || progress.step() == Restore.Step.FOREST);
+  }
+
   /** Whether an answer could lack links of the backup. */
   public boolean lacksLinks() {
     return progress.step().compareTo(Restore.Step.FINISHING) < 0;
@@ -107,6 +122,11 @@ public record StoredRestore(Request request, Progress progress) {
 
   /** For the status and for refusals, until it is done. */
   public String warning() {
+    String reason = progress.reason() == null ? "" : " " + progress.reason();
+    if (request.source().isSent()) {
+      return "The restore of the backup %s has not finished.%s If its command has ended, run it again with --resume."
+          .formatted(request.source().id(), reason);
+    }
     String extent =
         String.format(
             Locale.ROOT,
@@ -114,7 +134,6 @@ public record StoredRestore(Request request, Progress progress) {
             progress.links(),
             request.source().links(),
             request.source().id());
-    String reason = progress.reason() == null ? "" : " " + progress.reason();
     return progress.failed()
         ? "The restore has failed after %s.%s Fix that, and run it again with --resume."
             .formatted(extent, reason)

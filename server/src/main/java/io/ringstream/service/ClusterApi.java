@@ -299,6 +299,8 @@ public interface ClusterApi extends GraphQueries {
     /** Repeating it changes nothing. */
     CompletableFuture<Restore> start(Restore.Options options, Author author);
 
+    CompletableFuture<Restore> report(Restore.Report report, Author author);
+
     CompletableFuture<Restore> find();
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Job;
+import io.ringstream.api.Restore;
 import io.ringstream.api.Status;
 import io.ringstream.api.Token;
 import io.ringstream.controller.client.ClusterClock;
@@ -18,6 +19,7 @@ import io.ringstream.controller.protocol.ControllerMessages.RevokeToken;
 import io.ringstream.controller.protocol.ControllerMessages.ShardProgressResponse;
 import io.ringstream.controller.protocol.DiskDemand;
 import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.protocol.RestoreMessages.ReportRestore;
 import io.ringstream.controller.protocol.WatermarkRange;
 import io.ringstream.controller.protocol.WitnessMessages.Testimony;
 import io.ringstream.controller.state.ControllerStateMachine;
@@ -260,6 +262,19 @@ class ActiveControllerTest {
     heartbeat(moved);
     commitFor(500);
     assertThat(added.resultNow().node(1).orElseThrow().address()).isEqualTo(moved.address());
+  }
+
+  @Test
+  void noWatermarkIsGivenOutForReadingPartOfARestore() {
+    var report = new Restore.Report("monday", 1_000, Restore.Step.PREPARING, false);
+    var begin = new ReportRestore(report, 0, Author.cluster("test"));
+    controller.restore(begin.author(), state -> SentRestoreUpdater.report(state, begin));
+    commitFor(100);
+
+    var read = controller.readFinal();
+    commitFor(100);
+
+    assertThat(read.exceptionNow()).hasMessageContaining("monday has not finished");
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.ringstream.api.Refusal;
 import io.ringstream.api.Restore;
 import io.ringstream.api.Token;
 import io.ringstream.controller.protocol.RestoreMessages.AdvanceRestore;
+import io.ringstream.controller.protocol.RestoreMessages.ReportRestore;
 import io.ringstream.controller.protocol.RestoreMessages.Restored;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.NextControllerState;
@@ -15,6 +16,7 @@ import io.ringstream.metadata.AccessTokens;
 import io.ringstream.metadata.StoredRestore;
 import io.ringstream.metadata.StoredRestore.Progress;
 import io.ringstream.metadata.TestMetadata;
+import io.ringstream.service.Author;
 import io.ringstream.watch.WatchState;
 import java.time.Instant;
 import java.util.List;
@@ -76,6 +78,28 @@ class RestoreUpdaterTest {
   }
 
   @Test
+  void aSentRestoreHoldsBackAnswersUntilTheNodesHaveBuiltItsForest() {
+    for (Restore.Step step :
+        List.of(Restore.Step.PREPARING, Restore.Step.LINKS, Restore.Step.FOREST)) {
+      report("monday", step);
+      assertThatThrownBy(state.metadata()::requireRestoredLinks).hasMessageContaining("--resume");
+      assertThatThrownBy(() -> report("monday", Restore.Step.FINISHED))
+          .hasMessageContaining("still at");
+      assertThat(restore().isUpToTheNodes()).isEqualTo(step == Restore.Step.FOREST);
+    }
+    assertThat(state.metadata().serving().wasDiscarded()).isTrue();
+    advance(progress().at(Restore.Step.FINISHING));
+    assertThatThrownBy(() -> report("tuesday", Restore.Step.FINISHED))
+        .hasMessageContaining("not from this backup");
+    assertThatThrownBy(state.metadata()::requireNoUnfinishedRestore).isInstanceOf(Refusal.class);
+
+    report("monday", Restore.Step.FINISHED);
+    report("monday", Restore.Step.LINKS);
+
+    assertThat(restore().describe().complete()).isTrue();
+  }
+
+  @Test
   void auditEntriesComeOnceWhoeverRepeatsThem() {
     start("monday", false);
     var old = new AuditEntry(9, Instant.ofEpochSecond(5), "kim", "cut.ordered", "old", "true");
@@ -125,6 +149,11 @@ class RestoreUpdaterTest {
             new Restore.Options("s3://bucket", backup, false, false, resume),
             "admin",
             0));
+  }
+
+  private void report(String backup, Restore.Step step) {
+    var report = new Restore.Report(backup, 1_000, step, true);
+    SentRestoreUpdater.report(state, new ReportRestore(report, 0, Author.cluster("admin")));
   }
 
   private void advance(Progress next) {

@@ -689,6 +689,11 @@ public final class FakeCluster
       }
 
       @Override
+      public CompletableFuture<Restore> report(Restore.Report report, Author author) {
+        return answer(restore, "reportRestore", report, author.name());
+      }
+
+      @Override
       public CompletableFuture<Restore> find() {
         return answer(restore, "findRestore");
       }

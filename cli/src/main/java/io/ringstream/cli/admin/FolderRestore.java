@@ -2,24 +2,19 @@ package io.ringstream.cli.admin;
 
 import static java.util.Objects.requireNonNull;
 
-import io.ringstream.admin.restore.RestoreHistory;
 import io.ringstream.admin.restore.SettingsRestore;
 import io.ringstream.admin.restore.WatchRestore;
 import io.ringstream.api.Answer;
-import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.cli.admin.BackupFolder.Contents;
 import io.ringstream.cli.admin.BackupFolder.Slot;
 import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.terminal.Exit;
-import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Formatting;
 import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.client.Ringstream;
-import io.ringstream.metadata.StoredRestore;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -44,7 +39,8 @@ record FolderRestore(BackupFolder folder, Remote remote) {
             id -> requireNonNull(saved.watches().get(id)),
             withWebhooks);
     try (Ringstream cluster = remote.locate(BackupCommand.TIMEOUT).connect()) {
-      begin(cluster, contents.id(), resume);
+      var steps = new FolderRestoreSteps(cluster, contents.id(), contents.links());
+      steps.begin(resume);
       var settings =
           new SettingsRestore(
               new HttpTarget(cluster),
@@ -53,29 +49,24 @@ record FolderRestore(BackupFolder folder, Remote remote) {
               resume,
               remote.terminal()::note);
       boolean complete = settings.beforeLinks();
-      forEachPage(contents, "Restored", (slot, data) -> restore(cluster, slot, data));
-      complete &= settings.afterLinks(contents.views(), watches);
-      int exit = compare(contents, cluster.summary());
-      return complete ? exit : Exit.NO;
-    }
-  }
-
-  /** Pages count once only under their own backup's id, and only while producers are remembered. */
-  private static void begin(Ringstream cluster, String backup, boolean resume) {
-    try {
-      cluster.backups().beginRestore(backup);
-    } catch (Refusal refusal) {
-      if (refusal.code() != Code.CONFLICT) {
+      if (steps.beginLinks()) {
+        forEachPage(contents, "Restored", (slot, data) -> restore(cluster, slot, data));
+      }
+      remote.terminal().progress("Building the forest.");
+      steps.awaitForest();
+      remote.terminal().endProgress();
+      try {
+        complete &= settings.afterLinks(contents.views(), watches);
+      } catch (Refusal refusal) {
+        if (!refusal.code().isTemporary()) {
+          // All links are in, so a setting that cannot be restored must not prevent backups.
+          steps.finish(false);
+        }
         throw refusal;
       }
-      AuditEntry begun = RestoreHistory.lastBeginning(new HttpTarget(cluster)).orElse(null);
-      if (begun == null || !begun.subject().equals(backup)) {
-        throw new Failure("This cluster has links that are not from this backup: use a new one.");
-      } else if (begun.at().plus(StoredRestore.RESUMABLE_FOR).isBefore(Instant.now())) {
-        throw new Failure("The restore of this backup began over a week ago: use a new cluster.");
-      } else if (!resume) {
-        throw new Failure("This cluster has links of this backup already: add --resume to go on.");
-      }
+      steps.finish(complete);
+      int exit = compare(contents, cluster.summary());
+      return complete ? exit : Exit.NO;
     }
   }
 

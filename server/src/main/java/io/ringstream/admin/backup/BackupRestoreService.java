@@ -55,11 +55,7 @@ public record BackupRestoreService(
 
   @Override
   public CompletableFuture<Backup> begin(String by) {
-    metadataCache.metadata().requireNoUnfinishedRestore();
-    if (!metadataCache.metadata().migration().areLinksFinal()) {
-      throw Refusal.unavailable(
-          "The upgrade is still comparing the replicas. Make the backup once the status no longer says so.");
-    }
+    requireFinalLinks(metadataCache.metadata());
     return controller
         .call(new ReadFinalWatermark(), TIMEOUT_MILLIS)
         .thenCompose(
@@ -130,8 +126,17 @@ public record BackupRestoreService(
     return jobs.restore(mute, author);
   }
 
+  private static void requireFinalLinks(ClusterMetadata metadata) {
+    metadata.requireNoUnfinishedRestore();
+    if (!metadata.migration().areLinksFinal()) {
+      throw Refusal.unavailable(
+          "The upgrade is still comparing the replicas. Make the backup once the status no longer says so.");
+    }
+  }
+
   private Backup backupAt(ReadResponse present) {
     ClusterMetadata metadata = metadataCache.atLeast(present.metadataVersion());
+    requireFinalLinks(metadata);
     List<Backup.Mute> mutes =
         metadata.mutes(metadata.jobsInEffectAt(present.watermark())).stream()
             .map(JobRecord::spec)

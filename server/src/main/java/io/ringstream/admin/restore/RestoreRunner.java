@@ -59,6 +59,25 @@ final class RestoreRunner {
 
   /** Returns when the restore has ended, or must wait. The metadata then says why. */
   void run() throws InterruptedException {
+    try {
+      if (request.source().isSent()) {
+        awaitForest();
+      } else {
+        restoreFromStore();
+      }
+    } catch (CancellationException _) {
+      throw new InterruptedException();
+    } catch (RuntimeException failure) {
+      Refusal refusal = StoreCalls.asRefusal(failure);
+      LOG.warn("The restore cannot go on: {}", refusal.detail());
+      commit(
+          refusal.code().isTemporary()
+              ? progress.waitingFor(refusal.detail())
+              : progress.noting(notes, true).failing(refusal.detail()));
+    }
+  }
+
+  private void restoreFromStore() throws InterruptedException {
     try (BackupRepository store = StoreCalls.open(context.stores(), request.options().from())) {
       var backup =
           new StoredBackupReader(
@@ -74,15 +93,6 @@ final class RestoreRunner {
         }
       }
       LOG.info("The backup {} is restored", request.source().id());
-    } catch (CancellationException _) {
-      throw new InterruptedException();
-    } catch (RuntimeException failure) {
-      Refusal refusal = StoreCalls.asRefusal(failure);
-      LOG.warn("The restore cannot go on: {}", refusal.detail());
-      commit(
-          refusal.code().isTemporary()
-              ? progress.waitingFor(refusal.detail())
-              : progress.noting(notes, true).failing(refusal.detail()));
     }
   }
 

@@ -9,8 +9,10 @@ import io.ringstream.backup.format.ManifestFile;
 import io.ringstream.backup.store.BackupLocation;
 import io.ringstream.controller.protocol.RestoreMessages.CurrentRestore;
 import io.ringstream.controller.protocol.RestoreMessages.ReadRestore;
+import io.ringstream.controller.protocol.RestoreMessages.ReportRestore;
 import io.ringstream.controller.protocol.RestoreMessages.StartRestore;
 import io.ringstream.metadata.StoredRestore;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
@@ -30,8 +32,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Starts and shows a restore from a store, and runs it while this node is the active controller.
- * Any thread may call.
+ * Starts and shows a restore, and runs the nodes' part of it while this node is the active
+ * controller. Any thread may call.
  */
 public final class RestoreService implements ClusterApi.Restores {
   private static final Logger LOG = LoggerFactory.getLogger(RestoreService.class);
@@ -79,6 +81,15 @@ public final class RestoreService implements ClusterApi.Restores {
                       context.calendar().millis());
               return ask(new StartRestore(request, author));
             });
+  }
+
+  @Override
+  public CompletableFuture<Restore> report(Restore.Report report, Author author) {
+    if (context.metadata().metadata().featureLevel() < FeatureLevels.SECOND) {
+      throw Refusal.unavailable(
+          "Finalize this cluster's upgrade before the restore, or use a new cluster.");
+    }
+    return ask(new ReportRestore(report, context.calendar().millis(), author));
   }
 
   @Override
@@ -137,13 +148,13 @@ public final class RestoreService implements ClusterApi.Restores {
         .thenApply(
             reply ->
                 Optional.ofNullable(reply.restore())
-                    .orElseThrow(() -> Refusal.notFound("restore from a store")));
+                    .orElseThrow(() -> Refusal.notFound("restore")));
   }
 
   /** Repeats itself for as long as a restore runs. */
   private void check() {
     StoredRestore restore = context.metadata().metadata().restore();
-    isChecking = restore != null && restore.state() == Restore.State.RUNNING;
+    isChecking = restore != null && restore.isUpToTheNodes();
     if (!isChecking) {
       return;
     }
@@ -160,7 +171,7 @@ public final class RestoreService implements ClusterApi.Restores {
   private void run() {
     try {
       StoredRestore restore = BlockingCalls.await(stored(new ReadRestore()));
-      if (restore.state() == Restore.State.RUNNING) {
+      if (restore.isUpToTheNodes()) {
         new RestoreRunner(context, restore).run();
       }
     } catch (Refusal | RpcException | CancellationException | InterruptedException failure) {

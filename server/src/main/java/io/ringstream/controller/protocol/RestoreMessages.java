@@ -2,6 +2,7 @@ package io.ringstream.controller.protocol;
 
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Policy;
+import io.ringstream.api.Restore;
 import io.ringstream.api.Token;
 import io.ringstream.controller.protocol.ControllerMessages.Change;
 import io.ringstream.metadata.StoredRestore;
@@ -16,6 +17,10 @@ public final class RestoreMessages {
   private RestoreMessages() {}
 
   public record StartRestore(StoredRestore.Request request, Author author)
+      implements Change<CurrentRestore> {}
+
+  /** Only from feature level 2 on. */
+  public record ReportRestore(Restore.Report report, long nowMillis, Author author)
       implements Change<CurrentRestore> {}
 
   /**
