@@ -3,7 +3,6 @@ package io.ringstream.harness;
 import static io.ringstream.harness.Promises.assertDone;
 import static io.ringstream.harness.Promises.assertKept;
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -13,6 +12,7 @@ import io.ringstream.api.Json;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Kernel;
 import io.ringstream.harness.cluster.LocalCluster;
+import io.ringstream.harness.faults.Saboteur;
 import io.ringstream.harness.history.Exchange;
 import io.ringstream.harness.history.History;
 import io.ringstream.harness.history.History.Asking;
@@ -35,7 +35,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -50,8 +49,6 @@ import org.junit.jupiter.api.io.TempDir;
 class BackupUnderLoadIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
 
-  private static final int MAX_CUTS = 10;
-  private static final int TERMS_A_STEP = 12;
   private static final int OVERTAKEN = 3;
 
   private final Workload workload = Traffic.SCAN.of(72, 3_000_000);
@@ -62,16 +59,17 @@ class BackupUnderLoadIT {
 
   @Test
   void backupTakenAmidLinksAndCutsRestoresTheSummaryAtItsWatermark() throws Exception {
-    LocalCluster old = clusters.start(ClusterSpec.ofNodes(3));
-    List<Taken> backups;
+    LocalCluster old = clusters.start(Saboteur.holdingBuilds(ClusterSpec.ofNodes(3)));
+    var backups = new ArrayList<Taken>();
     History history;
     try (var recorder = new Recorder(old.client(), workload)) {
       recorder.sendUpTo(0.5, Pace.of(300_000).withoutProbes());
       recorder.sendUpTo(1, Pace.of(5_000).withoutProbes());
-      Taken during = duringACut(old, recorder);
+      racingACut(old, recorder).ifPresent(backups::add);
+      backups.add(duringACut(old, recorder));
       Taken after = backUp(old, "after", _ -> {}).orElseThrow();
       assertThat(old.client().status().watermark()).isGreaterThan(after.watermark());
-      backups = List.of(during, after);
+      backups.add(after);
       recorder.stopSending();
       history = assertKept(recorder);
     }
@@ -89,34 +87,32 @@ class BackupUnderLoadIT {
         .isEqualTo(Oracle.judge(workload, history).answersChecked() + backups.size());
   }
 
-  /** It is a race, and a backup that a cut overtakes gives up. Returns once that cut is done. */
-  private Taken duringACut(LocalCluster cluster, Recorder recorder) throws Exception {
-    for (int day = 1; day <= MAX_CUTS; day++) {
-      Instruction cut =
-          Instruction.cut("day-" + day, slower(Rule.before(Workload.day(day)), day - 1));
-      Optional<Taken> taken =
-          backUp(cluster, cut.id(), backup -> jobAheadOf(backup, cut, cluster, recorder));
-      Job done = assertDone(recorder, cut);
-      assertThat(done.dropped()).isPositive();
-      if (taken.isPresent()
-          && done.scope() < taken.get().watermark()
-          && taken.get().watermark() < requireNonNull(done.watermark())) {
-        return taken.get();
-      }
-    }
-    throw new AssertionError("No backup had its watermark between a cut's order and its effect");
+  /** Either may win, and a backup that the cut overtakes gives up. */
+  private Optional<Taken> racingACut(LocalCluster cluster, Recorder recorder) throws Exception {
+    Instruction cut = Instruction.cut("day-1", Rule.before(Workload.day(1)));
+    Optional<Taken> taken =
+        backUp(cluster, cut.id(), backup -> jobAheadOf(backup, cut, cluster, recorder));
+    assertThat(assertDone(recorder, cut).dropped()).isPositive();
+    return taken;
   }
 
-  /**
-   * The same links, at a higher cost. A plain cut takes hardly longer than a backup, so on some
-   * machines it would win every race.
-   */
-  private static Rule slower(Rule rule, int steps) {
-    String never =
-        IntStream.range(0, TERMS_A_STEP * steps)
-            .mapToObj("src.contains('never-%d.')"::formatted)
-            .collect(joining(" || "));
-    return steps == 0 ? rule : rule.or(new Rule(never, (_, _, _) -> false));
+  /** The cut's build waits for the backup. Returns once that cut is done. */
+  private Taken duringACut(LocalCluster cluster, Recorder recorder) throws Exception {
+    Instruction cut = Instruction.cut("day-2", Rule.before(Workload.day(2)));
+    Path hold = Files.createFile(Saboteur.buildHold(cluster));
+    orderAndPass(cut, cluster, recorder);
+    Taken taken = backUp(cluster, cut.id(), _ -> {}).orElseThrow();
+    Files.delete(hold);
+
+    Job done = assertDone(recorder, cut);
+    assertThat(done.dropped()).isPositive();
+    assertThat(taken.watermark()).isStrictlyBetween(done.scope(), requireNonNull(done.watermark()));
+    return taken;
+  }
+
+  private static void orderAndPass(Instruction cut, LocalCluster cluster, Recorder recorder) {
+    long scope = recorder.job(cut).scope();
+    Await.until("a later watermark", cluster.client()::status, now -> now.watermark() > scope);
   }
 
   /**
@@ -125,8 +121,7 @@ class BackupUnderLoadIT {
   private static void jobAheadOf(
       Process backup, Instruction cut, LocalCluster cluster, Recorder recorder) {
     Kernel.signal(backup.pid(), "STOP");
-    long scope = recorder.job(cut).scope();
-    Await.until("a later watermark", cluster.client()::status, now -> now.watermark() > scope);
+    orderAndPass(cut, cluster, recorder);
     Kernel.signal(backup.pid(), "CONT");
   }
 

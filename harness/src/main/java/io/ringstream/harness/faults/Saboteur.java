@@ -3,6 +3,7 @@ package io.ringstream.harness.faults;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
 import io.ringstream.harness.cluster.Io;
+import io.ringstream.harness.cluster.LocalCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -10,18 +11,38 @@ import java.util.List;
 
 /** Has a cluster's nodes start with {@code src/main/c/saboteur.c} preloaded. */
 public final class Saboteur {
-  private static final Path SOURCE =
-      Path.of(System.getProperty("ringstream.home"), "harness/src/main/c/saboteur.c");
+  private static final Path SOURCES =
+      Path.of(System.getProperty("ringstream.home"), "harness/src/main/c");
 
   private Saboteur() {}
 
   /** {@code variables} are as for {@link #preloading}. */
   public static ClusterSpec within(ClusterSpec spec, String... variables) {
+    return preloading(spec, compiled("saboteur.c"), variables);
+  }
+
+  /** In place of the saboteur: no bulk build advances while the file {@link #buildHold} exists. */
+  public static ClusterSpec holdingBuilds(ClusterSpec spec) {
+    return preloading(spec, compiled("held_builds.c"));
+  }
+
+  public static Path buildHold(LocalCluster cluster) {
+    return cluster.dir().resolve("hold-builds");
+  }
+
+  private static Path compiled(String source) {
     Path library = newFile(".so");
     Command.run(
-            List.of("cc", "-O2", "-shared", "-fPIC", "-o", library.toString(), SOURCE.toString()))
+            List.of(
+                "cc",
+                "-O2",
+                "-shared",
+                "-fPIC",
+                "-o",
+                library.toString(),
+                SOURCES.resolve(source).toString()))
         .requireSuccess();
-    return preloading(spec, library, variables);
+    return library;
   }
 
   /** Has the saboteur, which must be added next, also note which names each sync makes durable. */
