@@ -2160,7 +2160,7 @@ paths:
     get:
       operationId: findRestore
       tags: [cluster]
-      summary: How far the restore from a store has got
+      summary: How far the restore has got
       parameters:
         - $ref: "#/components/parameters/RevisionOnly"
       responses:
@@ -2216,8 +2216,45 @@ paths:
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/restore/progress:
+    put:
+      operationId: reportRestore
+      tags: [cluster]
+      summary: Begin the next step of a restore whose backup the client sends
+      description: >
+        Report `preparing` to a cluster without links, and set the holds and mutes. Report `links`, and send
+        the pages. Report `forest`, and wait until `GET /v1/restore` shows `finishing`. Until then, questions and
+        jobs get 503. Set the views and watches, and report `finished`. To resume, go on from `links`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [backup, links, step]
+              properties:
+                backup: {type: string, maxLength: 300}
+                links: {type: integer, minimum: 0, description: How many the backup has.}
+                step: {enum: [preparing, links, forest, finished]}
+                complete: {type: boolean, description: "With `finished`, whether no setting was left out."}
+            example: {"backup": "0b1c6f0e-5a54-4d0c-9c53-7f1d2e9a8b10", "links": 400000, "step": "preparing"}
+      responses:
+        "200":
+          description: The restore has reached that step, or a later one.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Restore"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/restore/backup:
     put:
+      deprecated: true
+      description: It holds back no answers while the links arrive. Use `/v1/restore/progress`, which does.
       operationId: beginRestore
       tags: [cluster]
       summary: Record in the audit log which backup a cluster without links is about to be given
@@ -2939,9 +2976,9 @@ components:
       type: object
       required: [from, backup, taken_at, state, step, links, links_restored, reason, complete, notes]
       properties:
-        from: {type: string}
+        from: {type: string, description: "The store, or empty if a client sends the backup."}
         backup: {type: string}
-        taken_at: {type: string, format: date-time}
+        taken_at: {type: string, format: date-time, description: "The start of 1970 if a client sends the backup."}
         state: {enum: [running, done, failed]}
         step: {enum: [preparing, links, forest, finishing, finished]}
         links: {type: integer, description: How many the backup has.}
