@@ -2237,6 +2237,7 @@ paths:
                 links: {type: integer, minimum: 0, description: How many the backup has.}
                 step: {enum: [preparing, links, forest, finished]}
                 complete: {type: boolean, description: "With `finished`, whether no setting was left out."}
+                without_webhooks: {type: boolean, description: The client leaves out the watches' webhooks.}
             example: {"backup": "0b1c6f0e-5a54-4d0c-9c53-7f1d2e9a8b10", "links": 400000, "step": "preparing"}
       responses:
         "200":
@@ -2986,6 +2987,7 @@ components:
         reason: {type: [string, "null"], description: "Why it has failed, or what it is waiting for."}
         complete: {type: boolean, description: "It is done, and has left out no hold, mute, view, watch or webhook that was asked for."}
         notes: {type: array, maxItems: 50, items: {type: string}, description: What an admin should know of the settings.}
+        without_webhooks: {type: boolean, description: "As last requested. Repeat it when you resume a trial."}
     Site:
       description: The name of a site. It is stored in lower case.
       type: string

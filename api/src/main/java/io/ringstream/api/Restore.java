@@ -24,7 +24,8 @@ public record Restore(
     long linksRestored,
     @Nullable String reason,
     boolean complete,
-    List<String> notes) {
+    List<String> notes,
+    boolean withoutWebhooks) {
 
   public enum State {
     RUNNING,
@@ -51,7 +52,8 @@ public record Restore(
    *     themselves.
    * @param complete with {@code FINISHED}, whether no setting was left out
    */
-  public record Report(String backup, long links, Step step, boolean complete) {}
+  public record Report(
+      String backup, long links, Step step, boolean complete, boolean withoutWebhooks) {}
 
   /**
    * What an admin asks for.

@@ -32,7 +32,7 @@ public final class Restores {
     return Polling.asLongAs(
         it -> it.state() == Restore.State.RUNNING && it.step() == Restore.Step.FOREST,
         this::find,
-        unused -> {});
+        _ -> {});
   }
 
   public Restore find() {

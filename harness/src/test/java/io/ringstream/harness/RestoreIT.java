@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,8 @@ class RestoreIT {
     allow(client, "http://127.0.0.1:2/other/");
 
     resume().requireSuccess();
+    assertThat(client.send(Request.get("/v1/backup/watches/feed")).body()).doesNotContain(HOOKS);
+    restore("--resume", "--with-webhooks").requireSuccess();
     assertThat(client.send(Request.get("/v1/backup/watches/feed")).body()).contains(HOOKS);
 
     fresh.stopAll();
@@ -80,7 +83,7 @@ class RestoreIT {
     allow(fresh.client(), HOOKS);
     restore("--without-webhooks").requireSuccess();
     allow(fresh.client(), HOOKS + "only-this/");
-    Command resumed = resume();
+    Command resumed = restore("--resume", "--with-webhooks");
     assertThat(resumed.output()).contains("The watch feed gets no webhook");
     assertThat(resumed.exitCode()).isEqualTo(1);
   }
@@ -140,12 +143,10 @@ class RestoreIT {
     Script.run("backup", "--to", dir.resolve("backup"), "--dir", old.dir()).requireSuccess();
   }
 
-  private Command restore() {
-    return Script.run("restore", "--from", dir.resolve("backup"), "--dir", fresh.dir());
-  }
-
-  private Command restore(String option) {
-    return Script.run("restore", "--from", dir.resolve("backup"), "--dir", fresh.dir(), option);
+  private Command restore(String... options) {
+    Stream<Object> words =
+        Stream.of("restore", "--from", dir.resolve("backup"), "--dir", fresh.dir());
+    return Script.run(Stream.concat(words, Stream.of(options)).toArray());
   }
 
   private Command resume() {

@@ -15,14 +15,12 @@ import java.util.Locale;
 
 /** Takes a restore that a client sends through the same steps as one from a store. */
 final class SentRestoreUpdater {
-  private static final Restore.Options NO_STORE =
-      new Restore.Options("", null, false, false, false);
-
   private SentRestoreUpdater() {}
 
   static void report(NextControllerState pendingState, ReportRestore ask) {
     StoredRestore known = pendingState.metadata().restore();
     var source = StoredRestore.Source.sent(ask.report().backup(), ask.report().links());
+    var options = new Restore.Options("", null, false, ask.report().withoutWebhooks(), false);
     if (ask.report().step() == Step.PREPARING) {
       if (known != null && !known.request().source().isSent()) {
         pendingState.metadata().requireNoUnfinishedRestore();
@@ -36,7 +34,7 @@ final class SentRestoreUpdater {
         throw RestoreUpdater.notFromThisBackup();
       }
       RestoreUpdater.begin(
-          pendingState, new StoredRestore.Request(source, NO_STORE, ask.by(), ask.nowMillis()));
+          pendingState, new StoredRestore.Request(source, options, ask.by(), ask.nowMillis()));
     } else if (known == null) {
       throw Refusal.notFound("restore");
     } else if (!known.request().source().equals(source)) {
@@ -45,6 +43,11 @@ final class SentRestoreUpdater {
       Progress next = after(known.progress(), ask.report());
       if (!next.equals(known.progress())) {
         RestoreUpdater.advance(pendingState, new AdvanceRestore(known, next, Restored.NOTHING));
+      }
+      if (!options.equals(known.request().options())) {
+        var request =
+            new StoredRestore.Request(source, options, ask.by(), known.request().beganMillis());
+        pendingState.revise(pendingState.metadata().withRestore(new StoredRestore(request, next)));
       }
     }
   }

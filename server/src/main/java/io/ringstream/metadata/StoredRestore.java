@@ -152,6 +152,7 @@ public record StoredRestore(Request request, Progress progress) {
         progress.links(),
         progress.reason(),
         state() == Restore.State.DONE && !progress.lacksSettings(),
-        progress.notes());
+        progress.notes(),
+        request.options().withoutWebhooks());
   }
 }

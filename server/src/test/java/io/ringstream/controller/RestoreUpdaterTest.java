@@ -152,7 +152,7 @@ class RestoreUpdaterTest {
   }
 
   private void report(String backup, Restore.Step step) {
-    var report = new Restore.Report(backup, 1_000, step, true);
+    var report = new Restore.Report(backup, 1_000, step, true, false);
     SentRestoreUpdater.report(state, new ReportRestore(report, 0, Author.cluster("admin")));
   }
 

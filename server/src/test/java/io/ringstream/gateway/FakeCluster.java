@@ -681,7 +681,8 @@ public final class FakeCluster
             1,
             null,
             false,
-            List.of());
+            List.of(),
+            false);
     return new Restores() {
       @Override
       public CompletableFuture<Restore> start(Restore.Options options, Author author) {

@@ -39,7 +39,7 @@ record FolderRestore(BackupFolder folder, Remote remote) {
             id -> requireNonNull(saved.watches().get(id)),
             withWebhooks);
     try (Ringstream cluster = remote.locate(BackupCommand.TIMEOUT).connect()) {
-      var steps = new FolderRestoreSteps(cluster, contents.id(), contents.links());
+      var steps = new FolderRestoreSteps(cluster, contents.id(), contents.links(), !withWebhooks);
       steps.begin(resume);
       var settings =
           new SettingsRestore(

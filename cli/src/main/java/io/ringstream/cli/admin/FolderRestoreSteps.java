@@ -14,10 +14,12 @@ import java.time.Instant;
 import java.util.Optional;
 
 /** Tells the cluster how far a {@link FolderRestore} is, so that it never answers from a part. */
-record FolderRestoreSteps(Ringstream cluster, String backup, long links) {
+record FolderRestoreSteps(Ringstream cluster, String backup, long links, boolean withoutWebhooks) {
   void begin(boolean resume) {
     try {
-      cluster.restores().report(new Restore.Report(backup, links, Step.PREPARING, false));
+      cluster
+          .restores()
+          .report(new Restore.Report(backup, links, Step.PREPARING, false, withoutWebhooks));
     } catch (Refusal refusal) {
       if (refusal.code() == Code.NOT_FOUND) {
         throw new Failure(
@@ -63,7 +65,10 @@ record FolderRestoreSteps(Ringstream cluster, String backup, long links) {
   /** Empty if an earlier version began this restore, which left only an entry in the audit log. */
   private Optional<Restore> report(Step step, boolean complete) {
     return RestoreTarget.ifFound(
-        () -> cluster.restores().report(new Restore.Report(backup, links, step, complete)));
+        () ->
+            cluster
+                .restores()
+                .report(new Restore.Report(backup, links, step, complete, withoutWebhooks)));
   }
 
   private static boolean lacksPages(Optional<Restore> restore) {

@@ -71,6 +71,11 @@ record HttpTarget(Ringstream cluster) implements RestoreTarget {
   }
 
   @Override
+  public List<View> views() {
+    return cluster.views().list();
+  }
+
+  @Override
   public void createView(String id, View.Definition view) {
     cluster.views().create(id, view);
   }

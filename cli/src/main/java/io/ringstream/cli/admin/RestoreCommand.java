@@ -1,5 +1,6 @@
 package io.ringstream.cli.admin;
 
+import io.ringstream.admin.restore.RestoreTarget;
 import io.ringstream.api.Restore;
 import io.ringstream.backup.format.BackupManifest;
 import io.ringstream.cli.admin.BackupFolder.Contents;
@@ -7,6 +8,7 @@ import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Formatting;
+import io.ringstream.client.Ringstream;
 import io.ringstream.platform.config.LocalPath;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -60,8 +62,16 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "For a trial: restore the watches so that they post their alerts nowhere.")
   private boolean withoutWebhooks;
 
+  @Option(
+      names = "--with-webhooks",
+      description = "With --resume: add the webhooks that --without-webhooks has left out.")
+  private boolean withWebhooks;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (withWebhooks && withoutWebhooks) {
+      throw new Failure("Give only one of --with-webhooks and --without-webhooks.");
+    }
     if (from.startsWith("s3://") || from.startsWith("file://")) {
       return fromStore(from);
     }
@@ -75,10 +85,27 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     var folder = new FolderRestore(new BackupFolder(path), remote);
     if (!check) {
-      return folder.run(resume, !withoutWebhooks);
+      return folder.run(resume, !isTrial());
     }
     Contents contents = folder.verify();
     return showSound(contents, contents.links());
+  }
+
+  /** A trial that is resumed stays one, or its alerts would reach the real cluster's receivers. */
+  private boolean isTrial() throws IOException {
+    if (withoutWebhooks || withWebhooks || !resume || check) {
+      return withoutWebhooks;
+    }
+    try (Ringstream cluster = remote.locate(BackupCommand.TIMEOUT).connect()) {
+      boolean wasTrial =
+          RestoreTarget.ifFound(cluster.restores()::find)
+              .filter(Restore::withoutWebhooks)
+              .isPresent();
+      if (wasTrial) {
+        remote.terminal().note("The webhooks stay off. To turn them on, add --with-webhooks.");
+      }
+      return wasTrial;
+    }
   }
 
   private Path localPath() {
@@ -91,8 +118,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private int fromStore(String url) throws IOException, InterruptedException {
     var store =
-        new StoreRestore(
-            new Restore.Options(url, backup, withTokens, withoutWebhooks, resume), remote);
+        new StoreRestore(new Restore.Options(url, backup, withTokens, isTrial(), resume), remote);
     if (!check) {
       return store.run();
     }

@@ -35,6 +35,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -147,13 +148,23 @@ public record BackupRestoreService(
         present.metadataVersion(),
         LongStream.of(present.positions()).boxed().toList(),
         mutes,
-        StoredHold.predicates(metadata.holds()),
+        new TreeMap<>(Maps.transformValues(metadata.holds(), BackupRestoreService::predicateOf)),
         unfinishedTaggings(metadata, present.watermark()),
         Maps.transformValues(metadata.realms(), stored -> stored.realm().name()),
         Maps.transformValues(IngestFile.mappingsIn(metadata.ingestFiles()), IngestFile::get),
         Optional.ofNullable(metadata.ingestFiles().get(IngestFile.ASSETS))
             .map(IngestFile::get)
             .orElse(""));
+  }
+
+  /**
+   * No text says what a hold keeps whose meaning an upgrade has changed. A restore cannot compile
+   * this one, and so holds every link and tells the admin.
+   */
+  static String predicateOf(StoredHold hold) {
+    return hold.alsoKeeps() == null
+        ? hold.keep()
+        : "<also in its meaning before the upgrade> " + hold.keep();
   }
 
   /** The metadata may be newer than the watermark. */

@@ -92,6 +92,11 @@ record NodeTarget(ClusterApi node, String by, FencingToken fence) implements Res
   }
 
   @Override
+  public List<View> views() {
+    return call(node.views()::list).views();
+  }
+
+  @Override
   public void createView(String id, View.Definition view) {
     call(() -> node.views().create(id, view, authorOf("/v1/views/" + id)));
   }

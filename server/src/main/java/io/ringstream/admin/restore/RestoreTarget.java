@@ -43,6 +43,8 @@ public interface RestoreTarget {
 
   void setRealm(String realm, String name);
 
+  List<View> views();
+
   void createView(String id, View.Definition view);
 
   List<String> webhookPrefixes();

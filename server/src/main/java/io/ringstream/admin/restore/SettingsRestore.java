@@ -26,9 +26,10 @@ public record SettingsRestore(
 
   /** Mutes cost nothing before the links, and the forest may not fit without them. */
   public boolean beforeLinks() {
-    requireNoOtherMutes();
     RestoreHistory history = history();
     boolean complete = new HoldRestore(cluster, history, resumes, notes).run(backup, point);
+    // A differing hold must be the first failure, since resuming after any failure accepts it.
+    requireNoOtherMutes();
     restoreIngestFiles();
     restoreRealms();
     for (Backup.Mute mute : point.mutes()) {
@@ -52,15 +53,26 @@ public record SettingsRestore(
       return false;
     }
     boolean complete = true;
+    List<String> own = cluster.views().stream().map(View::id).toList();
     for (Map.Entry<String, View.Definition> view : views.entrySet()) {
       if (history.hasDeletedView(view.getKey())) {
         notes.accept(
             "The view " + view.getKey() + " has been deleted since. It is not created again.");
+      } else if (own.contains(view.getKey())) {
+        // This changes nothing, but is refused if the view differs.
+        complete &= createView(view.getKey(), view.getValue().ownedBy(null));
       } else {
         complete &= createView(view.getKey(), view.getValue());
       }
     }
-    return watches.run(cluster, history, notes) && complete;
+    complete &= watches.run(cluster, history, notes);
+    for (View view : cluster.views()) {
+      if (view.state() == View.State.FAILED && views.containsKey(view.id())) {
+        notes.accept("The view %s has failed. %s".formatted(view.id(), view.reason()));
+        complete = false;
+      }
+    }
+    return complete;
   }
 
   private RestoreHistory history() {

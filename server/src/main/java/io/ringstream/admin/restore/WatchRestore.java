@@ -1,5 +1,6 @@
 package io.ringstream.admin.restore;
 
+import io.ringstream.api.View;
 import io.ringstream.api.Watch;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -26,6 +27,7 @@ public record WatchRestore(
       cluster.setWebhookPrefixes(List.copyOf(allowed));
     }
     boolean all = true;
+    List<String> views = cluster.views().stream().map(View::id).toList();
     for (String id : ids) {
       Watch.Definition watch = definitions.apply(id);
       Watch.Definition own = cluster.watch(id).orElse(null);
@@ -40,6 +42,10 @@ public record WatchRestore(
           && !own.equals(watch)
           && (!own.equals(watch.withoutWebhook()) || history.hasSetWebhook(id))) {
         notes.accept("This cluster's watch " + id + " differs from the backup's. It stays.");
+      } else if (watch.view() != null && !views.contains(watch.view())) {
+        notes.accept(
+            "The watch %s is left out, because there is no view %s.".formatted(id, watch.view()));
+        all = false;
       } else if (url == null || !withWebhooks) {
         cluster.setWatch(id, watch.withoutWebhook());
       } else if (!isUnder(prefixes, url)) {

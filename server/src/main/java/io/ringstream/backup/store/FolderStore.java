@@ -13,18 +13,18 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 
 /** A store in a folder. It never creates that folder, whose absence may mean a missing mount. */
 public record FolderStore(Path root) implements BackupStore {
-  private interface Access<T> {
-    T run() throws IOException;
-  }
+  private static final TimeLimitedFolders FOLDERS = new TimeLimitedFolders(Duration.ofMinutes(2));
 
   @Override
   public void put(String key, byte[] bytes) {
@@ -119,10 +119,14 @@ public record FolderStore(Path root) implements BackupStore {
   }
 
   /** An {@link UncheckedIOException} would be taken for a failure of the node's own disk. */
-  private <T> T access(Access<T> access) {
+  private <T> T access(Callable<T> access) {
     try {
-      requireRoot();
-      return access.run();
+      return FOLDERS.call(
+          root,
+          () -> {
+            requireRoot();
+            return access.call();
+          });
     } catch (IOException failure) {
       throw explain(failure);
     } catch (UncheckedIOException failure) {

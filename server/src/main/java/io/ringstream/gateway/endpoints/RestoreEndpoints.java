@@ -28,7 +28,7 @@ public record RestoreEndpoints(ClusterApi cluster) {
   }
 
   public CompletableFuture<Restore> report(AdmittedRequest call) {
-    JsonBody body = call.json().only("backup", "links", "step", "complete");
+    JsonBody body = call.json().only("backup", "links", "step", "complete", "without_webhooks");
     Restore.Step step =
         switch (body.text("step")) {
           case "preparing" -> Restore.Step.PREPARING;
@@ -44,7 +44,8 @@ public record RestoreEndpoints(ClusterApi cluster) {
             StrictDecoding.name("backup", body.text("backup"), 1, MAX_ID_BYTES),
             body.whole("links", 0, StrictDecoding.MAX_WHOLE),
             step,
-            body.isOn("complete"));
+            body.isOn("complete"),
+            body.isOn("without_webhooks"));
     return cluster.restores().report(report, call.author());
   }
 }

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +58,20 @@ class BackupStoreTest {
     assertThatThrownBy(
             () -> BackupStore.Factory.of(environment).open(BackupLocation.parse("s3://bucket")))
         .hasMessageStartingWith(name + " is not set");
+  }
+
+  @Test
+  void aFolderThatHangsFailsItsCallAndGetsNoMore() {
+    var folders = new TimeLimitedFolders(Duration.ofMillis(10));
+    var server = new CompletableFuture<Boolean>();
+    try {
+      assertThatThrownBy(() -> folders.call(Path.of("/gone"), server::get))
+          .hasMessageContaining("does not respond");
+      assertThatThrownBy(() -> folders.call(Path.of("/gone"), () -> true))
+          .hasMessageContaining("does not respond");
+    } finally {
+      server.complete(true);
+    }
   }
 
   @Test
