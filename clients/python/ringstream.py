@@ -35,6 +35,7 @@ _PREFIXES = ("", "host:", "domain:", "account:")
 _PREFIXED = re.compile(r"(?![a-f]{1,4}:[0-9a-f]{0,4}:)[a-z]+:(?!//)")  # No URL, and no IPv6 address.
 _NAME_BYTES = 512
 _LINK = ("src", "dst", "time", "sensor", "tags", "kind", "sender", "received")
+_OTHER_TIMES = frozenset({"timestamp", "@timestamp", "ts", "_time", "Time", "Timestamp"})
 _GROUP = ("group", "size", "member")
 _TIMES = {"time", "received", "first", "last"}
 # Members that a node's reply always has, by what follows /v1/. All others are answers.
@@ -64,6 +65,10 @@ class UnknownEntity(UserWarning):
         super().__init__(f"No {link} names {name!r}.{hint}")
         self.name = name
         self.suggestions = list(suggestions)
+        self._view = view
+
+    def __reduce__(self) -> tuple:
+        return type(self), (self.name, self.suggestions, self._view)
 
 
 class MissedAlerts(UserWarning):
@@ -73,6 +78,9 @@ class MissedAlerts(UserWarning):
         super().__init__(f"The cluster no longer keeps the alerts {first} to {last}.")
         self.first = first
         self.last = last
+
+    def __reduce__(self) -> tuple:
+        return type(self), (self.first, self.last)
 
 
 class Refusal(Exception):
@@ -88,6 +96,10 @@ class Refusal(Exception):
         self.problem = problem
         # A token that is refused now may have been good then, and so may an invalid request.
         self.is_in_doubt = status >= 500 or after_doubt
+
+    def __reduce__(self) -> tuple:
+        """A pool of processes pickles what its workers raise."""
+        return type(self), (self.status, self.problem), self.__dict__
 
     @property
     def is_temporary(self):
@@ -880,8 +892,23 @@ def _links_in(table):
         raise ValueError("The frame needs the columns src and dst: rename those that it has.")
     if len(table[columns].columns) > len(columns):
         raise ValueError("The frame has two columns for one field of a link: drop one.")
+    if "time" not in columns:
+        dated = [name for name, dtype in table.dtypes.items() if dtype.kind == "M"]
+        levels = getattr(table.index, "levels", [table.index])
+        dated += ["the index" for level in levels if level.dtype.kind == "M"]
+        _refuse_unread_times([*dated, *_OTHER_TIMES.intersection(table.columns)])
     for values in table[columns].itertuples(index=False):
         yield dict(zip(columns, values))
+
+
+def _refuse_unread_times(names: list) -> None:
+    """An old link that got the time of its arrival would outlive every cut by age."""
+    for name in names:
+        if name not in _LINK:
+            raise ValueError(
+                f"The times in {name} would be ignored: call them 'time'. "
+                "To give links the time of their arrival, set 'time' to None."
+            )
 
 
 def _link(link):
@@ -899,6 +926,8 @@ def _link(link):
     else:
         src, dst = link
         fields = {"src": src, "dst": dst}
+    if "time" not in fields and not _OTHER_TIMES.isdisjoint(fields):
+        _refuse_unread_times(sorted(_OTHER_TIMES.intersection(fields)))
     # A missing value leaves its field out, so that the cluster's default applies.
     fields = {name: fields[name] for name in _LINK if not _is_missing(fields.get(name))}
     if isinstance(fields.get("time"), float) and fields["time"].is_integer():

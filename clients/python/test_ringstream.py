@@ -10,6 +10,7 @@ import http.client
 import http.server
 import multiprocessing
 import os
+import pickle
 import secrets
 import socket
 import ssl
@@ -445,6 +446,23 @@ class ClientTest(unittest.TestCase):
         for titles in ["source", "target"], ["Src", "Dst"], None:
             with self.assertRaisesRegex(ValueError, "src and dst"):
                 self.client.send(pandas.DataFrame([[self.hub, "a"]], columns=titles))
+
+    def test_times_under_another_name_are_refused(self):
+        frame = pandas.DataFrame({"src": [self.hub], "dst": ["a"]})
+        times = pandas.to_datetime(["2025-01-06T09:00:00Z"])
+        stamped = [{"src": self.hub, "dst": "a", "timestamp": 1}]
+        for links in frame.assign(ts=1), frame.assign(seen=times), frame.set_index(times), stamped:
+            self.assertRaisesRegex(ValueError, "would be ignored", self.client.send, links)
+        self.assertEqual(self.client.send(frame.assign(seen=times, time=None)), 1)
+
+    def test_a_refusal_and_the_warnings_can_leave_a_worker_process(self):
+        for raised in (
+            Refusal(422, {"code": "invalid_link", "detail": "No."}, after_doubt=True),
+            MissedAlerts(1, 2),
+            UnknownEntity("a", ["b"], "view"),
+        ):
+            copy = pickle.loads(pickle.dumps(raised))
+            self.assertEqual((str(copy), vars(copy)), (str(raised), vars(raised)))
 
     def test_a_frame_with_a_repeated_column_is_refused(self):
         frame = pandas.DataFrame([[self.hub, "a", "b"]], columns=["src", "src", "dst"])

@@ -12,3 +12,5 @@ A stray object before rows that have no header still does, since it may be a rec
 **Test:** `TextFormatsTest.aStrayLineAtTheStartOfAZeekBatchCostsNoRow`. `aStrayObjectBeforeZeekRowsWithoutAHeaderCostsNoRow` is expected to fail.
 
 **Cost:** An independent test of this fix found that indented JSON after `#fields` now gets 422, as does a record with `orig_h` after its first 1 KiB. That is open, and `indentedJsonAfterAZeekHeaderIsRead` is expected to fail. The fix stays, because the old bug skipped good rows and `send` still exited with 0.
+
+Both open cases have [since been fixed](stray-json-costs-zeeks-rows.md).

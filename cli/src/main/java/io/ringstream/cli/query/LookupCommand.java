@@ -8,7 +8,10 @@ import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Formatting;
 import io.ringstream.client.Ringstream;
 import java.io.BufferedReader;
+import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import picocli.CommandLine.Command;
 
@@ -27,7 +30,7 @@ public final class LookupCommand extends Question {
 
   @Override
   int ask(Ringstream cluster) {
-    List<String> names = namesIn(new BufferedReader(new InputStreamReader(System.in, UTF_8)));
+    List<String> names = readNames(System.in);
     if (names.size() > MAX_NAMES) {
       throw new Failure(
           "One lookup takes " + Formatting.number(MAX_NAMES) + " names: split the list.");
@@ -43,6 +46,17 @@ public final class LookupCommand extends Question {
                         : it.entity())
             .toList();
     return report(cluster, stripped.equals(names) ? found : cluster.lookup(stripped));
+  }
+
+  static List<String> readNames(InputStream input) {
+    try {
+      return namesIn(new BufferedReader(new InputStreamReader(input, UTF_8.newDecoder())));
+    } catch (UncheckedIOException failure) {
+      if (failure.getCause() instanceof CharacterCodingException) {
+        throw new Failure("The list is not in UTF-8: save it so, or convert it with iconv.");
+      }
+      throw failure;
+    }
   }
 
   /** Files from Windows begin with a byte order mark. */

@@ -29,8 +29,9 @@ final class AgentEvents {
    * @param named the format that the sender states
    * @param stream equal for the events of one file or connection
    * @param namesPipeline whether the sender expects an ingest pipeline to run
+   * @param time for a record that has none, or empty
    */
-  record Source(Optional<BodyFormat> named, String stream, boolean namesPipeline) {}
+  record Source(Optional<BodyFormat> named, String stream, boolean namesPipeline, String time) {}
 
   private record Table(HashCode stream, BodyFormat format) {}
 
@@ -47,7 +48,7 @@ final class AgentEvents {
   }
 
   void add(int number, Source source, String event) throws IOException {
-    packer.beginEvent(number);
+    packer.beginEvent(number, source.time());
     try {
       read(source, event, 0);
     } catch (BadRecordException bad) {
@@ -56,7 +57,7 @@ final class AgentEvents {
   }
 
   void reject(int number, String detail) {
-    packer.beginEvent(number);
+    packer.beginEvent(number, "");
     packer.unreadable(number, detail);
   }
 
@@ -71,7 +72,7 @@ final class AgentEvents {
         throw new BadRecordException("a record may be wrapped " + MAX_WRAPPERS + " times");
       }
       String stream = source.stream() + "\n" + object.origin();
-      read(new Source(source.named(), stream, false), line.get(), wrappers + 1);
+      read(new Source(source.named(), stream, false, source.time()), line.get(), wrappers + 1);
       return;
     }
     HashCode stream = Hashing.murmur3_128().hashUnencodedChars(source.stream());

@@ -41,6 +41,7 @@ public final class CollectorBody extends AgentBody {
     String event = null;
     String sourceType = "";
     String index = "";
+    String time = "";
     String host = "";
     String source = "";
     for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
@@ -49,6 +50,7 @@ public final class CollectorBody extends AgentBody {
         case "event" -> event = isNested ? textOfValue(json) : json.getValueAsString("");
         case "sourcetype" -> sourceType = json.getValueAsString("");
         case "index" -> index = json.getValueAsString("");
+        case "time" -> time = json.getValueAsString("");
         case "host" -> host = json.getValueAsString("");
         case "source" -> source = json.getValueAsString("");
         default -> {}
@@ -65,7 +67,7 @@ public final class CollectorBody extends AgentBody {
     String stream = String.join("\n", sourceType, index, host, source);
     events.add(
         nextEvent(),
-        new AgentEvents.Source(format, stream, false),
+        new AgentEvents.Source(format, stream, false, time),
         CharMatcher.anyOf(" \r\n").trimFrom(event));
   }
 

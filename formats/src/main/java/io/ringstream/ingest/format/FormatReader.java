@@ -30,9 +30,11 @@ interface FormatReader {
   static FormatReader of(
       BodyFormat format, ParseOptions reading, ParsedBodyBuilder packer, JsonObjectParser objects) {
     if (format == BodyFormat.LINKS) {
-      var links = new JsonLinksFormat(packer, reading.nowMillis());
+      var links = new JsonLinksFormat(packer);
       var usual = new FastLinkParser(packer, reading.nowMillis());
-      return piece -> new JsonRecordSplitter(piece, packer, objects).readAll(links, usual);
+      return piece ->
+          new JsonRecordSplitter(piece, packer, objects)
+              .readAll(links, packer.hasEventTime() ? null : usual);
     } else if (format == BodyFormat.CSV) {
       return piece -> new CsvFormat(packer, reading).readAll(new LineSplitter(piece, packer));
     } else if (format == BodyFormat.EDGES) {

@@ -28,22 +28,20 @@ final class JsonLinksFormat implements JsonObjectParser.Reader {
   }
 
   private final ParsedBodyBuilder packer;
-  private final long nowMillis;
   private final LinkFieldBuffer src = LinkFieldBuffer.name("src");
   private final LinkFieldBuffer dst = LinkFieldBuffer.name("dst");
   private final LinkFieldBuffer sensor = LinkFieldBuffer.sensor();
   private final LinkFieldBuffer kind = LinkFieldBuffer.kind();
   private final LinkFieldBuffer tag = LinkFieldBuffer.tag();
 
-  JsonLinksFormat(ParsedBodyBuilder packer, long nowMillis) {
+  JsonLinksFormat(ParsedBodyBuilder packer) {
     this.packer = packer;
-    this.nowMillis = nowMillis;
   }
 
   @Override
   public void read(JsonParser json) throws IOException, BadRecordException {
     var keys = new Keys();
-    long timeMillis = nowMillis;
+    Long ownMillis = null;
     LinkFieldBuffer ownSensor = null;
     LinkFieldBuffer ownKind = null;
     List<String> tags = List.of();
@@ -53,7 +51,7 @@ final class JsonLinksFormat implements JsonObjectParser.Reader {
       switch (field) {
         case SRC -> text(json, src);
         case DST -> text(json, dst);
-        case TIME -> timeMillis = isNull ? nowMillis : time(json);
+        case TIME -> ownMillis = isNull ? null : Long.valueOf(time(json));
         case SENSOR -> ownSensor = isNull ? null : text(json, sensor);
         case TAGS -> tags = isNull ? List.of() : tags(json);
         case KIND -> ownKind = isNull ? null : text(json, kind);
@@ -64,6 +62,7 @@ final class JsonLinksFormat implements JsonObjectParser.Reader {
       throw new BadRecordException(keys.has(Field.SRC) ? "dst is missing" : "src is missing");
     }
     packer.requireFewTags(tags, keys.has(Field.RECEIVED));
+    long timeMillis = ownMillis == null ? packer.defaultTimeMillis() : ownMillis;
     packer.link(src, dst, timeMillis, ownSensor, tags, ownKind);
   }
 

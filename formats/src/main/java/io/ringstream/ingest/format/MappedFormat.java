@@ -112,21 +112,29 @@ final class MappedFormat {
     for (Mapping.LinkRule link : rule.links()) {
       OptionalLinkKind extra = link.extra();
       if ((extra == null || links.wants(extra)) && link.when().in(scope)) {
-        links.join(
-            link.src().in(scope),
-            link.dst().in(scope),
-            link.kind().in(scope),
-            present(link.tags()));
+        List<String> sources = link.src().in(scope);
+        List<String> destinations = link.dst().in(scope);
+        if (scope.hasLoopback() && sources.stream().allMatch(String::isEmpty)) {
+          links.joinDomainsToThemselves(destinations, link.kind().in(scope), present(link.tags()));
+        } else {
+          links.join(sources, destinations, link.kind().in(scope), present(link.tags()));
+        }
       }
     }
     if (links.isEmpty()) {
       packer.skip(rule.skip());
     } else {
-      var stated = mapping.times();
-      links.finish(
-          stated == null ? times.nowMillis() : times.firstOf(present(stated)),
-          mapping.sensor().in(scope));
+      links.finish(timeMillis(), mapping.sensor().in(scope));
     }
+  }
+
+  private long timeMillis() throws BadRecordException {
+    var stated = mapping.times();
+    if (stated == null) {
+      return packer.defaultTimeMillis();
+    }
+    List<String> own = present(stated);
+    return own.isEmpty() && packer.hasEventTime() ? packer.defaultTimeMillis() : times.firstOf(own);
   }
 
   private Outcome outcomeOf(Mapping.Rule rule) throws BadRecordException {

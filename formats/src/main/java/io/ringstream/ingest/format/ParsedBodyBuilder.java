@@ -10,6 +10,7 @@ import io.ringstream.api.Refusal;
 import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.field.LinkFieldBuffer;
 import io.ringstream.ingest.format.field.SkipReason;
+import io.ringstream.ingest.format.field.TimestampParser;
 import io.ringstream.model.Chunk;
 import io.ringstream.model.ChunkBuilder;
 import io.ringstream.model.PackedChunk;
@@ -68,6 +69,7 @@ final class ParsedBodyBuilder implements RecordFaults {
   private final String site;
   private int links;
   private int event;
+  private String eventTime = "";
   private @Nullable RecordFaults itemizedFaults;
 
   ParsedBodyBuilder(ChunkBuilder builder, ParseOptions reading, LongConsumer onPacked) {
@@ -90,8 +92,18 @@ final class ParsedBodyBuilder implements RecordFaults {
   }
 
   /** Faults from now on are reported with the number of an agent's event, in place of a line. */
-  void beginEvent(int number) {
+  void beginEvent(int number, String time) {
     event = number;
+    eventTime = time;
+  }
+
+  boolean hasEventTime() {
+    return !eventTime.isEmpty();
+  }
+
+  /** The time of a link that has none: that of the agent's event, or else of its arrival. */
+  long defaultTimeMillis() throws BadRecordException {
+    return hasEventTime() ? TimestampParser.ofLog(eventTime) : reading.nowMillis();
   }
 
   RealmNames realms() {

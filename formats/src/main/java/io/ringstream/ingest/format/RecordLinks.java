@@ -41,6 +41,7 @@ final class RecordLinks {
   private final LinkFieldBuffer tag = LinkFieldBuffer.tag();
   private final List<Draft> drafts = new ArrayList<>();
   private String kindPrefix = "";
+  private boolean hasWantedSelfLinks;
 
   RecordLinks(ParsedBodyBuilder packer, ParseOptions reading, boolean keepsSelfLinks) {
     this.packer = packer;
@@ -57,6 +58,7 @@ final class RecordLinks {
   /** Begins the next record. Returns false if its outcome has made it a skipped one. */
   boolean begin(Outcome outcome) {
     drafts.clear();
+    hasWantedSelfLinks = keepsSelfLinks;
     kindPrefix = "";
     return switch (outcome) {
       case SUCCEEDED -> true;
@@ -94,6 +96,17 @@ final class RecordLinks {
     }
   }
 
+  /** For domains that were asked for over loopback. That joins nobody, and a watch sees them. */
+  void joinDomainsToThemselves(List<String> names, String ofKind, List<String> tags)
+      throws BadRecordException {
+    for (String name : names) {
+      if (name.startsWith("domain:")) {
+        join(List.of(name), List.of(name), ofKind, tags);
+        hasWantedSelfLinks = true;
+      }
+    }
+  }
+
   boolean isEmpty() {
     return drafts.isEmpty();
   }
@@ -108,7 +121,9 @@ final class RecordLinks {
                   it.kind(),
                   it.tags()));
     }
-    if (!keepsSelfLinks && drafts.removeIf(it -> it.src().equals(it.dst())) && drafts.isEmpty()) {
+    if (!hasWantedSelfLinks
+        && drafts.removeIf(it -> it.src().equals(it.dst()))
+        && drafts.isEmpty()) {
       packer.skip(SkipReason.SAME_ENTITY);
       return;
     }

@@ -14,12 +14,13 @@ import org.jspecify.annotations.Nullable;
 /** Reads the cell of a table that lists a link's tags. */
 final class TagsCell {
   private static final Pattern BETWEEN_TAGS = Pattern.compile("',? *'");
-  private static final Pattern OTHER_LIST = Pattern.compile("(?s)[\\[{(](?=.*[,'\"]).*[\\]})]");
+  private static final Pattern OTHER_LIST =
+      Pattern.compile("(?s)[\\[{(](?=.*[,'\"]).*[\\]})]|[\\[{][^\\]}]*+[\\]}]");
 
   private TagsCell() {}
 
   static List<String> separated(String cell) throws BadRecordException {
-    if (cell.isEmpty()) {
+    if (cell.isEmpty() || cell.equals("{}")) {
       return List.of();
     }
     if (cell.startsWith("['") && cell.endsWith("']") && cell.length() > "['']".length()) {

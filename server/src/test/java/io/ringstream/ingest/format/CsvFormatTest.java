@@ -232,10 +232,10 @@ class CsvFormatTest {
 
   @Test
   void csvRowWhoseTagsAreNoListInJsonIsKeptAsItIs() {
-    assertThat(links(read(as(BodyFormat.CSV), "src,dst,tags\n'=a,b,[x];[1]\nc,d,[1]\n")))
+    assertThat(links(read(as(BodyFormat.CSV), "src,dst,tags\n'=a,b,[x];[1]\nc,d,[1\n")))
         .containsExactly(
             new Link("'=a", "b", NOW, "probe", List.of("[x]", "[1]")),
-            new Link("c", "d", NOW, "probe", List.of("[1]")));
+            new Link("c", "d", NOW, "probe", List.of("[1")));
   }
 
   @Test

@@ -26,13 +26,19 @@ public record DeviceTimeParser(@Nullable ZoneId statedZone, long nowMillis) {
   private static final int LOCAL_CHARS = "2026-01-01 00:00:00".length();
   private static final int FIRST_COLON = "2026-01-01 00".length();
 
-  /** Returns the first of these times whose zone is known. */
+  /** Returns the first time whose zone is known. One from an unset clock counts only if all are. */
   public long firstOf(List<String> times) throws BadRecordException {
+    Long latest = null;
     for (String time : times) {
       Long millis = parse(time);
-      if (millis != null) {
+      if (millis != null && millis >= TimestampParser.FIRST_LIKELY_MILLIS) {
         return TimestampParser.inRange(millis);
+      } else if (millis != null && (latest == null || millis > latest)) {
+        latest = millis;
       }
+    }
+    if (latest != null) {
+      return TimestampParser.inRange(latest);
     }
     throw new BadRecordException(
         times.isEmpty()
@@ -54,7 +60,7 @@ public record DeviceTimeParser(@Nullable ZoneId statedZone, long nowMillis) {
     if (isLocal) {
       return inZone(time, statedZone);
     }
-    return TimestampParser.ofLog(time);
+    return TimestampParser.ofLog(time.replace(" +", "+").replace(" -", "-"));
   }
 
   private @Nullable Long withMonthName(Matcher parts) throws BadRecordException {

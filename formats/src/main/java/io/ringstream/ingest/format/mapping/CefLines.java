@@ -103,7 +103,7 @@ public final class CefLines {
   }
 
   private static boolean isOfKey(char next) {
-    return Character.isLetterOrDigit(next) || "_.-[]".indexOf(next) >= 0;
+    return Character.isLetterOrDigit(next) || "_.-[],:".indexOf(next) >= 0;
   }
 
   private static int nextUnescaped(char mark, String line, int from) {

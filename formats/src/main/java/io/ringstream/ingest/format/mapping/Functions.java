@@ -90,18 +90,26 @@ record Functions(String name, List<Term> terms) {
   }
 
   private Term entity(Function<String, @Nullable String> normalizer) {
-    return each(
-        value -> {
+    return eachInScope(
+        (scope, value) -> {
           String entity = value.isEmpty() ? null : normalizer.apply(value);
-          return entity == null || EntityNameNormalizer.isOfEveryMachine(entity) ? "" : entity;
+          if (entity != null && EntityNameNormalizer.isOfEveryMachine(entity)) {
+            scope.noteLoopback();
+            return "";
+          }
+          return requireNonNullElse(entity, "");
         });
   }
 
   /** Applies a function to a text, or to each text of a list. */
   private Term each(UnaryOperator<String> function) {
+    return eachInScope((_, value) -> function.apply(value));
+  }
+
+  private Term eachInScope(BiFunction<Scope, String, String> function) {
     if (term(0, 1).type() != Term.Type.LIST) {
       Expression<String> text = term(0, 1).text();
-      return Term.ofText(scope -> function.apply(scope.charged(text.in(scope))));
+      return Term.ofText(scope -> function.apply(scope, scope.charged(text.in(scope))));
     }
     Expression<List<String>> list = term(0, 1).list();
     return Term.ofList(
@@ -109,7 +117,7 @@ record Functions(String name, List<Term> terms) {
           var results = new ArrayList<String>();
           for (String value : list.in(scope)) {
             scope.charge(value.length() + 1L);
-            results.add(function.apply(value));
+            results.add(function.apply(scope, value));
           }
           return results;
         });

@@ -12,6 +12,7 @@ public final class Scope {
 
   private final LogFieldValues record;
   private final @Nullable Object[] variables;
+  private boolean hasLoopback;
   private long work;
   private long allowedWork;
 
@@ -27,8 +28,18 @@ public final class Scope {
   /** To be called when the fields are those of the next record. */
   public void reset() {
     Arrays.fill(variables, null);
+    hasLoopback = false;
     work = 0;
     allowedWork = FREE_WORK;
+  }
+
+  /** Whether a function has left out an address of this record that every machine has. */
+  public boolean hasLoopback() {
+    return hasLoopback;
+  }
+
+  void noteLoopback() {
+    hasLoopback = true;
   }
 
   /** A variable is computed when it is first needed. */

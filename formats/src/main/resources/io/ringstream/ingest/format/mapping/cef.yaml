@@ -3,22 +3,38 @@
 input: cef
 let:
   action: first(r.act, r.FTNTFGTaction, r.FortinetFortiGateaction).lowerAscii()
-  # The first letters of words such as blocked, block-url, deny, dropped and reset-both.
+  # Names such as "Drop" and "Connection denied", but not "Dropbox upload".
+  nameBlocks: >-
+    r.name.matches("^(Block|Deny|Reject)[A-Z]|(?i)^(block|deny|drop|reject|reset|prevent|refuse|quarantine)(p?ed|d|ing|ion)?([^a-z]|$)|(^|[^a-z])(blocked|denied|dropped|rejected)")
+    && !r.name.lowerAscii().contains("not blocked")
+  # The first letters of actions such as blocked, block-url, deny, dropped and reset-both.
   blocked: >-
-    first(action, r.name.lowerAscii()).substring(0, 4) in ["bloc", "deny", "deni", "drop", "reje", "rese", "prev", "refu", "quar"]
-    || action.startsWith("discard")
+    action == "" ? nameBlocks
+    : action.substring(0, 4) in ["bloc", "deny", "deni", "drop", "reje", "rese", "prev", "refu", "quar"] || action.startsWith("discard")
   title: r.name.lowerAscii() + " " + action
   outcome: first(r.outcome, r.categoryOutcome, title).lowerAscii()
   # The server's name is often a reverse lookup, so an address comes first.
   source: first(address(r.src), address(r.c6a2), host(r.shost))
   destination: first(address(r.dst), address(r.c6a3), host(r.dhost))
-  site: 'r.request.contains("://") ? server(r.request) : ""'
-time: '[r.start, r.rt, r.end, first(r.FTNTFGTeventtime, r.FortinetFortiGateeventtime).substring(0, 10), r.syslogTime]'
+  url: 'r.request.startsWith("\"") ? r.request.split("\"")[1] : r.request'
+  urlStart: url.split("/")[0].lowerAscii()
+  # A request may also be a path on dhost, or a URL without its scheme. Without a slash it is
+  # often a file's name, except in Palo Alto's URL log.
+  site: >-
+    url == "" ? ""
+    : urlStart == "" ? server(r.dhost)
+    : urlStart in ["http:", "https:", "ws:", "wss:", "tcp:", "ssl:"] ? server("http://" + url.split("/")[2])
+    : url.contains("/") && urlStart.contains(".") && !urlStart.contains("\\") && !urlStart.startsWith(".")
+      || r.deviceEventClassId.lowerAscii() == "url" || r.name == "url" ? server("http://" + urlStart)
+    : ""
+  ownTime: first(r.start, r.rt, r.end)
+  zone: 'has(r.dtz) && ownTime.matches("^[A-Z][a-z]{2} [ 0-9:.]+$") ? " " + r.dtz : ""'
+time: '[ownTime + zone, r.rt, r.end, first(r.FTNTFGTeventtime, r.FortinetFortiGateeventtime).substring(0, 10), r.syslogTime]'
 sensor: first(r.dvchost, r.dvc, r.deviceExternalId)
 rules:
   - when: >-
-      title.contains("login") || title.contains("logon") || title.contains("log in") || title.contains("log on")
-      || title.contains("logged on") || title.contains("logged in") || title.contains("authentication")
+      title.contains("login") || title.contains("logon") || title.contains("authentication")
+      || title.contains("log") && title.matches("(^|[^a-z])log(ged)? (in|on)(to)?([^a-z]|$)")
     failed: '!outcome.contains("succe") || outcome.contains("unsucce") || blocked'
     skip: no_account
     links:

@@ -31,15 +31,25 @@ let:
   sourcePort: first(r.SourcePort, r.source.port)
   destinationPort: first(r.DestinationPort, r.DestPort, r.destination.port)
   protocol: first(r.Protocol, r.network.transport)
-  outbound: first(r.Initiated, r.Direction, r.network.direction) in ["true", "True", "%%14593", "Outbound", "egress", "outbound"]
+  direction: first(r.Initiated, r.Direction, r.network.direction)
+  # A shipper may translate the direction, but not the ids of the firewall's layers for connecting.
+  outbound: >-
+    direction in ["true", "True", "%%14593", "Outbound", "egress", "outbound"]
+    || r.LayerRTID in ["48", "50"] && !(direction in ["%%14592", "Inbound", "ingress", "inbound"])
   # Inbound traffic may be logged with the server as its source, and only the ports show it.
+  # Clients mostly take ports from 32768 on, but those of NFS take low ones.
   serverIsSource: >-
     protocol in ["udp", "17"] ? int(sourcePort) <= int(destinationPort)
-    : int(sourcePort) < 1024 && int(destinationPort) >= 1024
+    : int(sourcePort) < 1024 && int(destinationPort) >= 1024 && destinationPort != "2049"
+      || int(sourcePort) < 32768 && int(destinationPort) >= 32768
   query: first(r.QueryName, r.dns.question.name).lowerAscii()
+  # By default, Fluent Bit lists an event's values without their names.
+  lacksNames: >-
+    has(r.StringInserts) && first(userName, source, query) == ""
+    && (sysmon && id in ["3", "22"] || security && id in ["4624", "4768", "4769", "4770", "4778", "5156"])
 
-require: id != ""
-time: '[has(r.UtcTime) && !r.UtcTime.contains("T") ? r.UtcTime + "Z" : r.UtcTime, r.EventTime, r["@timestamp"], r.TimeCreated]'
+require: id != "" && !lacksNames
+time: '[has(r.UtcTime) && !r.UtcTime.contains("T") ? r.UtcTime + "Z" : r.UtcTime, r.EventTime, r.TimeCreated.substring(4, 5) == "-" ? r.TimeCreated : "", r["@timestamp"], r.TimeCreated]'
 sensor: computerName
 rules:
   - when: outbound && (id == "3" && sysmon || id in ["5156", "5157", "5152"] && security)

@@ -1,0 +1,129 @@
+package io.ringstream.ingest.format;
+
+import static io.ringstream.ingest.format.Bodies.as;
+import static io.ringstream.ingest.format.Bodies.json;
+import static io.ringstream.ingest.format.Bodies.links;
+import static io.ringstream.ingest.format.Bodies.read;
+import static io.ringstream.ingest.format.Bodies.refusal;
+import static io.ringstream.ingest.format.Bodies.triples;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Link;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The less obvious ways in which devices, shippers and databases write their fields. */
+class VendorLayoutsTest {
+  private static final Instant TIME = Instant.parse("2026-01-01T00:00:00Z");
+  private static final String ENDS = " src=10.0.0.1 proto=tcp dpt=443 dst=10.0.0.2 ";
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Dropbox upload         | cnt=1                               | host:10.0.0.2 tcp/443
+          Syslog inbound session | act=allow                           | host:10.0.0.2 tcp/443
+          Traffic                | ad.Rule_,Name:Id=web                | host:10.0.0.2 tcp/443
+          File                   | request="setup.exe"                 | host:10.0.0.2 tcp/443
+          Web                    | request=/?to=http://other.example/  | host:10.0.0.2 tcp/443
+          Web                    | request="shop.example/cart"         | domain:shop.example http
+          Web                    | request="https://shop.example"      | domain:shop.example http
+          Web                    | request=tcp://shop.example:443/     | domain:shop.example http
+          Web                    | request=/cart dhost=shop.example    | domain:shop.example http
+          """)
+  void cefGivesTheLinkOfAllowedTraffic(String name, String more, String end) {
+    assertThat(triples(cef(name, "rt=" + TIME + ENDS + more)))
+        .containsExactly("host:10.0.0.1 " + end);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Drop", "DENY_ALL", "Connection denied", "BlockUrl", "Quarantined"})
+  void cefsNameMaySayThatTrafficWasBlocked(String name) {
+    assertThat(cef(name, "rt=" + TIME + ENDS).skipped()).isEqualTo(Map.of("blocked", 1L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"start=0 rt=1767225600000", "dtz=Asia/Tokyo rt=Jan 01 2026 09:00:00"})
+  void cefGivesTheRecordsBestTime(String times) {
+    assertThat(links(cef("Traffic", times + ENDS))).extracting(Link::time).containsExactly(TIME);
+  }
+
+  @Test
+  void aDomainThatIsAskedForOverLoopbackIsLinkedToItself() {
+    assertThat(triples(cef("Web", "rt=" + TIME + " src=127.0.0.1 request=http://a.example/")))
+        .containsExactly("domain:a.example domain:a.example http");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Ausgehend, 48, 50000, 443, host:pc1 host:10.0.0.2 tcp/443",
+    "%%14592, 44, 3389, 51234, host:10.0.0.2 host:10.0.0.1 tcp/3389",
+    "Eingehend, 44, 51234, 49667, host:10.0.0.1 host:10.0.0.2 tcp/49667",
+    "%%14592, 44, 800, 2049, host:10.0.0.1 host:10.0.0.2 tcp/2049"
+  })
+  void windowsFindsTheServerOfAConnection(
+      String direction, int layer, int from, int to, String link) {
+    String event =
+        "{'EventID':5156,'Hostname':'pc1','EventTime':1767225600,'Protocol':6,'SourceAddress':'10.0.0.1','DestAddress':'10.0.0.2','Direction':'%s','LayerRTID':%d,'SourcePort':%d,'DestPort':%d}"
+            .formatted(direction, layer, from, to);
+
+    assertThat(triples(read(as(BodyFormat.WINDOWS), json(event)))).startsWith(link);
+  }
+
+  @Test
+  void fluentBitsWindowsEventKeepsItsTimeAndNeedsItsNames() {
+    String start =
+        "{'@timestamp':1777777777,'EventID':4624,'Computer':'pc1','TimeCreated':'2026-01-01 01:00:00 +0100','StringInserts':['ann']";
+
+    assertThat(
+            links(
+                read(
+                    as(BodyFormat.WINDOWS),
+                    json(start + ",'EventData':{'TargetUserName':'ann'}}"))))
+        .extracting(Link::time)
+        .containsExactly(TIME);
+    assertThat(refusal(as(BodyFormat.WINDOWS), json(start + "}"))).hasMessageContaining("lacks");
+  }
+
+  @Test
+  void oktasUserMayBeATarget() {
+    String event =
+        "{'eventType':'user.authentication.auth_via_IDP','published':1767225600,'outcome':{'result':'SUCCESS'},'client':{'ipAddress':'192.0.2.1'},'actor':{'type':'SystemPrincipal','alternateId':'system'},'target':[{'type':'AppInstance','alternateId':'app'},{'type':'User','alternateId':'ann'}]}";
+
+    assertThat(triples(read(as(BodyFormat.OKTA), json(event))))
+        .containsExactly("account:ann host:192.0.2.1 logon");
+  }
+
+  @Test
+  void theCollectorsTimeIsThatOfARecordWithoutOne() {
+    String events =
+        json(
+            "{'time':1767225600,'event':{'src':'a','dst':'b'}}{'event':'CEF:0|a|b|1|1|x|1|src=10.0.0.1 dst=10.0.0.2','time':'1767225600.000'}{'time':1,'event':{'src':'a','dst':'b','time':1767225600000}}");
+
+    assertThat(links(read(new CollectorBody(BodyFormat::find, ""), events.getBytes(UTF_8))))
+        .extracting(Link::time)
+        .containsExactly(TIME, TIME, TIME);
+  }
+
+  @Test
+  void aListOfOneTagIsNoTag() {
+    ParsedBody body =
+        read(as(BodyFormat.CSV), "src,dst,tags\na,b,{x}\na,b,[x]\na,b,{}\na,b,[x];[y]\n");
+
+    assertThat(links(body))
+        .extracting(Link::tags)
+        .containsExactly(List.of(), List.of("[x]", "[y]"));
+    assertThat(body.skipped()).isEqualTo(Map.of("unreadable", 2L));
+  }
+
+  private static ParsedBody cef(String name, String extension) {
+    return read(as(BodyFormat.CEF), "CEF:0|a|b|1|1|" + name + "|1|" + extension);
+  }
+}
