@@ -213,6 +213,7 @@ final class DataFolder {
         Math.min(
             total / MARGINS_PER_DISK,
             MIN_RESERVE_BYTES + MARGIN_STAGES * config.budget().stageBytes());
+    long viewBytes = ForestSize.ofViews(new ForestFolders(config.data()));
     return new NodeReport.Disk(
         Math.clamp(1 - (double) free / total, 0, highestFill),
         free < margin,
@@ -220,7 +221,9 @@ final class DataFolder {
         margin,
         unused,
         0,
-        List.of());
+        List.of(),
+        viewBytes,
+        (double) Math.max(0, viewBytes + Math.min(0, free)) / total);
   }
 
   private static ForestSize forestSize(NodeConfig config) {

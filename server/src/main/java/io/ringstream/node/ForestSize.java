@@ -3,15 +3,18 @@ package io.ringstream.node;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Longs;
+import io.ringstream.directory.ForestFolders;
 import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.platform.disk.FolderSize;
 import java.io.File;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
- * The bytes that the main forest takes on this node. Views count as used room, as links do.
+ * The bytes that the main forest takes on this node. Views are measured apart.
  *
  * @param lasting the largest generation, without the files that a merge holds only for a while
  * @param all every file of every generation, and of the build of a base
@@ -40,11 +43,21 @@ record ForestSize(int generations, long lasting, long all) {
 
   /** The subfolders of a folder that has one for each generation, except those of views. */
   static List<File> mainGenerationsIn(File folder) {
-    return children(folder).stream()
-        .filter(
-            child ->
-                !ForestGeneration.isOfView(requireNonNullElse(Longs.tryParse(child.getName()), 0L)))
-        .toList();
+    return children(folder).stream().filter(child -> !isOfView(child)).toList();
+  }
+
+  /** The forests, stages and builds of all views. */
+  static long ofViews(ForestFolders folders) {
+    return Stream.of(folders.forest(), folders.stages(), folders.build())
+        .flatMap(folder -> children(folder.toFile()).stream())
+        .filter(ForestSize::isOfView)
+        .mapToLong(child -> FolderSize.upTo(child, Long.MAX_VALUE))
+        .sum();
+  }
+
+  private static boolean isOfView(File child) {
+    String generation = child.getName().split("-", 2)[0];
+    return ForestGeneration.isOfView(requireNonNullElse(Longs.tryParse(generation), 0L));
   }
 
   ForestSize withBuild(long bytes) {

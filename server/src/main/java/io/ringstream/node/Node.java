@@ -518,7 +518,7 @@ public final class Node implements ClusterApi {
     return new NodeReport(
         incarnation,
         metadata == null ? 0 : metadata.version(),
-        shards.diskReport(),
+        shards.diskReport().forLevel(metadata == null ? 0 : metadata.featureLevel()),
         world.forest().stageCapacity(),
         purgedThrough,
         replicas,

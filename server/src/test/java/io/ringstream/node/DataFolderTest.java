@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.metadata.TestMetadata;
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.config.Configs;
 import io.ringstream.platform.config.CoreBudget;
 import io.ringstream.platform.config.MemoryBudget;
@@ -146,6 +148,28 @@ class DataFolderTest {
     assertThat(DataFolder.measure(data.toFile(), config).freeBytes())
         .isEqualTo(atRest)
         .isEqualTo(11 << 20);
+  }
+
+  @Test
+  void theFilesOfViewsAreMeasuredApartAndAnOlderControllerIsNotTold(@TempDir Path data)
+      throws Exception {
+    for (String file :
+        List.of(
+            "forest/1/0/0-4.run",
+            "forest/1000000000002/0/0-4.run",
+            "stages/1000000000002-5.journal",
+            "build/1000000000003/spill")) {
+      Files.createDirectories(data.resolve(file).getParent());
+      Files.write(data.resolve(file), new byte[1 << 20]);
+    }
+
+    NodeReport.Disk disk = DataFolder.measure(data.toFile(), limitedTo(24 << 20, data));
+
+    assertThat(disk.viewBytes()).isEqualTo(3 << 20);
+    assertThat(disk.viewFill()).isEqualTo(0.125);
+    assertThat(CborCodec.encode(disk.forLevel(FeatureLevels.FIRST)))
+        .asString()
+        .doesNotContainIgnoringCase("view");
   }
 
   @Test

@@ -66,7 +66,7 @@ final class FreedSpace {
         counted.links() + saved - counted.fed(),
         // A merge's inputs outlive it for a moment, which is no reason to delete links.
         Collections.min(recentFills.values()),
-        disks(metadata).stream().anyMatch(NodeReport.Disk::full)
+        disks(metadata).stream().anyMatch(FreedSpace::needsACut)
             // A disk that refuses a batch is full too, unless a cut has made room since.
             || liveness.largeBatches().hasRefusedSince(lastUnpurgedMillis + MEASURED_WITHIN_MILLIS),
         nowMillis.getAsLong() - lastUnpurgedMillis < MEASURED_WITHIN_MILLIS);
@@ -74,13 +74,18 @@ final class FreedSpace {
 
   /**
    * A job takes room that it gives back, and aging's cut would have to wait for it anyway. So the
-   * fill during a job counts only if links are being refused.
+   * fill during a job counts only if links are being refused. Views never count: they can be built
+   * again, and links cannot.
    */
   private double lastingFill(ClusterMetadata metadata) {
     List<NodeReport.Disk> disks = disks(metadata);
-    return metadata.building() != null && disks.stream().noneMatch(NodeReport.Disk::full)
+    return metadata.building() != null && disks.stream().noneMatch(FreedSpace::needsACut)
         ? 0
-        : disks.stream().mapToDouble(NodeReport.Disk::fill).max().orElse(0);
+        : disks.stream().mapToDouble(disk -> disk.fill() - disk.viewFill()).max().orElse(0);
+  }
+
+  private static boolean needsACut(NodeReport.Disk disk) {
+    return disk.full() && !disk.isFullOfViews();
   }
 
   private List<NodeReport.Disk> disks(ClusterMetadata metadata) {

@@ -3,6 +3,8 @@ package io.ringstream.controller.protocol;
 import io.ringstream.api.Status;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.RingEpochId;
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
 import io.ringstream.platform.raft.MemberElectionState;
 import io.ringstream.platform.raft.ReplicatedLog;
 import java.util.List;
@@ -36,6 +38,8 @@ public record NodeReport(
    * @param reservedBytes the part of {@code freeBytes} that its ledger has given to writes under
    *     way
    * @param shards what the replicas held at least, when the disk was measured
+   * @param viewBytes what the files of views take
+   * @param viewFill their part of {@code fill}
    */
   public record Disk(
       double fill,
@@ -44,8 +48,22 @@ public record NodeReport(
       long marginBytes,
       long unusedBytes,
       long reservedBytes,
-      List<ShardSize> shards) {
+      List<ShardSize> shards,
+      @Since(FeatureLevels.SECOND) long viewBytes,
+      @Since(FeatureLevels.SECOND) double viewFill) {
     private static final long UNKNOWN_BYTES = 1L << 60;
+
+    /** A disk without views. */
+    public Disk(
+        double fill,
+        boolean full,
+        long freeBytes,
+        long marginBytes,
+        long unusedBytes,
+        long reservedBytes,
+        List<ShardSize> shards) {
+      this(fill, full, freeBytes, marginBytes, unusedBytes, reservedBytes, shards, 0, 0);
+    }
 
     /** A disk whose size is not known. */
     public Disk(double fill, boolean full) {
@@ -61,6 +79,11 @@ public record NodeReport(
     /** How far the file system is into its margin, whatever the reserve and the limit. */
     public long marginUsedBytes() {
       return Math.max(0, marginBytes - unusedBytes);
+    }
+
+    /** Whether it is full, and would have a whole margin to spare without the views. */
+    public boolean isFullOfViews() {
+      return freeBytes < marginBytes && freeBytes + viewBytes >= 2 * marginBytes;
     }
 
     public boolean hasOnlyItsReserve() {
@@ -81,11 +104,35 @@ public record NodeReport(
 
     public Disk withLedger(long reserved, boolean onlyPurges) {
       return new Disk(
-          fill, full || onlyPurges, freeBytes, marginBytes, unusedBytes, reserved, shards);
+          fill,
+          full || onlyPurges,
+          freeBytes,
+          marginBytes,
+          unusedBytes,
+          reserved,
+          shards,
+          viewBytes,
+          viewFill);
     }
 
     public Disk including(List<ShardSize> sizes) {
-      return new Disk(fill, full, freeBytes, marginBytes, unusedBytes, reservedBytes, sizes);
+      return new Disk(
+          fill,
+          full,
+          freeBytes,
+          marginBytes,
+          unusedBytes,
+          reservedBytes,
+          sizes,
+          viewBytes,
+          viewFill);
+    }
+
+    /** What a controller at that feature level can read of it. */
+    public Disk forLevel(int featureLevel) {
+      return featureLevel >= FeatureLevels.SECOND
+          ? this
+          : new Disk(fill, full, freeBytes, marginBytes, unusedBytes, reservedBytes, shards);
     }
   }
 

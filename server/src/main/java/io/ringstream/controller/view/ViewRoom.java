@@ -89,7 +89,7 @@ final class ViewRoom {
     List<Blocked> blocked =
         metadata.generations().stream()
             .filter(it -> it.isOfView())
-            .flatMap(it -> observe(it).stream())
+            .flatMap(it -> observe(metadata, it).stream())
             .toList();
     if (blocked.stream().noneMatch(it -> it.millis() >= NO_ROOM_MILLIS)) {
       return;
@@ -130,11 +130,12 @@ final class ViewRoom {
     pendingState.revise(metadata.withView(id, metadata.view(id).pausedFor(cut.number()), rest));
   }
 
-  private Optional<Blocked> observe(ForestGeneration generation) {
+  private Optional<Blocked> observe(ClusterMetadata metadata, ForestGeneration generation) {
     Optional<Integer> node =
         builds
             .nodeWithoutRoom(generation)
-            .or(() -> new PausedForests(liveness).blockingNode(generation));
+            .or(() -> new PausedForests(liveness).blockingNode(generation))
+            .or(() -> nodeFilledBy(metadata, generation));
     if (node.isEmpty()) {
       blockedSinceMillis.remove(generation.id());
     }
@@ -145,6 +146,20 @@ final class ViewRoom {
                 generation,
                 full,
                 now - blockedSinceMillis.computeIfAbsent(generation.id(), _ -> now)));
+  }
+
+  /**
+   * A view that writes nothing is never blocked, so the largest must be made to give way to links.
+   */
+  private Optional<Integer> nodeFilledBy(ClusterMetadata metadata, ForestGeneration generation) {
+    return metadata.memberIds().stream()
+        .filter(
+            node -> liveness.nodeReport(node).filter(it -> it.disk().isFullOfViews()).isPresent())
+        .findFirst()
+        .filter(
+            _ ->
+                metadata.generations().stream()
+                    .noneMatch(other -> other.isOfView() && bytesOf(other) > bytesOf(generation)));
   }
 
   private long bytesOf(ForestGeneration generation) {

@@ -95,7 +95,28 @@ abstract class JobQueueFixture {
   }
 
   void report(int node, int purgedThrough) {
-    var disk = new NodeReport.Disk(0.9, false);
+    report(node, purgedThrough, new NodeReport.Disk(0.9, false));
+  }
+
+  /** Node 0 has a disk of 100 bytes, which is full when fewer than 5 are free. */
+  void reportViews(long usedBytes, long viewBytes) {
+    long free = 100 - usedBytes;
+    report(
+        0,
+        0,
+        new NodeReport.Disk(
+            usedBytes / 100.0,
+            free < 5,
+            free,
+            5,
+            free,
+            0,
+            List.of(),
+            viewBytes,
+            viewBytes / 100.0));
+  }
+
+  private void report(int node, int purgedThrough, NodeReport.Disk disk) {
     liveness.heard(
         node,
         new NodeReport(

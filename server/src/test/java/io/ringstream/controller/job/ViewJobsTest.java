@@ -153,6 +153,32 @@ class ViewJobsTest extends JobQueueFixture {
   }
 
   @Test
+  void theRoomOfViewsIsNoReasonForAging() {
+    reportViews(75, 25);
+    assertThat(scheduler.usage(state()).diskFill()).isEqualTo(0.5);
+
+    reportViews(97, 25);
+    assertThat(scheduler.usage(state()).diskFull()).isFalse();
+    reportViews(97, 1);
+    assertThat(scheduler.usage(state()).diskFull()).isTrue();
+  }
+
+  @Test
+  void aViewThatWritesNothingFailsOnlyIfItIsWhatFillsADisk() {
+    ready("v", "true");
+    for (int viewBytes : List.of(1, 25)) {
+      assertThat(state().metadata().view("v").failure()).isNull();
+      for (int second = 0; second < 12; second++) {
+        nowMillis += 1_000;
+        reportViews(97, viewBytes);
+        step();
+      }
+    }
+
+    assertThat(state().metadata().view("v").failure()).contains("the disk of node 0");
+  }
+
+  @Test
   void aViewThatLacksAQuarterOfAllLinksCatchesUpInBulk() {
     ready("v", "true");
     commit(NextControllerState::nextWatermark);
