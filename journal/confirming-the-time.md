@@ -1,7 +1,7 @@
 # Policies wait until an outside clock confirms the time
 
 - **Decision:** The controller records whether an admin's clock has agreed with the cluster's since the last gap in its time. Until then, the policies that a wrong time could mislead wait.
-- **Stands:** Yes.
+- **Stands:** Yes, but [a later rule](jumps-are-no-age.md) makes more wait, and records the jumps.
 - **Evidence:** Tests. The other options were reasoned about, and not built.
 - **Repeat it:** `bin/mvn verify -Plong -pl harness -am -Dtest=TimeGuardTest -Dsurefire.failIfNoSpecifiedTests=false -Dfailsafe.failIfNoSpecifiedTests=false -Dit.test=TimeConfirmationIT`
 

@@ -211,6 +211,7 @@ final class ActiveController implements CommitBatcher.Listener {
             fence,
             loop,
             calendar,
+            () -> timeGuard.doubtfulMillis(rounds.state()),
             watchEnvironment,
             new WatchSwitchGuard.RingHealth(ringProgress, rebuilder::isLost));
 
@@ -231,6 +232,10 @@ final class ActiveController implements CommitBatcher.Listener {
 
   ChangeFence fence() {
     return fence;
+  }
+
+  TimeGuard timeGuard() {
+    return timeGuard;
   }
 
   WatchCoordinator watches() {
@@ -387,12 +392,14 @@ final class ActiveController implements CommitBatcher.Listener {
 
   CompletableFuture<ConfirmedTime> confirmTime(ConfirmTime request) {
     ClockVote clocks = heartbeats.clocks();
-    long millis = clocks.majorityMillis(rounds.state().metadata().memberIds());
+    List<Integer> members = rounds.state().metadata().memberIds();
+    long millis = clocks.majorityMillis(members);
+    boolean hasJumped = clocks.time(members).filter(time -> time.jumped()).isPresent();
     return rounds.pendingRequest(
         by(
             request.author(),
             pendingState -> {
-              TimeGuard.confirm(pendingState, request, millis);
+              timeGuard.confirm(pendingState, request, millis, hasJumped);
               clocks.accept(millis);
             }),
         _ -> new ConfirmedTime(Instant.ofEpochMilli(millis)));

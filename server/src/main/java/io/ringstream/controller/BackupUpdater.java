@@ -10,6 +10,7 @@ import io.ringstream.controller.protocol.BackupMessages.ListBackups;
 import io.ringstream.controller.protocol.BackupMessages.StartBackup;
 import io.ringstream.controller.protocol.BackupMessages.StartPolicyBackup;
 import io.ringstream.controller.state.AuditEntryBuilder;
+import io.ringstream.controller.state.TimeTrust;
 import io.ringstream.metadata.BackupCatalog;
 import io.ringstream.metadata.BackupRecord;
 import io.ringstream.metadata.ClusterMetadata;
@@ -22,6 +23,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -36,7 +38,8 @@ record BackupUpdater(Supplier<ActiveController> controller) {
     endpoint.serve(StartBackup.class, ask -> commit(ask.author(), it -> start(it, ask)));
     endpoint.serve(StartPolicyBackup.class, ask -> commit(CLUSTER, it -> startIfDue(it, ask)));
     endpoint.serve(DeleteBackup.class, ask -> commit(ask.author(), it -> delete(it, ask)));
-    endpoint.serve(AdvanceBackup.class, ask -> commit(CLUSTER, it -> advance(it, ask)));
+    endpoint.serve(
+        AdvanceBackup.class, ask -> commitAt(CLUSTER, (it, time) -> advance(it, ask, time)));
   }
 
   static BackupCatalog start(ClusterMetadata metadata, StartBackup ask) {
@@ -92,7 +95,7 @@ record BackupUpdater(Supplier<ActiveController> controller) {
         .orElse(catalog);
   }
 
-  static BackupCatalog advance(ClusterMetadata metadata, AdvanceBackup ask) {
+  static BackupCatalog advance(ClusterMetadata metadata, AdvanceBackup ask, TimeTrust time) {
     BackupRecord backup = ask.expected();
     if (!metadata.backups().all().contains(backup)) {
       return metadata.backups();
@@ -107,24 +110,36 @@ record BackupUpdater(Supplier<ActiveController> controller) {
         catalog = deleting(metadata, catalog, failure);
       }
     }
-    if (ask.next() instanceof BackupRecord.Done) {
-      for (BackupRecord old : expiredBy(backup, catalog, metadata.policies())) {
+    if (ask.next() instanceof BackupRecord.Done && !time.hasDoubt()) {
+      for (BackupRecord old : expiredBy(backup, catalog, metadata.policies(), time.seenMillis())) {
         catalog = deleting(metadata, catalog, old);
       }
     }
     return catalog;
   }
 
-  /** Only a policy's success makes its older backups expire. */
+  /**
+   * Only a policy's success makes its older backups expire. One that a wrong clock has brought
+   * about displaces none.
+   */
   private static List<BackupRecord> expiredBy(
-      BackupRecord newest, BackupCatalog catalog, Map<String, StoredPolicy> policies) {
+      BackupRecord newest,
+      BackupCatalog catalog,
+      Map<String, StoredPolicy> policies,
+      long nowMillis) {
     for (var named : policies.entrySet()) {
       if (named.getValue().policy() instanceof Policy.Backup policy
           && newest.belongsTo(named.getKey(), policy)) {
-        return catalog.inState(BackupRecord.Done.class).reversed().stream()
-            .filter(it -> it.belongsTo(named.getKey(), policy))
-            .skip(policy.keep())
-            .toList();
+        List<BackupRecord> own =
+            catalog.inState(BackupRecord.Done.class).reversed().stream()
+                .filter(it -> it.belongsTo(named.getKey(), policy))
+                .toList();
+        return own.stream()
+            .filter(it -> !it.isDatedAfter(nowMillis))
+            .skip(policy.keep() - 1L)
+            .findFirst()
+            .map(oldestKept -> own.subList(own.indexOf(oldestKept) + 1, own.size()))
+            .orElse(List.of());
       }
     }
     return List.of();
@@ -158,18 +173,23 @@ record BackupUpdater(Supplier<ActiveController> controller) {
 
   private CompletableFuture<BackupsResponse> commit(
       Author author, Function<ClusterMetadata, BackupCatalog> change) {
-    return controller
-        .get()
-        .backups(
-            author,
-            pendingState -> {
-              ClusterMetadata before = pendingState.metadata();
-              BackupCatalog after = change.apply(before);
-              if (!after.equals(before.backups())) {
-                pendingState.revise(before.withBackups(after));
-                audit(pendingState.audit(), author.name(), before.backups(), after);
-              }
-            });
+    return commitAt(author, (metadata, _) -> change.apply(metadata));
+  }
+
+  private CompletableFuture<BackupsResponse> commitAt(
+      Author author, BiFunction<ClusterMetadata, TimeTrust, BackupCatalog> change) {
+    ActiveController active = controller.get();
+    return active.backups(
+        author,
+        pendingState -> {
+          ClusterMetadata before = pendingState.metadata();
+          BackupCatalog after =
+              change.apply(before, active.timeGuard().present(pendingState.timeTrust()));
+          if (!after.equals(before.backups())) {
+            pendingState.revise(before.withBackups(after));
+            audit(pendingState.audit(), author.name(), before.backups(), after);
+          }
+        });
   }
 
   private static void audit(

@@ -14,21 +14,25 @@ import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.TimeTrust;
+import io.ringstream.metadata.ClockJump;
+import io.ringstream.metadata.ClockJumps;
+import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobSpec;
-import io.ringstream.metadata.StoredHold;
+import io.ringstream.platform.codec.FeatureLevels;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Keeps clocks that are all wrong alike from deleting links, by comparing them with a client's. It
- * refuses a cut whose client has another time, or states none after a gap, and makes policies wait
- * for an admin's clock.
+ * Keeps clocks that are all wrong alike from deleting anything. Whatever deletes or leaves out by
+ * age asks {@link #present} how far it may trust the time. Only a client's clock can end a doubt,
+ * and a step that may not have been time passing is recorded, so that it never counts as age.
  */
 final class TimeGuard {
   private static final long RECORD_EVERY_MILLIS = 60_000;
+  private static final String ADVICE =
+      "On a machine whose clock is right, run: ringstream clock confirm";
 
   private final ClusterClock calendar;
 
@@ -40,42 +44,114 @@ final class TimeGuard {
   void observe(NextControllerState pendingState) {
     long now = calendar.millis();
     TimeTrust trust = pendingState.timeTrust();
-    if (calendar.isAgreed()
-        && calendar.isCurrent()
-        && Math.abs(now - trust.seenMillis()) >= RECORD_EVERY_MILLIS) {
-      pendingState.trustTime(advance(trust, now));
+    if (calendar.isSettled() && Math.abs(now - trust.seenMillis()) >= RECORD_EVERY_MILLIS) {
+      moveTo(pendingState, lastSeen(trust), present(trust), false);
     }
   }
 
+  /** What is known about the time at this moment, given what the controller has recorded. */
+  TimeTrust present(TimeTrust recorded) {
+    long now = calendar.millis();
+    return calendar.isSettled()
+        ? lastSeen(recorded).at(now)
+        : lastSeen(recorded).interruptedAt(now);
+  }
+
+  /** How far the time is ahead of the last one that is not in doubt. */
+  long doubtfulMillis(ControllerState state) {
+    return state.metadata().featureLevel() < FeatureLevels.SECOND
+        ? 0
+        : present(state.timeTrust()).doubtfulMillis();
+  }
+
+  /** Returns the time. It throws the refusal if that is in doubt, or far from {@code nowMillis}. */
+  long requireSure(NextControllerState pendingState, long nowMillis) {
+    calendar.requireAgreed(nowMillis);
+    if (present(pendingState.timeTrust()).hasDoubt()) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "Nobody has confirmed the cluster's time since a long stop, an upgrade or a jump of its clocks. "
+              + ADVICE);
+    }
+    return calendar.millis();
+  }
+
+  private static void moveTo(
+      NextControllerState pendingState, TimeTrust before, TimeTrust next, boolean wasSeenToJump) {
+    ClusterMetadata metadata = pendingState.metadata();
+    List<ClockJump> jumps = jumpsAt(metadata, before, next.seenMillis(), wasSeenToJump);
+    if (!jumps.equals(metadata.clockJumps())) {
+      pendingState.revise(metadata.withClockJumps(jumps));
+    }
+    pendingState.trustTime(
+        metadata.featureLevel() >= FeatureLevels.SECOND
+            ? next
+            : new TimeTrust(next.level(), next.seenMillis()));
+  }
+
+  /** A gap was time passing only if it began at a confirmed time, and no node saw a jump. */
+  private static List<ClockJump> jumpsAt(
+      ClusterMetadata metadata, TimeTrust before, long nowMillis, boolean wasSeenToJump) {
+    var jumps = new ClockJumps(metadata.clockJumps());
+    long fromMillis = before.seenMillis();
+    if (fromMillis == 0
+        || TimeTrust.agree(fromMillis, nowMillis)
+        || metadata.featureLevel() < FeatureLevels.SECOND) {
+      return jumps.all();
+    }
+    if (nowMillis < fromMillis) {
+      return jumps.putBackTo(nowMillis).all().stream()
+          .filter(jump -> jump.aheadMillis() > TimeTrust.TOLERANCE.toMillis())
+          .toList();
+    }
+    var jump =
+        new ClockJump(
+            fromMillis + TimeTrust.TOLERANCE.toMillis(), nowMillis, nowMillis - fromMillis);
+    return wasSeenToJump || before.level() != TimeTrust.Level.CONFIRMED
+        ? jumps.with(jump).all()
+        : jumps.all();
+  }
+
   /** After an upgrade the controller has no earlier time, but this node may have one. */
-  private TimeTrust advance(TimeTrust trust, long nowMillis) {
-    return (trust.seenMillis() == 0 ? trust.at(calendar.lastRunMillis()) : trust).at(nowMillis);
+  private TimeTrust lastSeen(TimeTrust trust) {
+    return trust.seenMillis() == 0 ? trust.at(calendar.lastRunMillis()) : trust;
   }
 
   /** Throws the refusal if that job is a cut by a time that is in doubt. */
   void requireTrustedTime(NextControllerState pendingState, SubmitJob request) {
     JobSpec spec = request.spec();
-    Collection<String> holds = request.holds().values();
+    TimeTrust before = lastSeen(pendingState.timeTrust());
+    TimeTrust trust = before.at(spec.atMillis());
     if (request.decision() != null
-        && pendingState
-            .timeTrust()
-            .at(spec.atMillis())
-            .stops(request.decision().policy().policy(), holds)) {
+        && trust.stops(request.decision().policy().policy(), pendingState.metadata())) {
       throw Refusal.unavailable("The time has yet to be confirmed.");
     }
     boolean usesNow =
-        PredicateText.usesNow(spec.predicate()) || holds.stream().anyMatch(PredicateText::usesNow);
-    if (spec.kind() != Job.Kind.CUT || !usesNow) {
-      return;
+        spec.kind() == Job.Kind.CUT
+            && (PredicateText.usesNow(spec.predicate())
+                || request.holds().values().stream().anyMatch(PredicateText::usesNow));
+    if (usesNow) {
+      requireVouchedFor(pendingState, request, trust);
     }
+    if ((usesNow || request.decision() != null)
+        && isNew(pendingState, request)
+        && !request
+            .clockJumps()
+            .equals(jumpsAt(pendingState.metadata(), before, spec.atMillis(), false))) {
+      throw Refusal.unavailable("The cluster's time has just jumped. Send the cut again.");
+    }
+  }
+
+  private static void requireVouchedFor(
+      NextControllerState pendingState, SubmitJob request, TimeTrust trust) {
+    JobSpec spec = request.spec();
     Long sentMillis = request.author().sentMillis();
-    TimeTrust trust = advance(pendingState.timeTrust(), spec.atMillis());
     if (sentMillis != null) {
       requireSameTime(spec.atMillis(), sentMillis);
-    } else if (trust.level() == TimeTrust.Level.INTERRUPTED && isNew(pendingState, request)) {
+    } else if (trust.hasDoubt() && isNew(pendingState, request)) {
       throw new Refusal(
           Code.CONFLICT,
-          "This cut or a hold uses now, and nobody has confirmed the cluster's time, %s, since a long stop or a jump of its clocks. Nothing was changed. Send your own time in the header Ringstream-Sent, in milliseconds since 1970, or run this on a machine whose clock is right: ringstream clock confirm"
+          "This cut or a hold uses now, and nobody has confirmed the cluster's time, %s, since a long stop, an upgrade or a jump of its clocks. Nothing was changed. Send your own time in the header Ringstream-Sent, in milliseconds since 1970, or run this on a machine whose clock is right: ringstream clock confirm"
               .formatted(spelled(spec.atMillis())));
     }
   }
@@ -93,33 +169,49 @@ final class TimeGuard {
   static void settingPolicy(
       NextControllerState pendingState, SetPolicy request, Runnable decision) {
     Long sentMillis = request.author().sentMillis();
-    if (sentMillis != null
-        && request.policy() instanceof Policy.Schedule schedule
-        && PredicateText.usesNow(schedule.drop())) {
+    if (sentMillis != null && deletesLinksByAge(request.policy())) {
       requireSameTime(request.atMillis(), sentMillis);
     }
     decision.run();
-    if (sentMillis != null && TimeTrust.agree(request.atMillis(), sentMillis)) {
-      pendingState.trustTime(new TimeTrust(TimeTrust.Level.CONFIRMED, request.atMillis()));
+    TimeTrust before = pendingState.timeTrust();
+    // A request that was held on its way vouches for a time that is over.
+    boolean isLate = before.seenMillis() - request.atMillis() > TimeTrust.TOLERANCE.toMillis();
+    if (sentMillis != null && TimeTrust.agree(request.atMillis(), sentMillis) && !isLate) {
+      moveTo(
+          pendingState,
+          before,
+          new TimeTrust(TimeTrust.Level.CONFIRMED, request.atMillis()),
+          false);
     }
   }
 
+  private static boolean deletesLinksByAge(Policy policy) {
+    return policy instanceof Policy.Aging
+        || (policy instanceof Policy.Schedule schedule && PredicateText.usesNow(schedule.drop()));
+  }
+
   /** Confirms {@code clusterMillis}, or throws the refusal if the admin has another time. */
-  static void confirm(NextControllerState pendingState, ConfirmTime request, long clusterMillis) {
+  void confirm(
+      NextControllerState pendingState,
+      ConfirmTime request,
+      long clusterMillis,
+      boolean wasSeenToJump) {
     requireSameTime(clusterMillis, request.nowMillis());
-    pendingState.trustTime(new TimeTrust(TimeTrust.Level.CONFIRMED, clusterMillis));
+    moveTo(
+        pendingState,
+        lastSeen(pendingState.timeTrust()),
+        new TimeTrust(TimeTrust.Level.CONFIRMED, clusterMillis),
+        wasSeenToJump);
     pendingState.audit().record(request.by(), "clock.confirmed", "", spelled(clusterMillis));
   }
 
-  /** The ids of the policies that order no cut until the time is confirmed. */
+  /** The ids of the policies that delete nothing until the time is confirmed. */
   List<String> waitingPolicies(ControllerState state) {
-    TimeTrust trust =
-        calendar.isAgreed() ? state.timeTrust().at(calendar.millis()) : state.timeTrust();
+    TimeTrust trust = calendar.isSet() ? present(state.timeTrust()) : state.timeTrust();
     boolean isInDispute = calendar.isSet() && !calendar.isAgreed();
-    Collection<String> holds = StoredHold.predicates(state.metadata().holds()).values();
+
     return state.metadata().policies().entrySet().stream()
-        .filter(policy -> !(policy.getValue().policy() instanceof Policy.Backup))
-        .filter(policy -> isInDispute || trust.stops(policy.getValue().policy(), holds))
+        .filter(policy -> isInDispute || trust.stops(policy.getValue().policy(), state.metadata()))
         .map(Map.Entry::getKey)
         .toList();
   }
@@ -133,8 +225,8 @@ final class TimeGuard {
   }
 
   private static String warning(String policy) {
-    return "The policy %s deletes nothing until an admin confirms the cluster's time. On a machine whose clock is right, run: ringstream clock confirm"
-        .formatted(policy);
+    return "The policy %s deletes nothing until an admin confirms the cluster's time. %s"
+        .formatted(policy, ADVICE);
   }
 
   private static void requireSameTime(long clusterMillis, long clientMillis) {

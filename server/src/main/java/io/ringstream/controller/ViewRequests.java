@@ -8,7 +8,9 @@ import io.ringstream.controller.protocol.ViewMessages.ReportFailedRefresh;
 import io.ringstream.controller.state.AuditEntryBuilder;
 import io.ringstream.controller.view.ViewUpdater;
 import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.service.Author;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Passes the requests about views to the active controller. */
@@ -26,11 +28,20 @@ record ViewRequests(Supplier<ActiveController> controller) {
             controller
                 .get()
                 .views(ask.author(), next -> ViewUpdater.delete(next, ask.id(), ask.author())));
-    endpoint.serve(
-        RefreshView.class,
-        ask -> controller.get().decide(CLUSTER, next -> ViewUpdater.refresh(next, ask)));
+    endpoint.serve(RefreshView.class, this::refresh);
     endpoint.serve(
         ReportFailedRefresh.class,
         ask -> controller.get().decide(CLUSTER, next -> ViewUpdater.noteFailedRefresh(next, ask)));
+  }
+
+  private CompletableFuture<RpcRequest.Done> refresh(RefreshView ask) {
+    ActiveController active = controller.get();
+    return active.decide(
+        CLUSTER,
+        next -> {
+          long presentMillis = active.timeGuard().requireSure(next, ask.selection().nowMillis());
+          ViewUpdater.putBack(next, ask, presentMillis);
+          ViewUpdater.refresh(next, ask);
+        });
   }
 }

@@ -51,6 +51,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +78,7 @@ final class WatchCoordinator implements WatchLog {
   private final TokenBuckets quotas;
   private final LongReadPacer longReads;
   private final ChangeFence fence;
+  private final LongSupplier doubtfulMillis;
   private final WatchUploadPlanner planner;
   private final EventLoop loop;
   private final GroupLookup lookup;
@@ -94,12 +96,14 @@ final class WatchCoordinator implements WatchLog {
       ChangeFence fence,
       EventLoop loop,
       InstantSource calendar,
+      LongSupplier doubtfulMillis,
       WatchEnvironment world,
       WatchSwitchGuard.RingHealth rings) {
     this.rounds = rounds;
     this.longReads = new LongReadPacer(loop::nowMillis);
     this.quotas = new TokenBuckets(BURST_OF_CHANGES, CHANGE_EVERY_MILLIS, loop::nowMillis);
     this.fence = fence;
+    this.doubtfulMillis = doubtfulMillis;
     this.planner = new WatchUploadPlanner(calendar, world.random());
     this.loop = loop;
     this.lookup = world.lookup();
@@ -140,6 +144,11 @@ final class WatchCoordinator implements WatchLog {
     return decide(
         pendingState -> changes.apply(pendingState.watches()).forEach(pendingState::change),
         _ -> true);
+  }
+
+  @Override
+  public long doubtfulMillis() {
+    return doubtfulMillis.getAsLong();
   }
 
   @Override

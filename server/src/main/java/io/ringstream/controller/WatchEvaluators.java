@@ -166,6 +166,11 @@ final class WatchEvaluators implements WatchProgress {
       }
 
       @Override
+      public long doubtfulMillis() {
+        return log.doubtfulMillis();
+      }
+
+      @Override
       public CompletableFuture<?> confirmLeadership() {
         return log.confirmLeadership();
       }

@@ -3,6 +3,7 @@ package io.ringstream.job;
 import io.ringstream.api.Code;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Refusal;
+import io.ringstream.metadata.ClockJumps;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.predicate.compile.PredicateCompiler;
 import io.ringstream.shard.protocol.SenderLinks;
@@ -26,7 +27,8 @@ import java.util.stream.LongStream;
  * @param earlier the policy's last cuts
  * @param linksSaved all links that were ever saved
  */
-record AgingPlanner(Policy.Aging aging, Instant now, List<JobRecord> earlier, long linksSaved) {
+record AgingPlanner(
+    Policy.Aging aging, Instant now, ClockJumps jumps, List<JobRecord> earlier, long linksSaved) {
   /**
    * Aging waits for this share of new links, or a fill that links did not cause would make it
    * delete them all.
@@ -61,7 +63,10 @@ record AgingPlanner(Policy.Aging aging, Instant now, List<JobRecord> earlier, lo
   /** The predicate of the links that are past the retention. */
   String oldEnough() {
     // A link's arrival is rounded down to the second, so the limit is too.
-    Instant limit = now.minusSeconds(aging.minAgeSeconds()).truncatedTo(ChronoUnit.SECONDS);
+    Instant limit =
+        jumps
+            .reachingBackTo(now.minusSeconds(aging.minAgeSeconds()))
+            .truncatedTo(ChronoUnit.SECONDS);
     return aging.minAgeSeconds() == 0
         ? "true"
         : "time < timestamp(\"%s\") && received < timestamp(\"%1$s\")".formatted(limit);

@@ -4,8 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.ringstream.api.Code;
+import io.ringstream.api.PredicateText;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.client.ClusterClock;
+import io.ringstream.metadata.ClockJumps.EarlierNow;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.RetentionRule;
 import io.ringstream.metadata.StoredHold;
@@ -15,12 +17,13 @@ import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.compile.PredicateCompiler;
 import io.ringstream.predicate.eval.TagEffect;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,24 +57,30 @@ final class JobPredicates {
   }
 
   /**
-   * What the holds and {@code spared} keep from a cut that is submitted at that time, if anything.
+   * What the protections and {@code spared} keep from a cut of {@code drop} at that time, if
+   * anything. A link from before a jump of the clocks goes only if it would also go without that
+   * jump.
    */
-  CompletableFuture<Optional<Formula>> compileHolds(
-      Map<String, StoredHold> holds, @Nullable String spared, long nowMillis) {
-    CompletableFuture<List<Formula>> all =
-        completedFuture(
-            holds.values().stream().flatMap(hold -> Stream.ofNullable(hold.alsoKeeps())).toList());
-    Collection<String> predicates = StoredHold.predicates(holds).values();
-    for (String keep : Stream.concat(predicates.stream(), Stream.ofNullable(spared)).toList()) {
-      all =
-          all.thenCompose(
-              earlier ->
-                  compileHold(keep, nowMillis)
-                      .thenApply(
-                          next -> Stream.concat(earlier.stream(), Stream.of(next)).toList()));
+  CompletableFuture<Optional<Formula>> compileKept(
+      Protections protections, String drop, @Nullable String spared, long nowMillis) {
+    List<Supplier<CompletableFuture<Formula>>> parts = new ArrayList<>();
+    protections.holds().values().stream()
+        .flatMap(hold -> Stream.ofNullable(hold.alsoKeeps()))
+        .forEach(formula -> parts.add(() -> completedFuture(formula)));
+    Collection<String> holds = StoredHold.predicates(protections.holds()).values();
+    Stream.concat(holds.stream(), Stream.ofNullable(spared))
+        .forEach(keep -> parts.add(() -> orEveryLink(compileNow(keep, nowMillis))));
+    for (EarlierNow earlier : protections.jumps().withoutJumps(nowMillis)) {
+      holds.stream()
+          .filter(PredicateText::usesNow)
+          .forEach(keep -> parts.add(() -> among(earlier, compile(keep, earlier.nowMillis()))));
+      if (PredicateText.usesNow(drop)) {
+        parts.add(
+            () -> among(earlier, compile(drop, earlier.nowMillis()).thenApply(Formula.Not::new)));
+      }
     }
-    return all.thenApply(
-        each -> each.isEmpty() ? Optional.empty() : Optional.of(new Formula.Or(each)));
+    return oneAtATime(parts)
+        .thenApply(each -> each.isEmpty() ? Optional.empty() : Optional.of(new Formula.Or(each)));
   }
 
   /** Completes with the first of the rules under which that tagging could have a link deleted. */
@@ -103,14 +112,34 @@ final class JobPredicates {
     }
   }
 
+  /** The compiler's queue is short. */
+  private static CompletableFuture<List<Formula>> oneAtATime(
+      List<Supplier<CompletableFuture<Formula>>> parts) {
+    CompletableFuture<List<Formula>> all = completedFuture(List.of());
+    for (Supplier<CompletableFuture<Formula>> part : parts) {
+      all =
+          all.thenCompose(
+              earlier ->
+                  part.get()
+                      .thenApply(
+                          next -> Stream.concat(earlier.stream(), Stream.of(next)).toList()));
+    }
+    return all;
+  }
+
+  private static CompletableFuture<Formula> among(
+      EarlierNow links, CompletableFuture<Formula> kept) {
+    var beforeTheJump = new Formula.ReceivedBefore(links.receivedBeforeMillis());
+    return orEveryLink(kept).thenApply(formula -> new Formula.And(List.of(beforeTheJump, formula)));
+  }
+
   /** A hold that compiled when it was set may fail at another time. It then keeps every link. */
-  private CompletableFuture<Formula> compileHold(String keep, long nowMillis) {
-    return compileNow(keep, nowMillis)
-        .exceptionallyCompose(
-            failure ->
-                RpcException.cause(failure) instanceof Refusal refusal
-                        && refusal.code() == Code.INVALID_PREDICATE
-                    ? completedFuture(new Formula.Constant(true))
-                    : failedFuture(failure));
+  private static CompletableFuture<Formula> orEveryLink(CompletableFuture<Formula> kept) {
+    return kept.exceptionallyCompose(
+        failure ->
+            RpcException.cause(failure) instanceof Refusal refusal
+                    && refusal.code() == Code.INVALID_PREDICATE
+                ? completedFuture(new Formula.Constant(true))
+                : failedFuture(failure));
   }
 }

@@ -93,10 +93,7 @@ public final class JobService implements ClusterApi.Jobs {
         .compileNow(predicate, now, author.name())
         .thenCompose(
             formula ->
-                submit(
-                    new JobSpec(kind, id, predicate, formula, tag, author.name(), now),
-                    author,
-                    null));
+                submit(new JobSpec(kind, id, predicate, formula, tag, author.name(), now), author));
   }
 
   /** Submits a backup's mute, with the {@code now} that its predicate had. */
@@ -112,13 +109,14 @@ public final class JobService implements ClusterApi.Jobs {
                 one(
                     spec.kind(),
                     spec.id(),
-                    earlier -> new SubmitJob(spec, Map.of(), earlier, author, null, true)));
+                    earlier ->
+                        new SubmitJob(spec, Map.of(), earlier, author, null, true, List.of())));
   }
 
   @Override
   public CompletableFuture<Job> placeLimitedCut(
       String id, String drop, long maxDropped, Author author) {
-    return limitedCut(id, drop, maxDropped, author).thenCompose(spec -> submit(spec, author, null));
+    return limitedCut(id, drop, maxDropped, author).thenCompose(spec -> submit(spec, author));
   }
 
   @Override
@@ -143,13 +141,17 @@ public final class JobService implements ClusterApi.Jobs {
   private CompletableFuture<Job> submitCounted(JobSpec spec, String cursor, Author author) {
     return controller
         .call(new ListHolds(), TIMEOUT_MILLIS)
-        .thenApply(HoldList::holds)
+        .thenApply(list -> new Protections(list.holds(), knownProtections().jumps()))
         .thenCompose(
-            holds ->
-                counter.countedUnder(holds, spec.predicate(), cursor)
-                    ? submitUnder(holds, spec, author, null)
+            protections ->
+                counter.countedUnder(protections, spec.predicate(), cursor)
+                    ? submitUnder(protections, spec, author, null)
                     : requireOrderedBefore(spec, LinkCounter.holdsChanged())
-                        .thenCompose(_ -> submitUnder(holds, spec, author, null)));
+                        .thenCompose(_ -> submitUnder(protections, spec, author, null)));
+  }
+
+  private Protections knownProtections() {
+    return Protections.of(metadataCache.metadata());
   }
 
   private CompletableFuture<Job> requireOrderedBefore(JobSpec spec, Refusal otherwise) {
@@ -165,7 +167,12 @@ public final class JobService implements ClusterApi.Jobs {
 
   /** Submits a policy's cut. The controller refuses it if the grounds for it have gone. */
   CompletableFuture<Job> placeFor(
-      PolicyDecision decision, String id, String drop, @Nullable Long maxDropped, long now) {
+      PolicyDecision decision,
+      Protections protections,
+      String id,
+      String drop,
+      @Nullable Long maxDropped,
+      long now) {
     Author author = Author.cluster(StoredPolicy.author(decision.name()));
     calendar.requireAgreed(now);
     return predicates
@@ -174,21 +181,20 @@ public final class JobService implements ClusterApi.Jobs {
             formula ->
                 new JobSpec(
                     Job.Kind.CUT, id, drop, formula, null, author.name(), now, null, maxDropped))
-        .thenCompose(spec -> submit(spec, author, decision));
+        .thenCompose(spec -> submitUnder(protections, spec, author, decision));
   }
 
-  private CompletableFuture<Job> submit(
-      JobSpec spec, Author author, @Nullable PolicyDecision decision) {
+  private CompletableFuture<Job> submit(JobSpec spec, Author author) {
     if (TagRights.mustNotDelete(spec, author)) {
       return onceMoreIfBehind(() -> submitUnlessItDeletes(spec, author));
     }
     return onceMoreIfBehind(
         () ->
             submitUnder(
-                spec.kind() == Job.Kind.CUT ? metadataCache.metadata().holds() : Map.of(),
+                spec.kind() == Job.Kind.CUT ? knownProtections() : Protections.NONE,
                 spec,
                 author,
-                decision));
+                null));
   }
 
   /** The controller accepts the tagging only if exactly the rules that it passed are in force. */
@@ -222,14 +228,10 @@ public final class JobService implements ClusterApi.Jobs {
                         .thenApply(_ -> true));
   }
 
-  /** The controller accepts a new cut only if exactly these holds are in force. */
   private CompletableFuture<Job> submitUnder(
-      Map<String, StoredHold> holds,
-      JobSpec spec,
-      Author author,
-      @Nullable PolicyDecision decision) {
+      Protections protections, JobSpec spec, Author author, @Nullable PolicyDecision decision) {
     return predicates
-        .compileHolds(holds, null, spec.atMillis())
+        .compileKept(protections, spec.predicate(), null, spec.atMillis())
         .thenCompose(
             held ->
                 one(
@@ -238,10 +240,12 @@ public final class JobService implements ClusterApi.Jobs {
                     earlier ->
                         new SubmitJob(
                             spec.sparing(held.orElse(null)),
-                            StoredHold.predicates(holds),
+                            StoredHold.predicates(protections.holds()),
                             earlier,
                             author,
-                            decision)));
+                            decision,
+                            /* isRestored= */ false,
+                            protections.jumps().all())));
   }
 
   /**

@@ -10,7 +10,6 @@ import io.ringstream.controller.protocol.ControllerMessages.ReadFinalWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
-import io.ringstream.metadata.StoredHold;
 import io.ringstream.model.CursorSigner;
 import io.ringstream.model.NameHasher;
 import io.ringstream.platform.loop.EventLoop;
@@ -26,7 +25,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -89,7 +87,8 @@ final class LinkCounter {
       ClusterMetadata metadata) {
     metadata.requireRestoredLinks();
     CursorSigner signer = signer(predicate);
-    long holdsHash = hash(metadata.holds());
+    Protections protections = Protections.of(metadata);
+    long holdsHash = hash(protections);
     DryRunCursor earlier =
         cursor == null
             ? DryRunCursor.empty(nowMillis, holdsHash)
@@ -97,7 +96,7 @@ final class LinkCounter {
     if (earlier.holdsHash() != holdsHash) {
       throw holdsChanged();
     }
-    return compile(predicate, metadata.holds(), null, earlier.nowMillis(), 0)
+    return compile(predicate, protections, null, earlier.nowMillis(), 0)
         .thenCompose(
             question -> {
               DryRunCursor from = earlier.resumedAt(present, metadata, question.readsTags());
@@ -107,9 +106,10 @@ final class LinkCounter {
         .thenApply(reached -> reached.describe(signer.close(reached.encode())));
   }
 
-  /** Whether the dry run that gave the cursor counted under exactly these holds. */
-  boolean countedUnder(Map<String, StoredHold> holds, String predicate, String cursor) {
-    return DryRunCursor.decode(signer(predicate).open(cursor).array()).holdsHash() == hash(holds);
+  /** Whether the dry run that gave the cursor counted under exactly these protections. */
+  boolean countedUnder(Protections protections, String predicate, String cursor) {
+    return DryRunCursor.decode(signer(predicate).open(cursor).array()).holdsHash()
+        == hash(protections);
   }
 
   static Refusal holdsChanged() {
@@ -120,10 +120,8 @@ final class LinkCounter {
     return new CursorSigner(metadataCache.metadata().key(), "dry run " + predicate);
   }
 
-  private long hash(Map<String, StoredHold> holds) {
-    return new NameHasher(metadataCache.metadata().key())
-        .of(new TreeMap<>(StoredHold.predicates(holds)).toString())
-        .low();
+  private long hash(Protections protections) {
+    return new NameHasher(metadataCache.metadata().key()).of(protections.fingerprint()).low();
   }
 
   /**
@@ -134,12 +132,12 @@ final class LinkCounter {
    */
   CompletableFuture<List<SenderLinks>> countBySender(
       String predicate,
-      Map<String, StoredHold> holds,
+      Protections protections,
       String spared,
       long nowMillis,
       long linksStored,
       Runnable checkStillWanted) {
-    return compile(predicate, holds, spared, nowMillis, SenderCensus.sampleEvery(linksStored))
+    return compile(predicate, protections, spared, nowMillis, SenderCensus.sampleEvery(linksStored))
         .thenCompose(
             question -> countOn(question, List.of(), new SenderCensus(), checkStillWanted));
   }
@@ -191,7 +189,7 @@ final class LinkCounter {
 
   private CompletableFuture<Question> compile(
       String predicate,
-      Map<String, StoredHold> holds,
+      Protections protections,
       @Nullable String spared,
       long nowMillis,
       long sampleEvery) {
@@ -200,7 +198,7 @@ final class LinkCounter {
         .thenCompose(
             formula ->
                 predicates
-                    .compileHolds(holds, spared, nowMillis)
+                    .compileKept(protections, predicate, spared, nowMillis)
                     .thenApply(held -> new Question(formula, held, sampleEvery)));
   }
 

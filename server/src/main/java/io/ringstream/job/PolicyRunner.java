@@ -209,6 +209,7 @@ public final class PolicyRunner {
         yield isDue(standing, schedule, earlier, now)
             ? service.placeFor(
                 new PolicyDecision(name, standing, 0),
+                Protections.of(metadata),
                 standing.nextCutId(name, earlier),
                 schedule.drop(),
                 null,
@@ -252,7 +253,9 @@ public final class PolicyRunner {
   private CompletableFuture<?> age(
       PolicyDecision decision, Policy.Aging aging, List<JobRecord> earlier, Usage now) {
     StoredPolicy standing = decision.policy();
-    var planner = new AgingPlanner(aging, calendar.instant(), earlier, now.linksSaved());
+    Protections protections = Protections.of(metadataCache.metadata());
+    var planner =
+        new AgingPlanner(aging, calendar.instant(), protections.jumps(), earlier, now.linksSaved());
     calendar.requireAgreed(planner.now().toEpochMilli());
     boolean isOver = now.diskFill() >= aging.threshold() || now.diskFull();
     if (isOver && now.freeing()) {
@@ -276,7 +279,7 @@ public final class PolicyRunner {
       return completedFuture(false);
     }
     restAfterLackOfTags(earlier);
-    return countBySender(decision, planner, now)
+    return countBySender(decision, protections, planner, now)
         .thenApply(planner::plan)
         .thenCompose(
             plan ->
@@ -285,6 +288,7 @@ public final class PolicyRunner {
                             service
                                 .placeFor(
                                     decision,
+                                    protections,
                                     standing.nextCutId(decision.name(), earlier),
                                     cut.drop(),
                                     cut.maxDropped(),
@@ -295,14 +299,13 @@ public final class PolicyRunner {
 
   /** A plan that was made under other holds would take more from a sender than it should. */
   private CompletableFuture<List<SenderLinks>> countBySender(
-      PolicyDecision decision, AgingPlanner planner, Usage now) {
-    Map<String, StoredHold> holdsAtStart = metadataCache.metadata().holds();
+      PolicyDecision decision, Protections protections, AgingPlanner planner, Usage now) {
     Runnable checkStillWanted =
         () -> {
           ClusterMetadata metadata = metadataCache.metadata();
           if (!leads.getAsBoolean()
               || !decision.policy().equals(metadata.policies().get(decision.name()))
-              || !holdsAtStart.equals(metadata.holds())) {
+              || !protections.equals(Protections.of(metadata))) {
             throw Refusal.unavailable(
                 "The policy, the holds or the controller changed while it counted.");
           }
@@ -311,7 +314,7 @@ public final class PolicyRunner {
         .counter()
         .countBySender(
             planner.oldEnough(),
-            holdsAtStart,
+            protections,
             "!(" + AgingPlanner.unspared(planner.aging()) + ")",
             planner.now().toEpochMilli(),
             now.linksStored(),

@@ -68,9 +68,17 @@ public record BackupCatalog(
     long periodMillis = policy.everySeconds() * 1_000;
     boolean wasClockPutBack = nowMillis < last.atMillis() - RETRY_MILLIS;
     List<BackupRecord> own = all.stream().filter(it -> it.belongsTo(name, policy)).toList();
-    return wasClockPutBack
-        || Math.floorDiv(nowMillis - originMillis, periodMillis)
-            > Math.floorDiv(last.atMillis() - originMillis, periodMillis)
+    long lastMillis =
+        !wasClockPutBack
+            ? last.atMillis()
+            : own.stream()
+                .filter(
+                    it -> it.state() instanceof BackupRecord.Done && !it.isDatedAfter(nowMillis))
+                .mapToLong(BackupRecord::dateMillis)
+                .max()
+                .orElse(0);
+    return Math.floorDiv(nowMillis - originMillis, periodMillis)
+            > Math.floorDiv(lastMillis - originMillis, periodMillis)
         || (!own.isEmpty()
             && own.getLast().state() instanceof BackupRecord.Failed failed
             && nowMillis - failed.endedMillis() >= RETRY_MILLIS);

@@ -129,4 +129,17 @@ public record BackupRecord(
         null,
         problem);
   }
+
+  /**
+   * When it was made. A start is never before an earlier backup's, which a wrong clock may have
+   * dated.
+   */
+  public long dateMillis() {
+    return state instanceof Done done ? Math.min(startedMillis, done.endedMillis()) : startedMillis;
+  }
+
+  /** Whether it was made by a clock that has since been put back by over a minute. */
+  public boolean isDatedAfter(long nowMillis) {
+    return dateMillis() - nowMillis > 60_000;
+  }
 }

@@ -10,6 +10,7 @@ import io.ringstream.api.Token;
 import io.ringstream.model.Label;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.codec.MovedFields;
+import io.ringstream.platform.codec.Since;
 import io.ringstream.platform.codec.StoredFormat;
 import io.ringstream.platform.config.MemoryBudget;
 import io.ringstream.platform.config.NodeAddress;
@@ -61,6 +62,7 @@ import org.jspecify.annotations.Nullable;
  * @param inheritedJobs how many of the first jobs ended before 0.2.1. Only the migration reads it.
  * @param migration what became of the jobs from before 0.3
  * @param restore null unless the cluster was, or is being, restored from a store
+ * @param clockJumps oldest first; see {@link ClockJumps}
  */
 @StoredFormat
 @MovedFields(
@@ -97,7 +99,8 @@ public record ClusterMetadata(
     @Nullable Map<String, ZoneOffsets> inheritedZones,
     int inheritedJobs,
     Migration migration,
-    @Nullable StoredRestore restore) {
+    @Nullable StoredRestore restore,
+    @Since(FeatureLevels.SECOND) List<ClockJump> clockJumps) {
 
   /** The number of the controller's group; each shard's group has the shard's number. */
   public static final int CONTROLLER_GROUP = -1;
@@ -116,6 +119,7 @@ public record ClusterMetadata(
     // Metadata versions saved by version 0.1 lack this field.
     slow = slow == null ? List.of() : slow;
     zones = Objects.requireNonNullElse(zones, Zones.NONE);
+    clockJumps = Objects.requireNonNullElse(clockJumps, List.of());
     signOn = Objects.requireNonNullElse(signOn, SignOnState.OFF);
     backups = Objects.requireNonNullElse(backups, BackupCatalog.EMPTY);
     featureLevel = Math.max(featureLevel, FeatureLevels.FIRST);
@@ -178,7 +182,8 @@ public record ClusterMetadata(
         Map.of(),
         0,
         Migration.NONE,
-        /* restore= */ null);
+        /* restore= */ null,
+        List.of());
   }
 
   public static ReplicaPlacement foundingPlacement(List<NodeAddress> founders, int first) {
@@ -691,6 +696,10 @@ public record ClusterMetadata(
       return lastDone(endedJobs()).map(job -> job.end(shard)).orElse(0L);
     }
     return shard < migration.ends().size() ? migration.ends().get(shard) : 0;
+  }
+
+  public ClusterMetadata withClockJumps(List<ClockJump> jumps) {
+    return edit(copy -> copy.clockJumps = jumps);
   }
 
   public ClusterMetadata withUpgradedMillis(long millis) {

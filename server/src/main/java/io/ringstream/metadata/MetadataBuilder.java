@@ -42,6 +42,7 @@ final class MetadataBuilder {
   int inheritedJobs;
   Migration migration;
   @Nullable StoredRestore restore;
+  List<ClockJump> clockJumps;
 
   MetadataBuilder(ClusterMetadata from) {
     version = from.version();
@@ -75,6 +76,7 @@ final class MetadataBuilder {
     inheritedJobs = from.inheritedJobs();
     migration = from.migration();
     restore = from.restore();
+    clockJumps = from.clockJumps();
   }
 
   void place(int group, ReplicaPlacement placement) {
@@ -131,6 +133,7 @@ final class MetadataBuilder {
         inheritedZones,
         inheritedJobs,
         migration,
-        restore);
+        restore,
+        clockJumps);
   }
 }

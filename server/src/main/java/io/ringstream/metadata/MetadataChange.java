@@ -21,6 +21,8 @@ public sealed interface MetadataChange {
 
   record StoppingNodes(List<Integer> nodes) implements MetadataChange {}
 
+  record TimeJumps(List<ClockJump> jumps) implements MetadataChange {}
+
   record NodeZones(Zones zones) implements MetadataChange {}
 
   record Routing(ShardRouting routing) implements MetadataChange {}

@@ -25,14 +25,22 @@ public record StoredView(
     @Nullable String refreshFailure,
     String owner) {
 
+  /** A selection this far in the future was made by a clock that has since been put back. */
+  private static final long MAX_FUTURE_MILLIS = 60_000;
+
   public boolean isPaused(ClusterMetadata metadata) {
     return pausedForJobs > 0 && metadata.settledJobs() < pausedForJobs;
   }
 
   public boolean isDueForRefresh(long nowMillis) {
+    long ageMillis = nowMillis - newest.nowMillis();
     return failure == null
         && refreshSeconds != null
-        && nowMillis - newest.nowMillis() >= refreshSeconds * 1_000;
+        && (ageMillis >= refreshSeconds * 1_000 || isAheadOf(nowMillis));
+  }
+
+  public boolean isAheadOf(long nowMillis) {
+    return newest.nowMillis() - nowMillis > MAX_FUTURE_MILLIS;
   }
 
   public int heldShares() {

@@ -187,7 +187,8 @@ public final class LinkWatchEvaluator implements WatchProgress {
                 MILLIS_PER_SHARD * at.positions().length, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS);
     beginSearches(at);
     long nowMillis = calendar.millis();
-    BitSet sought = watches.numbers(watch -> watch.soughtNames(nowMillis));
+    long passedMillis = nowMillis - log.doubtfulMillis();
+    BitSet sought = watches.numbers(watch -> watch.soughtNames(passedMillis));
     var searches = new ArrayList<LinkLookup.Search>();
     histories.forEach(history -> searches.add(history.next(watches, sought)));
     searches.add(new LinkLookup.Search(reached, at.positions(), sought, 0, PairMask.ALL));

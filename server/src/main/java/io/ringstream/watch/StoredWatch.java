@@ -166,7 +166,8 @@ public record StoredWatch(
         names.build().toArray(),
         targets.build().toArray(),
         found.watermark(),
-        found.atMillis());
+        found.atMillis(),
+        found.doubtfulMillis());
   }
 
   /** This watch, with those names free to alert again. */

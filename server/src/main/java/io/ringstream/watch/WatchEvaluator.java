@@ -217,7 +217,8 @@ public final class WatchEvaluator implements WatchProgress {
                 matched,
                 slice(found.targets(), from),
                 pass.highestWatermark(),
-                now),
+                now,
+                log.doubtfulMillis()),
             matched.length);
       }
     }

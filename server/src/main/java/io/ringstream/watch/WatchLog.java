@@ -26,6 +26,12 @@ public interface WatchLog {
 
   View view();
 
+  /**
+   * How far the time of day is ahead of the last time that is not in doubt. No name expires in
+   * between.
+   */
+  long doubtfulMillis();
+
   /** Commits the changes in one entry. It fails only if the term has ended. */
   default CompletableFuture<?> commit(List<WatchLogRecord> changes) {
     return commit(_ -> changes);

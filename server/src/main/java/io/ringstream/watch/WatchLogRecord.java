@@ -1,5 +1,7 @@
 package io.ringstream.watch;
 
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +33,16 @@ public sealed interface WatchLogRecord {
    *
    * @param a indexes into the watch's first list
    * @param b for each of those, an index into its second list, if it has one
+   * @param doubtfulMillis see {@link WatchLog#doubtfulMillis}
    */
-  record Matched(String id, long revision, int[] a, int[] b, long watermark, long atMillis)
+  record Matched(
+      String id,
+      long revision,
+      int[] a,
+      int[] b,
+      long watermark,
+      long atMillis,
+      @Since(FeatureLevels.SECOND) long doubtfulMillis)
       implements WatchLogRecord {}
 
   /** Like {@link Matched}, for a watch without targets. */

@@ -138,7 +138,7 @@ public record WatchState(
     var raised = new ArrayList<StoredAlert>();
     for (int i = 0; i < matched.a().length; i++) {
       if (!alerted.get(matched.a()[i])
-          && matched.atMillis() < watch.lists().expiry(matched.a()[i])) {
+          && matched.atMillis() - matched.doubtfulMillis() < watch.lists().expiry(matched.a()[i])) {
         alerted.set(matched.a()[i]);
         raised.add(
             new StoredAlert(

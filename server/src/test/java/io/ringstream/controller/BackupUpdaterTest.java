@@ -9,6 +9,7 @@ import io.ringstream.controller.protocol.BackupMessages.AdvanceBackup;
 import io.ringstream.controller.protocol.BackupMessages.DeleteBackup;
 import io.ringstream.controller.protocol.BackupMessages.StartBackup;
 import io.ringstream.controller.protocol.BackupMessages.StartPolicyBackup;
+import io.ringstream.controller.state.TimeTrust;
 import io.ringstream.metadata.BackupCatalog;
 import io.ringstream.metadata.BackupRecord;
 import io.ringstream.metadata.ClusterMetadata;
@@ -30,6 +31,7 @@ class BackupUpdaterTest {
   private static final long NOON = Instant.parse("2026-03-01T12:00:00Z").toEpochMilli();
   private static final BackupRecord.Done DONE = new BackupRecord.Done(0, 1, 1, 1, 1, 0);
 
+  private TimeTrust time = new TimeTrust(TimeTrust.Level.CONFIRMED, NOON);
   private ClusterMetadata metadata =
       TestMetadata.founding(3)
           .withPolicies(
@@ -85,6 +87,26 @@ class BackupUpdaterTest {
   }
 
   @Test
+  void aStartWithAFastClockCostsNoBackupAndSilencesNoWarning() {
+    for (int day = 0; day < 2; day++) {
+      tick(NOON + day * 24 * HOUR);
+      end(DONE);
+    }
+    tick(NOON + 40 * 24 * HOUR, TimeTrust.Level.INTERRUPTED);
+    end(DONE);
+
+    assertThat(tick(NOON + 25 * HOUR)).as("a second backup on that day").isFalse();
+    assertThat(states()).isEqualTo("[DONE, DONE, DONE]");
+
+    tick(NOON + 48 * HOUR);
+    end(DONE);
+
+    assertThat(states()).isEqualTo("[DELETING, DONE, DONE, DONE]");
+    assertThat(new BackupHealth(metadata, NOON + 96 * HOUR).overduePolicies())
+        .containsExactly("nightly");
+  }
+
+  @Test
   void oneBackupRunsAtATimeAndItsOrderMayBeRepeated() {
     start("a");
     start("a");
@@ -103,7 +125,7 @@ class BackupUpdaterTest {
     assertThat(metadata.purgeableJobs()).isZero();
 
     commit(BackupUpdater.delete(metadata, new DeleteBackup("a", false, ANN)));
-    commit(BackupUpdater.advance(metadata, new AdvanceBackup(running, DONE)));
+    commit(BackupUpdater.advance(metadata, new AdvanceBackup(running, DONE), time));
 
     assertThat(metadata.purgeableJobs()).isOne();
     assertThat(states()).isEqualTo("[DELETING]");
@@ -115,6 +137,11 @@ class BackupUpdaterTest {
 
   /** Returns whether the policy has started a backup. */
   private boolean tick(long nowMillis) {
+    return tick(nowMillis, TimeTrust.Level.CONFIRMED);
+  }
+
+  private boolean tick(long nowMillis, TimeTrust.Level level) {
+    time = new TimeTrust(level, nowMillis);
     BackupCatalog before = metadata.backups();
     commit(BackupUpdater.startIfDue(metadata, new StartPolicyBackup("nightly", nowMillis)));
     return !metadata.backups().equals(before);
@@ -122,7 +149,9 @@ class BackupUpdaterTest {
 
   private void end(BackupRecord.State state) {
     BackupRecord running = metadata.backups().running().orElseThrow();
-    commit(BackupUpdater.advance(metadata, new AdvanceBackup(running, state)));
+    BackupRecord.State dated =
+        state == DONE ? new BackupRecord.Done(time.seenMillis(), 1, 1, 1, 1, 0) : state;
+    commit(BackupUpdater.advance(metadata, new AdvanceBackup(running, dated), time));
   }
 
   private void commit(BackupCatalog next) {

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Job;
 import io.ringstream.api.Policy;
+import io.ringstream.api.Restore;
 import io.ringstream.api.Token;
 import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.job.HoldUpdater;
@@ -19,9 +21,15 @@ import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
 import io.ringstream.controller.state.ControllerStateMachine;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.TimeTrust;
+import io.ringstream.metadata.ClockJump;
+import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.JobSpec;
+import io.ringstream.metadata.StoredRestore;
+import io.ringstream.metadata.StoredView;
+import io.ringstream.metadata.ViewSelection;
 import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.predicate.Formula;
 import io.ringstream.service.Author;
 import java.time.Duration;
@@ -31,6 +39,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A new cluster with three policies, which were set by a client that stated no time. */
 class TimeGuardTest {
@@ -123,26 +132,115 @@ class TimeGuardTest {
   }
 
   @Test
-  void anUpgradeIsAGapOnlyIfTheNodeRecordedALongStop() {
+  void afterAnUpgradeACutNeedsAConfirmedOrStatedTime() {
     commit(round -> round.trustTime(new TimeTrust(TimeTrust.Level.UPGRADED, 0)));
-    assertThat(waiting()).containsExactly("aging", "by-age");
-    cut(BY_AGE, Map.of(), null, null);
-    clock.followsLastRun(now - 120_000);
-    cut(BY_AGE, Map.of(), null, null);
 
-    clock.followsLastRun(now - FIVE_DAYS);
-    pass(0);
+    assertThat(waiting()).containsExactly("aging", "by-age");
     assertThatThrownBy(() -> cut(BY_AGE, Map.of(), null, null))
         .hasMessageContaining("Ringstream-Sent");
+    assertThatCode(() -> cut(BY_AGE, Map.of(), now, null)).doesNotThrowAnyException();
   }
 
   @Test
-  void aCutIsBelievedIfNothingContradictsTheClocks() {
-    pass(Duration.ofMinutes(8).toMillis());
-    assertThatCode(() -> cut(BY_AGE, Map.of(), null, null)).doesNotThrowAnyException();
+  @ExpectedToFail(
+      value = "A new cluster cuts by a time that no other clock has agreed with",
+      withExceptions = KnownBug.class)
+  void aCutThatStatesNoTimeIsRefusedUntilTheFirstConfirmation() {
+    KnownBug.showsIn(() -> assertThatThrownBy(() -> cut(BY_AGE, Map.of(), null, null)));
+  }
 
+  @Test
+  void afterAGapACutIsAcceptedFromAClientWithTheSameTime() {
     pass(FIVE_DAYS);
+
     assertThatCode(() -> cut(BY_AGE, Map.of(), now, null)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void agingIsRefusedFromAClientWithAnotherTime() {
+    var aging = new Policy.Aging(0.8, 0.5, List.of(), 60L);
+
+    assertThatThrownBy(() -> set("aging", aging, now - FIVE_DAYS))
+        .hasMessageContaining("by the client's");
+  }
+
+  @Test
+  void agingOfRestoredLinksWaitsForTheDate() {
+    var request =
+        new StoredRestore.Request(
+            StoredRestore.Source.sent("b", 1),
+            new Restore.Options("s3://bucket", "b", false, false, false),
+            "admin",
+            now);
+    ClusterMetadata restored =
+        machine
+            .state()
+            .metadata()
+            .withRestore(new StoredRestore(request, StoredRestore.Progress.NONE));
+    Policy aging = restored.policies().get("aging").policy();
+
+    assertThat(machine.state().timeTrust().stops(aging, restored)).isTrue();
+    confirm(now);
+    assertThat(machine.state().timeTrust().stops(aging, restored)).isFalse();
+  }
+
+  @Test
+  void onlyAStopThatBeganAtAConfirmedTimeCountsAsAge() {
+    confirm(now);
+    pass(FIVE_DAYS);
+    assertThat(jumpedMillis()).isEmpty();
+
+    pass(2 * FIVE_DAYS);
+    confirm(now);
+    now += 3 * FIVE_DAYS;
+    commit(round -> guard.confirm(round, new ConfirmTime(now, admin(null)), now, true));
+
+    assertThat(jumpedMillis()).containsExactly(2 * FIVE_DAYS, 3 * FIVE_DAYS);
+  }
+
+  @Test
+  void aCutFromANodeThatHasYetToHearOfAJumpIsRefused() {
+    now += FIVE_DAYS;
+
+    assertThatThrownBy(() -> cut(BY_AGE, Map.of(), now, null)).hasMessageContaining("just jumped");
+  }
+
+  @Test
+  void aTimeInDoubtMovesNoViewAndExpiresNoName() {
+    confirm(now);
+    pass(FIVE_DAYS);
+    pass(60_000);
+
+    assertThat(guard.doubtfulMillis(machine.state())).isEqualTo(FIVE_DAYS + 60_000);
+    assertThatThrownBy(() -> commit(round -> guard.requireSure(round, now)))
+        .hasMessageContaining("ringstream clock confirm");
+
+    confirm(now);
+
+    assertThat(guard.doubtfulMillis(machine.state())).isZero();
+    assertThatCode(() -> commit(round -> guard.requireSure(round, now))).doesNotThrowAnyException();
+  }
+
+  @Test
+  void aViewThatWasMovedAheadIsDueOnceTheClockIsBack() {
+    var ahead = new ViewSelection(new Formula.Constant(true), now + FIVE_DAYS);
+    var view = new StoredView("time > now", 3600L, "ann", 0, ahead, 1, 0, 0, null, null, "ann");
+
+    assertThat(view.isDueForRefresh(now)).isTrue();
+  }
+
+  @Test
+  void nothingNewIsStoredUntilTheUpgradeIsFinalized() {
+    commit(round -> round.revise(round.metadata().withFeatureLevel(FeatureLevels.FIRST)));
+    pass(FIVE_DAYS);
+
+    assertThat(jumpedMillis()).isEmpty();
+    assertThat(machine.state().timeTrust())
+        .isEqualTo(new TimeTrust(TimeTrust.Level.INTERRUPTED, now));
+  }
+
+  private List<Long> jumpedMillis() {
+    return machine.state().metadata().clockJumps().stream().map(ClockJump::aheadMillis).toList();
   }
 
   private List<String> waiting() {
@@ -156,7 +254,7 @@ class TimeGuardTest {
   }
 
   private void confirm(long adminsMillis) {
-    commit(round -> TimeGuard.confirm(round, new ConfirmTime(adminsMillis, admin(null)), now));
+    commit(round -> guard.confirm(round, new ConfirmTime(adminsMillis, admin(null)), now, false));
   }
 
   private void set(String id, Policy policy, Long sentMillis) {
@@ -170,7 +268,14 @@ class TimeGuardTest {
     var spec = new JobSpec(Job.Kind.CUT, "c", drop, new Formula.Constant(true), null, "admin", now);
     guard.requireTrustedTime(
         new NextControllerState(machine.state()),
-        new SubmitJob(spec, holds, JobAndAuditArchive.Lookup.NOTHING, admin(sentMillis), decision));
+        new SubmitJob(
+            spec,
+            holds,
+            JobAndAuditArchive.Lookup.NOTHING,
+            admin(sentMillis),
+            decision,
+            false,
+            machine.state().metadata().clockJumps()));
   }
 
   private static Author admin(Long sentMillis) {

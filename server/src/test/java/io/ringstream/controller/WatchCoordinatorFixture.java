@@ -37,6 +37,7 @@ abstract class WatchCoordinatorFixture implements CommitBatcher.Listener, GroupL
           new ChangeFence(log, loop.nowMillis()),
           loop,
           InstantSource.fixed(Instant.EPOCH),
+          () -> 0,
           new WatchEnvironment(this, null, null, null, new Random(1)),
           new WatchSwitchGuard.RingHealth(rings, this::isLost));
 

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.within;
 import com.google.common.collect.Lists;
 import io.ringstream.api.Link;
 import io.ringstream.api.Policy;
+import io.ringstream.metadata.ClockJumps;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.model.Chunk;
@@ -194,7 +195,7 @@ class AgingPlannerTest {
   }
 
   private AgingPlanner planner() {
-    return new AgingPlanner(POLICY, NOW, cuts, saved);
+    return new AgingPlanner(POLICY, NOW, ClockJumps.NONE, cuts, saved);
   }
 
   /** Runs one cut, and returns how many links each sender has left. */

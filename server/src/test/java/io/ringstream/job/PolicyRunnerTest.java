@@ -14,6 +14,7 @@ import io.ringstream.controller.protocol.ControllerMessages.ReadFinalWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
 import io.ringstream.controller.protocol.ControllerMessages.Usage;
+import io.ringstream.metadata.ClockJump;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
@@ -93,6 +94,16 @@ class PolicyRunnerTest {
         .startsWith(
             "time < timestamp(\"%s\") && received < timestamp(\"%1$s\") &&"
                 .formatted(Instant.ofEpochMilli(NOW_MILLIS - 3_000)));
+  }
+
+  @Test
+  void aJumpOfTheClocksIsNoPartOfTheRetention() {
+    run(
+        withPolicy(new Policy.Aging(0.8, 0.5, List.of(), 1L), 0)
+            .withClockJumps(List.of(new ClockJump(1_500, 3_500, 2_000))));
+
+    assertThat(nextCut())
+        .startsWith("time < timestamp(\"%s\")".formatted(Instant.ofEpochMilli(1_000)));
   }
 
   @Test

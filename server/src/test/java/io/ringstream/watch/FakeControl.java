@@ -26,6 +26,7 @@ final class FakeControl implements WatchLog, GroupLookup {
   WatchState state = WatchState.EMPTY;
   long watermark;
   long labelsAsked;
+  long doubtfulMillis;
 
   long namesSearchedFor;
   int searchesFromTheStart;
@@ -43,7 +44,10 @@ final class FakeControl implements WatchLog, GroupLookup {
   private Map<Label, Label> nextGroups = new HashMap<>();
 
   void put(String id, List<String> a, List<String> b) {
-    var lists = new WatchLists(PackedNameList.of(a), b == null ? null : PackedNameList.of(b));
+    put(id, new WatchLists(PackedNameList.of(a), b == null ? null : PackedNameList.of(b)));
+  }
+
+  void put(String id, WatchLists lists) {
     commit(
         List.of(
             new WatchLogRecord.Upload(0, CborCodec.encode(lists)),
@@ -106,6 +110,11 @@ final class FakeControl implements WatchLog, GroupLookup {
     return deposed
         ? CompletableFuture.failedFuture(RpcException.unknown("deposed"))
         : completedFuture(true);
+  }
+
+  @Override
+  public long doubtfulMillis() {
+    return doubtfulMillis;
   }
 
   @Override

@@ -22,6 +22,18 @@ class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
   private WatchState state = WatchState.EMPTY;
   private LinkWatchEvaluator evaluator = newLeader();
   private int linksRead;
+  private long doubtfulMillis;
+
+  @Test
+  void aTimeThatIsInDoubtExpiresNoName() {
+    doubtfulMillis = 1_000;
+    PackedNameList names = PackedNameList.of(List.of("expired", "unsure"));
+    put("w", new WatchLists(names, null, null, null, new long[] {-1_500, -500}));
+    save(List.of("expired", "unsure"));
+    loop.runFor(10_000);
+
+    assertThat(alertedNames()).containsExactly("unsure");
+  }
 
   @Test
   void aLinkIsReadOnceForAllWatchesAndANewLeaderReadsOn() {
@@ -160,6 +172,11 @@ class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
   @Override
   public CompletableFuture<?> confirmLeadership() {
     return completedFuture(true);
+  }
+
+  @Override
+  public long doubtfulMillis() {
+    return doubtfulMillis;
   }
 
   @Override

@@ -12,6 +12,20 @@ class WatchEvaluatorTest {
   private final FakeControl control = new FakeControl();
 
   @Test
+  void aTimeThatIsInDoubtExpiresNoName() {
+    control.doubtfulMillis = 1_000;
+    PackedNameList names = PackedNameList.of(List.of("expired", "unsure"));
+    control.put(
+        "w",
+        new WatchLists(
+            names, PackedNameList.of(List.of("vault")), null, null, new long[] {-1_500, -500}));
+    control.join("expired", "unsure", "vault");
+    control.loop.runFor(1_000);
+
+    assertThat(control.alertedNames()).containsExactly("unsure");
+  }
+
+  @Test
   void aLabelThatChangesBetweenTwoBatchesDoesNotPassForAnEndedConnection() {
     // The target is in the first batch, and this name sorts into the second.
     List<String> feed = Stream.concat(names(15_000).stream(), Stream.of("zed")).toList();

@@ -60,7 +60,7 @@ class WebhookBacklogTest {
             new WatchLogRecord.Upload(
                 0, CborCodec.encode(new WatchLists(PackedNameList.of(names), null))),
             new WatchLogRecord.Put(id, webhook, "ann", 0, "ann"),
-            new WatchLogRecord.Matched(id, control.state.revision() + 1, all, all, 1, 0)));
+            new WatchLogRecord.Matched(id, control.state.revision() + 1, all, all, 1, 0, 0)));
   }
 
   private final class QueueLoop implements EventLoop {

@@ -24,7 +24,8 @@ public record BackupHealth(ClusterMetadata metadata, long nowMillis) {
   private long lastGoodMillis(Predicate<BackupRecord> counts) {
     return metadata.backups().inState(BackupRecord.Done.class).stream()
         .filter(counts)
-        .mapToLong(BackupRecord::startedMillis)
+        .filter(backup -> !backup.isDatedAfter(nowMillis))
+        .mapToLong(BackupRecord::dateMillis)
         .max()
         .orElse(0);
   }

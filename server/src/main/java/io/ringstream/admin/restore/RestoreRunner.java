@@ -17,11 +17,13 @@ import io.ringstream.controller.protocol.ControllerMessages.ReadAudit;
 import io.ringstream.controller.protocol.RestoreMessages.AdvanceRestore;
 import io.ringstream.controller.protocol.RestoreMessages.Restored;
 import io.ringstream.metadata.AccessTokens;
+import io.ringstream.metadata.ClockJumps;
 import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.metadata.StoredRestore;
 import io.ringstream.metadata.StoredRestore.Progress;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.service.FencingToken;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,8 +109,10 @@ final class RestoreRunner {
     var links = new LinkRestore(pages, context.metadata()::ready, this::load, clock);
     long committedMillis = clock.getAsLong();
     while (!pages.isDone()) {
-      if (context.calendar().millis() - request.beganMillis()
-          > StoredRestore.RESUMABLE_FOR.toMillis()) {
+      Instant weekAgo =
+          new ClockJumps(context.metadata().metadata().clockJumps())
+              .reachingBackTo(context.calendar().instant().minus(StoredRestore.RESUMABLE_FOR));
+      if (request.beganMillis() < weekAgo.toEpochMilli()) {
         throw new Refusal(Code.CONFLICT, "It began over a week ago, so it needs a new cluster.");
       }
       links.advance();

@@ -103,9 +103,14 @@ public final class ClusterClock implements InstantSource {
     return known != null && known.agreed();
   }
 
+  /** Whether a majority agrees on the time, and this node's clock has not jumped since. */
+  public boolean isSettled() {
+    return isAgreed() && isCurrent();
+  }
+
   /** Throws the refusal, unless a majority has that time, which was read from here a moment ago. */
   public void requireAgreed(long millis) {
-    if (!isAgreed() || !isCurrent() || !areClose(millis, millis())) {
+    if (!isSettled() || !areClose(millis, millis())) {
       throw Refusal.unavailable(
           "This depends on the time, and most nodes' clocks have jumped, or do not agree on it. The status says what to do.");
     }

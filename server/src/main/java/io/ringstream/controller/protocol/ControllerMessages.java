@@ -10,6 +10,7 @@ import io.ringstream.api.Token;
 import io.ringstream.controller.protocol.WitnessMessages.Testimony;
 import io.ringstream.metadata.AccessTokens;
 import io.ringstream.metadata.ArchiveLog;
+import io.ringstream.metadata.ClockJump;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.JobProgress;
@@ -20,6 +21,8 @@ import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.metadata.StoredHold;
 import io.ringstream.metadata.StoredPolicy;
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.raft.LogEntryId;
 import io.ringstream.platform.rpc.RpcException;
@@ -294,7 +297,8 @@ public final class ControllerMessages {
       JobAndAuditArchive.Lookup earlier,
       Author author,
       @Nullable PolicyDecision decision,
-      boolean isRestored)
+      boolean isRestored,
+      @Since(FeatureLevels.SECOND) List<ClockJump> clockJumps)
       implements Change<Jobs> {
     public SubmitJob(
         JobSpec spec,
@@ -302,7 +306,7 @@ public final class ControllerMessages {
         JobAndAuditArchive.Lookup earlier,
         Author author,
         @Nullable PolicyDecision decision) {
-      this(spec, holds, earlier, author, decision, false);
+      this(spec, holds, earlier, author, decision, false, List.of());
     }
 
     /** For a job that no policy has ordered. */

@@ -2,16 +2,22 @@ package io.ringstream.controller.state;
 
 import io.ringstream.api.Policy;
 import io.ringstream.api.PredicateText;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.StoredHold;
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
 import java.time.Duration;
-import java.util.Collection;
 
 /**
  * How far the cluster's time has been checked against a clock outside it. From inside, five days of
  * downtime look the same as clocks that came back five days ahead.
  *
  * @param seenMillis a recent time of the cluster, or 0 before it has had one
+ * @param doubtSinceMillis the last time before the first gap that nobody has confirmed, or 0 if
+ *     none is known
  */
-public record TimeTrust(Level level, long seenMillis) {
+public record TimeTrust(
+    Level level, long seenMillis, @Since(FeatureLevels.SECOND) long doubtSinceMillis) {
   public static final TimeTrust OF_NEW_CLUSTER = new TimeTrust(Level.UNCHECKED, 0);
 
   /** Releases before 0.3 did not record when the controller last ran. */
@@ -32,6 +38,10 @@ public record TimeTrust(Level level, long seenMillis) {
     UPGRADED
   }
 
+  public TimeTrust(Level level, long seenMillis) {
+    this(level, seenMillis, 0);
+  }
+
   public static boolean agree(long oneMillis, long otherMillis) {
     return Math.abs(oneMillis - otherMillis) <= TOLERANCE.toMillis();
   }
@@ -39,22 +49,42 @@ public record TimeTrust(Level level, long seenMillis) {
   /** What is known once the cluster's time reads {@code nowMillis}. */
   public TimeTrust at(long nowMillis) {
     boolean isSteady = seenMillis == 0 || agree(seenMillis, nowMillis);
-    return new TimeTrust(isSteady ? level : Level.INTERRUPTED, nowMillis);
+    return isSteady ? new TimeTrust(level, nowMillis, doubtSinceMillis) : interruptedAt(nowMillis);
+  }
+
+  /** The same, if nothing vouches for that reading. */
+  public TimeTrust interruptedAt(long nowMillis) {
+    return new TimeTrust(
+        Level.INTERRUPTED, nowMillis, doubtSinceMillis == 0 ? seenMillis : doubtSinceMillis);
+  }
+
+  /** Whether not even intervals are sure. Nothing may then be deleted or left out for its age. */
+  public boolean hasDoubt() {
+    return level == Level.INTERRUPTED || level == Level.UPGRADED;
+  }
+
+  public long doubtfulMillis() {
+    return doubtSinceMillis == 0 ? 0 : Math.max(0, seenMillis - doubtSinceMillis);
   }
 
   /**
-   * Whether a wrong clock could make that policy delete too much, under holds with those
-   * predicates. Aging spares links by the interval since their arrival, so it needs no date.
+   * Whether a wrong clock could make that policy delete too much. Aging spares links by the
+   * interval since their arrival, so it needs the date only for restored links, which another
+   * cluster has dated.
    */
-  public boolean stops(Policy policy, Collection<String> holds) {
+  public boolean stops(Policy policy, ClusterMetadata metadata) {
+    boolean holdsUseNow =
+        metadata.holds().values().stream().map(StoredHold::keep).anyMatch(PredicateText::usesNow);
     boolean needsDate =
-        holds.stream().anyMatch(PredicateText::usesNow)
-            || (policy instanceof Policy.Schedule schedule
-                && PredicateText.usesNow(schedule.drop()));
+        switch (policy) {
+          case Policy.Schedule schedule -> holdsUseNow || PredicateText.usesNow(schedule.drop());
+          case Policy.Aging _ -> holdsUseNow || metadata.restore() != null;
+          case Policy.Backup _ -> false;
+        };
     return switch (level) {
       case CONFIRMED -> false;
       case UNCHECKED -> needsDate;
-      case INTERRUPTED, UPGRADED -> needsDate || policy instanceof Policy.Aging;
+      case INTERRUPTED, UPGRADED -> needsDate || !(policy instanceof Policy.Schedule);
     };
   }
 }

@@ -15,6 +15,7 @@ import io.ringstream.metadata.ViewMemory;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.service.Author;
 import io.ringstream.watch.StoredWatch;
+import java.util.function.Predicate;
 
 /** Creates, refreshes and deletes the definitions of views. */
 public final class ViewUpdater {
@@ -86,12 +87,29 @@ public final class ViewUpdater {
     pendingState.reviseIfItFits(next);
   }
 
+  /** Moves a view on to a later time. A request that comes late changes nothing. */
   public static void refresh(NextControllerState pendingState, RefreshView request) {
+    long nowMillis = request.selection().nowMillis();
+    selectIf(
+        pendingState,
+        request,
+        view -> view.isDueForRefresh(nowMillis) && !view.isAheadOf(nowMillis));
+  }
+
+  /** Moves a view back, if a wrong clock has taken it beyond {@code presentMillis}. */
+  public static void putBack(
+      NextControllerState pendingState, RefreshView request, long presentMillis) {
+    selectIf(
+        pendingState,
+        request,
+        view -> view.isDueForRefresh(presentMillis) && view.isAheadOf(presentMillis));
+  }
+
+  private static void selectIf(
+      NextControllerState pendingState, RefreshView request, Predicate<StoredView> isDue) {
     ClusterMetadata metadata = pendingState.metadata();
     StoredView view = metadata.views().get(request.id());
-    if (view != null
-        && view.where().equals(request.where())
-        && view.isDueForRefresh(request.selection().nowMillis())) {
+    if (view != null && view.where().equals(request.where()) && isDue.test(view)) {
       pendingState.revise(
           metadata.withView(
               request.id(), view.with(request.selection()), metadata.forest(request.id())));

@@ -100,7 +100,7 @@ public final class BackupCoordinator {
         .policies()
         .forEach(
             (name, policy) -> {
-              if (context.calendar().isCurrent() && known.isDue(name, policy, nowMillis)) {
+              if (context.calendar().isSettled() && known.isDue(name, policy, nowMillis)) {
                 context.ask(new StartPolicyBackup(name, nowMillis));
               }
             });
