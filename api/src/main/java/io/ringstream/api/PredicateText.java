@@ -1,5 +1,7 @@
 package io.ringstream.api;
 
+import java.time.Instant;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /** What the text of a valid predicate shows without being compiled. */
@@ -10,6 +12,21 @@ public final class PredicateText {
 
   /** False only if it surely does not use {@code now}. The word within a string is no use. */
   public static boolean usesNow(String cel) {
+    String code = codeAtStart(cel);
+    return NOW.matcher(code + cel.substring(code.length())).find();
+  }
+
+  /** Puts that time in the place of each word that is surely a use of {@code now}. */
+  public static String withNow(String cel, Instant now) {
+    var text = new StringBuilder(cel);
+    for (MatchResult use : NOW.matcher(codeAtStart(cel)).results().toList().reversed()) {
+      text.replace(use.start(), use.end(), "timestamp('" + now + "')");
+    }
+    return text.toString();
+  }
+
+  /** As much of the text as can be read with certainty, with spaces in place of its strings. */
+  private static String codeAtStart(String cel) {
     var code = new StringBuilder();
     int at = 0;
     // In a comment or a quoted name a quotation mark begins no string, so the rest all counts.
@@ -22,13 +39,13 @@ public final class PredicateText {
           // Parsers differ on whether that ends a raw string.
           break;
         }
-        code.append(' ');
+        code.repeat(' ', end + quote.length() - at);
         at = end + quote.length();
       } else {
         code.append(next);
         at++;
       }
     }
-    return NOW.matcher(code.append(cel, at, cel.length())).find();
+    return code.toString();
   }
 }

@@ -1,10 +1,10 @@
 package io.ringstream.cli.admin;
 
+import io.ringstream.admin.backup.SettingsBackup;
 import io.ringstream.api.Answer;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
-import io.ringstream.api.View;
 import io.ringstream.cli.admin.BackupFolder.Contents;
 import io.ringstream.cli.admin.BackupFolder.Slot;
 import io.ringstream.cli.remote.Remote;
@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -103,20 +102,12 @@ public final class BackupCommand implements Callable<Integer> {
       Backup point = cluster.backups().begin();
       Answer.Summary summary = summaryAt(point.watermark());
       folder.write(WatchBackup.of(cluster));
+      // A watch's view may be gone by the time that the links are copied.
+      var views = SettingsBackup.definitionsOf(cluster.views().list());
       List<Integer> pages =
           ParallelShards.overShards(
               point.ends().size(), shard -> copy(cluster, point, shard, folder, terminal));
-      var contents =
-          new Contents(
-              id,
-              point,
-              pages,
-              links.get(),
-              summary,
-              true,
-              cluster.views().list().stream()
-                  .collect(
-                      Collectors.toMap(View::id, view -> view.definition().ownedBy(view.owner()))));
+      var contents = new Contents(id, point, pages, links.get(), summary, true, views);
       folder.finish(contents);
       return contents;
     } catch (RuntimeException | InterruptedException failure) {

@@ -1,11 +1,13 @@
 package io.ringstream.admin.backup;
 
 import static io.ringstream.admin.backup.BlockingCalls.call;
+import static java.util.Objects.requireNonNullElse;
 
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Code;
 import io.ringstream.api.Policy;
+import io.ringstream.api.PredicateText;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
 import io.ringstream.api.View;
@@ -67,10 +69,7 @@ public final class SettingsBackup {
   public static void write(ClusterApi cluster, Backup point, Consumer<byte[]> parts) {
     int auditPages = writeAudit(cluster, parts);
     List<String> watches = writeWatches(cluster.watches(), parts);
-    var views = new TreeMap<String, View.Definition>();
-    call(cluster.views()::list)
-        .views()
-        .forEach(view -> views.put(view.id(), view.definition().ownedBy(view.owner())));
+    Map<String, View.Definition> views = definitionsOf(call(cluster.views()::list).views());
     parts.accept(
         CborCodec.encode(
             new Head(
@@ -81,6 +80,20 @@ public final class SettingsBackup {
                 call(cluster.watches()::prefixes),
                 watches,
                 auditPages)));
+  }
+
+  /** By id. A view that is never refreshed has one {@code now} for good, so that is spelled out. */
+  public static Map<String, View.Definition> definitionsOf(List<View> views) {
+    var definitions = new TreeMap<String, View.Definition>();
+    for (View view : views) {
+      String where =
+          view.refreshSeconds() == null
+              ? PredicateText.withNow(
+                  view.where(), requireNonNullElse(view.now(), view.createdAt()))
+              : view.where();
+      definitions.put(view.id(), new View.Definition(where, view.refreshSeconds(), view.owner()));
+    }
+    return definitions;
   }
 
   public Head head() {

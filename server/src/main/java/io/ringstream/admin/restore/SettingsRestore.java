@@ -3,6 +3,7 @@ package io.ringstream.admin.restore;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Code;
 import io.ringstream.api.Job;
+import io.ringstream.api.PredicateText;
 import io.ringstream.api.Realm;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.View;
@@ -42,7 +43,7 @@ public record SettingsRestore(
     return complete;
   }
 
-  /** Creates the views, each with a new {@code now}, and then the watches. */
+  /** Creates the views, and then the watches. */
   public boolean afterLinks(Map<String, View.Definition> views, WatchRestore watches) {
     RestoreHistory history = history();
     List<String> inForce = mutesInForce();
@@ -69,6 +70,13 @@ public record SettingsRestore(
     for (View view : cluster.views()) {
       if (view.state() == View.State.FAILED && views.containsKey(view.id())) {
         notes.accept("The view %s has failed. %s".formatted(view.id(), view.reason()));
+        complete = false;
+      } else if (views.containsKey(view.id())
+          && view.refreshSeconds() == null
+          && PredicateText.usesNow(view.where())) {
+        notes.accept(
+            "The view %s has a new now, since the backup lacks the old one. If it is to cover the same links, create it again with a fixed time."
+                .formatted(view.id()));
         complete = false;
       }
     }

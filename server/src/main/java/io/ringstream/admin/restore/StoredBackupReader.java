@@ -19,15 +19,18 @@ public record StoredBackupReader(BackupRepository store, BackupManifest manifest
    * older backup never stands in for one that cannot be read.
    *
    * @param all oldest first
-   * @param id may begin with the id of a cluster and a slash
+   * @param id may begin with the id of a cluster and a slash, after which its start may stand for
+   *     it
    */
   public static BackupManifest choose(List<ManifestFile> all, @Nullable String id) {
     var newestByCluster = new TreeMap<String, BackupManifest>();
     List<ManifestFile> unreadable = all.stream().filter(file -> file.content() == null).toList();
-    all.stream()
-        .flatMap(file -> Stream.ofNullable(file.content()))
-        .filter(backup -> id == null || id.equals(backup.id()) || id.equals(wholeId(backup)))
-        .forEach(backup -> newestByCluster.put(backup.cluster(), backup));
+    List<BackupManifest> matching =
+        all.stream()
+            .flatMap(file -> Stream.ofNullable(file.content()))
+            .filter(it -> id == null || List.of(it.id(), wholeId(it), exactId(it)).contains(id))
+            .toList();
+    matching.forEach(backup -> newestByCluster.put(backup.cluster(), backup));
     if (newestByCluster.isEmpty() && !unreadable.isEmpty()) {
       throw new Refusal(
           Code.CONFLICT,
@@ -47,11 +50,33 @@ public record StoredBackupReader(BackupRepository store, BackupManifest manifest
               + ".");
     }
     BackupManifest chosen = newestByCluster.firstEntry().getValue();
+    requireOneHistory(chosen, matching);
+    requireNoUnreadableRival(chosen, unreadable, id);
+    return chosen;
+  }
+
+  private static void requireOneHistory(BackupManifest chosen, List<BackupManifest> matching) {
+    List<BackupManifest> strangers = matching.stream().filter(chosen::isUnawareOf).toList();
+    if (!strangers.isEmpty()) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "The cluster that wrote the newest backup did not list an earlier one, so one of them may be from a copy of the cluster. Name one with --backup: %s, or %s."
+              .formatted(describe(chosen), describe(strangers.getLast())));
+    }
+  }
+
+  private static String describe(BackupManifest backup) {
+    return "%s of %s with %d links"
+        .formatted(exactId(backup), Instant.ofEpochMilli(backup.startedMillis()), backup.links());
+  }
+
+  private static void requireNoUnreadableRival(
+      BackupManifest chosen, List<ManifestFile> unreadable, @Nullable String id) {
     for (ManifestFile other : unreadable) {
       boolean mayBeMeant =
           other.cluster().equals(chosen.cluster())
               ? id == null && other.startedMillis() > chosen.startedMillis()
-              : !wholeId(chosen).equals(id);
+              : !wholeId(chosen).equals(id) && !exactId(chosen).equals(id);
       if (mayBeMeant) {
         throw new Refusal(
             Code.CONFLICT,
@@ -62,12 +87,16 @@ public record StoredBackupReader(BackupRepository store, BackupManifest manifest
                     wholeId(chosen)));
       }
     }
-    return chosen;
   }
 
   public SettingsBackup settings() {
     List<String> parts = store.settings(manifest).parts();
     return new SettingsBackup(parts.size(), part -> store.part(parts.get(part)));
+  }
+
+  /** The policies of a cluster and its copy can give two backups the same id. */
+  private static String exactId(BackupManifest backup) {
+    return backup.cluster() + "/" + backup.startedMillis();
   }
 
   private static String wholeId(BackupManifest backup) {

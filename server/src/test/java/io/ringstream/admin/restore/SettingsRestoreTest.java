@@ -3,6 +3,7 @@ package io.ringstream.admin.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.ringstream.admin.backup.SettingsBackup;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Json;
 import io.ringstream.api.View;
@@ -20,6 +21,7 @@ class SettingsRestoreTest {
 
   private final List<String> notes = new ArrayList<>();
   private final List<Object> written = new ArrayList<>();
+  private String where = LOGONS.where();
 
   @Test
   void aViewThatIsThereKeepsItsOwner() {
@@ -40,30 +42,51 @@ class SettingsRestoreTest {
         .containsExactly("The watch crown is left out, because there is no view gone.");
   }
 
+  @Test
+  void aViewThatIsNeverRefreshedIsBackedUpWithItsNow() {
+    where = "src != 'now' && time > now - duration('1h') && time < now";
+
+    assertThat(SettingsBackup.definitionsOf(List.of(view(View.State.READY))).values())
+        .extracting(View.Definition::where)
+        .containsExactly(
+            "src != 'now' && time > %s - duration('1h') && time < %<s"
+                .formatted("timestamp('1970-01-01T00:00:00Z')"));
+  }
+
+  @Test
+  void aViewWhoseNowTheBackupLacksIsNamed() {
+    where = "time < now";
+
+    assertThat(restore(View.State.READY, List.of())).isFalse();
+    assertThat(notes).singleElement().asString().startsWith("The view logons has a new now");
+  }
+
+  private View view(View.State state) {
+    return new View(
+        "logons",
+        state,
+        where,
+        null,
+        null,
+        "ann",
+        Instant.EPOCH,
+        0,
+        0,
+        0,
+        0,
+        1,
+        null,
+        "No memory.",
+        "kim");
+  }
+
   private boolean restore(View.State state, List<String> watches) {
-    var view =
-        new View(
-            "logons",
-            state,
-            "true",
-            null,
-            null,
-            "ann",
-            Instant.EPOCH,
-            0,
-            0,
-            0,
-            0,
-            1,
-            null,
-            "No memory.",
-            "kim");
     RestoreTarget cluster =
         Reflection.newProxy(
             RestoreTarget.class,
             (_, method, arguments) ->
                 switch (method.getName()) {
-                  case "views" -> List.of(view);
+                  case "views" -> List.of(view(state));
                   case "watch" -> Optional.empty();
                   case "createView", "setWatch" -> written.add(arguments[1]);
                   default -> List.of();

@@ -35,6 +35,19 @@ class StoredBackupReaderTest {
   }
 
   @Test
+  void theBackupOfACopiedClusterIsNotTakenForTheRealOnes() {
+    BackupManifest real = backup("desk", "nightly", 2, 1L, 2L);
+    List<ManifestFile> all = filesOf(monday, real, backup("desk", "nightly", 3, 1L, 3L));
+
+    assertThat(StoredBackupReader.choose(filesOf(monday, real), null)).isEqualTo(real);
+    assertThatThrownBy(() -> StoredBackupReader.choose(all, null))
+        .hasMessageContainingAll("desk/2", "desk/3");
+    assertThatThrownBy(() -> StoredBackupReader.choose(all, "nightly"))
+        .hasMessageContaining("a copy");
+    assertThat(StoredBackupReader.choose(all, "desk/2")).isEqualTo(real);
+  }
+
+  @Test
   void aDamagedManifestCostsOnlyItsOwnBackup() {
     assertThat(StoredBackupReader.choose(besideDamaged("desk", 1), null)).isEqualTo(tuesday);
     assertThat(StoredBackupReader.choose(besideDamaged("desk", 3), "tuesday")).isEqualTo(tuesday);
@@ -64,7 +77,9 @@ class StoredBackupReaderTest {
         .toList();
   }
 
-  private static BackupManifest backup(String cluster, String id, long startedMillis) {
-    return new BackupManifest(cluster, id, startedMillis, 0, "settings", List.of());
+  private static BackupManifest backup(
+      String cluster, String id, long startedMillis, Long... listed) {
+    return new BackupManifest(
+        cluster, id, startedMillis, 0, "settings", List.of(), List.of(listed));
   }
 }

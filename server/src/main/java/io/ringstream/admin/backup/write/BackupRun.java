@@ -8,6 +8,7 @@ import io.ringstream.backup.format.BackupSettings;
 import io.ringstream.backup.store.BackupStoreException;
 import io.ringstream.metadata.BackupCatalog;
 import io.ringstream.metadata.BackupRecord;
+import io.ringstream.platform.codec.FeatureLevels;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -77,7 +78,7 @@ final class BackupRun {
     if (settings == null) {
       return Optional.of(state.withSettings(writeSettings(catalog, backup)));
     } else if (!state.shards().isEmpty()) {
-      return Optional.of(finish(backup, state, settings));
+      return Optional.of(finish(catalog, backup, state, settings));
     }
     if (uploads == null) {
       uploads = planUploads(catalog, backup, settings);
@@ -165,13 +166,19 @@ final class BackupRun {
 
   /** Each file was sound when a node read it, but that may be hours ago, or in another mount. */
   private BackupRecord.State finish(
-      BackupRecord backup, BackupRecord.Running state, String settings) {
+      BackupCatalog catalog, BackupRecord backup, BackupRecord.Running state, String settings) {
     List<BackupManifest.Shard> shards = state.shards();
     try (BackupRepository files = context.open(backup.to())) {
       long watermark = readPoint(files, settings).watermark();
       var manifest =
           new BackupManifest(
-              context.cluster(), backup.id(), startedMillis, watermark, settings, shards);
+              context.cluster(),
+              backup.id(),
+              startedMillis,
+              watermark,
+              settings,
+              shards,
+              listedStarts(catalog));
       Optional<String> loss = files.findLoss(manifest);
       if (loss.isPresent()) {
         return uploadAgain(state, loss.get());
@@ -185,6 +192,12 @@ final class BackupRun {
           shards.stream().mapToLong(BackupManifest.Shard::uploadedBytes).sum(),
           shards.stream().mapToLong(BackupManifest.Shard::droppedLinks).sum());
     }
+  }
+
+  private List<Long> listedStarts(BackupCatalog catalog) {
+    return context.metadataCache().metadata().featureLevel() >= FeatureLevels.SECOND
+        ? catalog.all().stream().map(BackupRecord::startedMillis).toList()
+        : List.of();
   }
 
   private BackupRecord.Running uploadAgain(BackupRecord.Running state, String loss) {

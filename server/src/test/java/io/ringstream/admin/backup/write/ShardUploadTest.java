@@ -403,7 +403,8 @@ class ShardUploadTest {
             order.startedMillis(),
             order.watermark(),
             order.settings(),
-            List.of(shard));
+            List.of(shard),
+            List.of());
     files.write(BackupRepository.manifestKey(CLUSTER, order.startedMillis()), manifest);
     catalog.add(catalog.removeLast().in(new BackupRecord.Done(0, 0, 0, 0, 0, 0)));
     hearCatalog();
