@@ -2,6 +2,8 @@ package io.ringstream.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
+import io.ringstream.api.Restore;
 import io.ringstream.api.Status;
 import io.ringstream.controller.protocol.ControllerMessages;
 import io.ringstream.controller.protocol.DiskCredit;
@@ -16,6 +18,7 @@ import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
+import io.ringstream.metadata.StoredRestore;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.config.SecurityConfig;
 import io.ringstream.watch.WatchState;
@@ -26,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Four nodes, each with three shards of 1,000 MB and a margin of 100 MB. */
 class DiskRoomTest {
@@ -91,6 +95,22 @@ class DiskRoomTest {
 
     assertThat(room().credit(0, DiskCredit.NONE).covers(0, 1)).isFalse();
     assertThat(warnings()).anyMatch(it -> it.contains("so batches wait"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "No room is promised to a restore", withExceptions = KnownBug.class)
+  void sensorsDoNotGetTheRoomThatARestoreStillNeeds() {
+    beat(200 * MB, 0, 1, 2, 3);
+    long all = room().credit(0, DiskCredit.NONE).bytes();
+    var source = new StoredRestore.Source("manifests/c/1", "monday", 1, 5_000_000);
+    var options = new Restore.Options("s3://bucket", null, false, false, false);
+    var request = new StoredRestore.Request(source, options, "ann", 0);
+
+    metadata =
+        metadata.withRestore(
+            new StoredRestore(request, StoredRestore.Progress.NONE.at(Restore.Step.LINKS)));
+
+    KnownBug.showsIn(() -> assertThat(room().credit(0, DiskCredit.NONE).bytes()).isLessThan(all));
   }
 
   @Test
