@@ -11,7 +11,7 @@ import java.nio.file.Path;
 /**
  * Remembers that a log's files were copied, until its member has proved that it lacks nothing. The
  * copy may be an old one, and its bytes cannot tell. The file system can: see {@link
- * SyncMark#isCopy}.
+ * SyncMark#isCopy} and {@link ProgressName}.
  *
  * @param lastTerm of the log's last entry when the copy was found
  */
@@ -22,14 +22,18 @@ record CopiedLog(Path folder, long lastTerm) {
 
   /** Also true if that was found at an earlier start, and the member has not caught up since. */
   static boolean isIn(Path folder) throws IOException {
-    return Files.exists(folder.resolve(FILE)) || SyncMark.isCopy(folder);
+    return Files.exists(folder.resolve(FILE)) || isFresh(folder);
+  }
+
+  private static boolean isFresh(Path folder) throws IOException {
+    return SyncMark.isCopy(folder) || ProgressName.isOverwritten(folder);
   }
 
   /** Must come before the log is repaired or opened, which renews its mark. */
   static CopiedLog note(Path folder, long lastTerm) throws IOException {
     Path file = folder.resolve(FILE);
     try {
-      if (!SyncMark.isCopy(folder)) {
+      if (!isFresh(folder)) {
         return new CopiedLog(folder, Longs.fromByteArray(ChecksummedFile.read(file, MAGIC)));
       }
     } catch (CorruptFileException _) {

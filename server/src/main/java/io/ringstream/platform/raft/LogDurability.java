@@ -16,6 +16,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.function.CheckedConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,15 +32,22 @@ final class LogDurability {
   private final FolderSync folderSync;
   private final SyncMark mark;
   private final VoteFile vote;
+
+  /** A shard has none, since its floor allows for any number of older disks. */
+  private final @Nullable ProgressName progress;
+
   private @Nullable Object membersFileKey;
   private boolean closed;
 
-  LogDurability(RaftServer.Division member, RaftStorage storage) throws IOException {
+  LogDurability(RaftServer.Division member, RaftStorage storage, boolean isController)
+      throws IOException {
     this.member = member;
     this.folder = storage.getStorageDir().getRoot().toPath();
     this.folderSync = new FolderSync(folder.resolve(RaftLogVerifier.ENTRIES), System::nanoTime);
     this.vote = VoteFile.installIn(storage, member.getId());
     this.mark = new SyncMark(folder);
+    this.progress =
+        isController ? new ProgressName(folder, SyncMark.read(folder).orElse(-1)) : null;
     noteMembersFile();
   }
 
@@ -63,6 +71,7 @@ final class LogDurability {
     long committed = member.getRaftLog().getLastCommittedIndex();
     syncFolder();
     mark.raise(committed, member.getRaftConf().getAllPeers().size() == 1);
+    rename(name -> name.raise(committed));
   }
 
   /**
@@ -79,6 +88,7 @@ final class LogDurability {
     }
     syncFolder();
     mark.raise(through, false);
+    rename(name -> name.raise(through));
   }
 
   /**
@@ -97,6 +107,17 @@ final class LogDurability {
   /** Comes before Ratis removes the entries from that index on. */
   void beforeTruncating(long index) {
     mark.lower(index - 1);
+    rename(name -> name.lower(index - 1));
+  }
+
+  private synchronized void rename(CheckedConsumer<ProgressName, IOException> change) {
+    try {
+      if (progress != null && !closed) {
+        change.accept(progress);
+      }
+    } catch (IOException | UncheckedIOException failure) {
+      throw FatalExit.because("the log's progress could not be noted", failure);
+    }
   }
 
   /**

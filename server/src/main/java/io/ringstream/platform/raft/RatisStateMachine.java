@@ -113,7 +113,7 @@ final class RatisStateMachine<R> extends BaseStateMachine {
     super.initialize(raft, group, raftStorage);
     server = raft;
     logFolder = raftStorage.getStorageDir().getCurrentDir().toPath();
-    durability = new LogDurability(raft.getDivision(group), raftStorage);
+    durability = new LogDurability(raft.getDivision(group), raftStorage, groupNumber() < 0);
     storage.init(raftStorage);
     // Nothing writes here yet, and from now on only the log's own folder changes.
     DurableFiles.syncTree(raftStorage.getStorageDir().getRoot().toPath());
@@ -185,7 +185,7 @@ final class RatisStateMachine<R> extends BaseStateMachine {
 
   @Override
   public void notifyLeaderReady() {
-    int group = (int) getGroupId().getUuid().getLeastSignificantBits();
+    int group = groupNumber();
     LOG.info("Node {} leads {}", getId(), group < 0 ? "the controller" : "shard " + group);
   }
 
@@ -204,6 +204,10 @@ final class RatisStateMachine<R> extends BaseStateMachine {
   public CompletableFuture<Void> truncate(long index) {
     durability().beforeTruncating(index);
     return completedFuture(null);
+  }
+
+  private int groupNumber() {
+    return (int) getGroupId().getUuid().getLeastSignificantBits();
   }
 
   Path logFolder() {

@@ -19,6 +19,7 @@ import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
@@ -41,8 +42,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real members in one process, of which most have lost entries that they had committed. */
 @Timeout(120)
@@ -163,8 +164,9 @@ class LostDisksTest {
 
   /** With five members, the one that has the entry is away. With three, none has it. */
   @ParameterizedTest
-  @ValueSource(ints = {3, 5})
-  void withoutAWitnessTwoOldCopiesAndThoseThatLagElectNobody(int size) throws Exception {
+  @CsvSource({"3, false", "5, false", "5, true"})
+  void withoutAWitnessTwoOldCopiesAndThoseThatLagElectNobody(int size, boolean inPlace)
+      throws Exception {
     members = IntStream.range(0, size).boxed().toList();
     found();
     int leader = leader();
@@ -175,11 +177,16 @@ class LostDisksTest {
       copy(logOf(node), folder.resolve("older-" + node));
     }
     cutOff.addAll(laggards);
+    Thread.sleep(inPlace ? ProgressName.RENAME_EVERY_MILLIS : 0);
     append("acknowledged");
     stop();
     copy(logOf(leader), folder.resolve("latest"));
     for (int node : restored) {
-      swapDisk(node, folder.resolve("older-" + node));
+      if (inPlace) {
+        overwrite(folder.resolve("older-" + node), logOf(node));
+      } else {
+        swapDisk(node, folder.resolve("older-" + node));
+      }
     }
     cutOff.clear();
 
@@ -391,7 +398,21 @@ class LostDisksTest {
   private static void copy(Path from, Path to) throws IOException {
     try (Stream<Path> paths = Files.walk(from)) {
       for (Path path : paths.toList()) {
-        Files.copy(path, to.resolve(from.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
+        try {
+          Files.copy(path, to.resolve(from.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
+        } catch (NoSuchFileException _) {
+          // A log that is open renames its ProgressName.
+          assertThat(path.getFileName().toString()).startsWith("reached-");
+        }
+      }
+    }
+  }
+
+  /** As {@code cp} does, this keeps the inodes, and the files that the copy lacks. */
+  private static void overwrite(Path from, Path to) throws IOException {
+    try (Stream<Path> paths = Files.walk(from)) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        Files.write(to.resolve(from.relativize(file)), Files.readAllBytes(file));
       }
     }
   }

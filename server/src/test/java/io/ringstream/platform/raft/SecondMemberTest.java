@@ -9,6 +9,7 @@ import io.ringstream.platform.raft.RaftMessages.AskVote;
 import io.ringstream.platform.raft.RaftMessages.RaftCall;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.AbstractList;
 import java.util.List;
@@ -261,7 +262,12 @@ class SecondMemberTest {
   private static void copy(Path from, Path to) throws IOException {
     try (Stream<Path> paths = Files.walk(from)) {
       for (Path path : paths.toList()) {
-        Files.copy(path, to.resolve(from.relativize(path)));
+        try {
+          Files.copy(path, to.resolve(from.relativize(path)));
+        } catch (NoSuchFileException _) {
+          // A log that is open renames its ProgressName.
+          assertThat(path.getFileName().toString()).startsWith("reached-");
+        }
       }
     }
   }

@@ -38,6 +38,18 @@ class SyncMarkTest {
     assertThat(SyncMark.isCopy(log)).isTrue();
   }
 
+  @Test
+  void aLogThatEndsBeforeItsProgressNameHasBeenOverwritten(@TempDir Path log) throws IOException {
+    var name = new ProgressName(log, -1);
+    assertThat(CopiedLog.isIn(log)).isFalse();
+
+    name.raise(7);
+    assertThat(CopiedLog.isIn(log)).isTrue();
+
+    name.lower(-1);
+    assertThat(CopiedLog.isIn(log)).isFalse();
+  }
+
   private static FileTime birthOf(Path path) throws IOException {
     return (FileTime) Files.getAttribute(path, "creationTime");
   }
