@@ -1,5 +1,6 @@
 package io.ringstream.platform.raft;
 
+import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.FatalExit;
 import io.ringstream.platform.rpc.RpcException;
@@ -70,7 +71,7 @@ record IncomingSnapshot(RaftServer.Division member, InstallSnapshotRequestProto 
       dropEntriesThatDisagree();
       recordMembers();
       durability.noteMembersFile();
-      syncWhatWasReceived();
+      keepASpare();
     } catch (IOException | RuntimeException failure) {
       if (!member.getInfo().isAlive()) {
         throw RpcException.unknown("the log is closed");
@@ -100,10 +101,34 @@ record IncomingSnapshot(RaftServer.Division member, InstallSnapshotRequestProto 
     DurableFiles.write(file, members().toByteArray(), file.getFileName() + ".incoming");
   }
 
-  /** Syncs the received snapshot, because Ratis deletes the last snapshot and the log next. */
-  private void syncWhatWasReceived() throws IOException {
+  /**
+   * Ratis next renames the received snapshot, and deletes the last one and the log without a sync
+   * in between. A power cut may keep only the deletions, so a durable copy stands by until that
+   * sync.
+   */
+  private void keepASpare() throws IOException {
+    Path spare = folders().getRoot().toPath().resolve(RaftLogVerifier.SPARE_SNAPSHOT);
+    DurableFiles.createDirectories(spare);
     try (Stream<Path> received = Files.walk(folders().getTmpDir().toPath())) {
-      received.forEach(DurableFiles::sync);
+      for (Path path : received.toList()) {
+        DurableFiles.sync(path);
+        if (isWholeSnapshot(path)) {
+          DurableFiles.write(spare.resolve(path.getFileName()), Files.readAllBytes(path));
+        }
+      }
+    }
+  }
+
+  /** An earlier transfer that broke off may have left a part of the same snapshot. */
+  private boolean isWholeSnapshot(Path file) throws IOException {
+    if (!RaftLogVerifier.isSnapshot(file) || !RaftLogVerifier.takenAt(file).equals(takenAt())) {
+      return false;
+    }
+    try {
+      RaftLogVerifier.readSnapshot(file);
+      return true;
+    } catch (CorruptFileException _) {
+      return false;
     }
   }
 

@@ -99,6 +99,7 @@ final class LogDurability {
     syncFolder();
     try {
       DurableFiles.syncDirectory(folder);
+      DurableFiles.deleteTree(folder.resolve(RaftLogVerifier.SPARE_SNAPSHOT));
     } catch (UncheckedIOException failure) {
       throw FatalExit.because("the leader's snapshot could not be synced", failure);
     }

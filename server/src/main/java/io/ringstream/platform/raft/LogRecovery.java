@@ -133,6 +133,7 @@ public final class LogRecovery {
   void carryOut(RecoveryEpoch epoch) throws IOException {
     repairable.forEach(damage -> LOG.warn("{}; it is repaired", damage.getMessage()));
     if (!snapshots.endsWith(SNAPSHOTS)) {
+      DurableFiles.deleteTree(folder.resolve(SNAPSHOTS));
       Files.move(snapshots, folder.resolve(SNAPSHOTS), ATOMIC_MOVE);
     }
     // A copy of a disk may leave out folders that are empty.

@@ -29,6 +29,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferExce
 /** Finds and verifies the files of a log. {@link LogRecovery} judges them as a whole. */
 public final class RaftLogVerifier {
   public static final String SNAPSHOTS = "sm";
+  static final String SPARE_SNAPSHOT = SNAPSHOTS + ".tmp-spare";
   public static final String ENTRIES = "current";
   public static final String VOTE = ENTRIES + "/raft-meta";
   public static final String MEMBERS = ENTRIES + "/raft-meta.conf";
@@ -147,15 +148,21 @@ public final class RaftLogVerifier {
 
   /**
    * The folder of snapshots. Ratis renames it before it puts the leader's in its place, so after a
-   * crash in between it has another name.
+   * crash in between it has another name, or only the spare is left.
    */
   public static Path snapshotsIn(Path folder) throws IOException {
-    Path usual = folder.resolve(SNAPSHOTS);
-    List<Path> displaced = displacedSnapshots(folder);
-    return Files.exists(usual) || displaced.isEmpty() ? usual : displaced.getLast();
+    Path best = folder.resolve(SNAPSHOTS);
+    for (Path other : displacedSnapshots(folder)) {
+      best = newestIndexIn(other) > newestIndexIn(best) ? other : best;
+    }
+    return best;
   }
 
-  /** Oldest first, since their names end in a date. */
+  private static long newestIndexIn(Path snapshots) throws IOException {
+    return newestSnapshot(snapshots).map(file -> takenAt(file).getIndex()).orElse(-1L);
+  }
+
+  /** The folders that Ratis has renamed, and the spare. */
   static List<Path> displacedSnapshots(Path folder) throws IOException {
     return list(folder).stream()
         .filter(path -> path.getFileName().toString().startsWith(SNAPSHOTS + ".tmp"))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.platform.disk.ChecksummedFile;
+import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.raft.RaftMessages.Opening;
@@ -117,6 +118,26 @@ class IncomingSnapshotTest {
     log.close();
     open();
     assertThat(log.standing().electorates()).containsExactly(Set.copyOf(SUCCESSORS));
+  }
+
+  @Test
+  void aPowerCutThatKeepsOnlyTheDeletionOfTheLogLeavesTheSnapshot() throws Exception {
+    Path own = RaftLogVerifier.foldersIn(folder.resolve("log")).getFirst();
+    Path received = Files.createDirectories(own.resolve("tmp/offer")).resolve("snapshot.1_10");
+    ChecksummedFile.write(received, SnapshotStore.MAGIC, "snapshot ".getBytes(UTF_8));
+    var last =
+        InstallSnapshotRequestProto.newBuilder()
+            .setLastRaftConfigurationLogEntryProto(members(0, FOUNDERS));
+    last.getSnapshotChunkBuilder().setTermIndex(TermIndex.valueOf(TERM, 10).toProto());
+    new IncomingSnapshot(log.division(), last.build()).makeWay(log.machine().durability());
+    log.close();
+    RaftLogVerifier.filesOfEntries(own).forEach(DurableFiles::deleteTree);
+
+    open();
+
+    assertThat(machine.text()).isEqualTo("snapshot ");
+    assertThat(folder.resolve(RaftReplicaHandle.ASIDE)).doesNotExist();
+    assertThat(RaftLogVerifier.displacedSnapshots(own)).isEmpty();
   }
 
   private void open() {
