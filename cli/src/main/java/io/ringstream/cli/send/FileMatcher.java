@@ -66,6 +66,13 @@ final class FileMatcher {
     return listing.log().map(matched::get).filter(it -> it.place().hasSentAny()).isPresent();
   }
 
+  /** Whether rotation has deleted every file from which anything was sent, as the log is quiet. */
+  boolean hasOnlyUnsentRotations() {
+    return !listing.rotations().isEmpty()
+        && rotations.isEmpty(listing.rotations().getLast())
+        && matched.values().stream().noneMatch(it -> it.place().hasSentAny());
+  }
+
   List<String> warnings() {
     return warnings;
   }
@@ -142,10 +149,15 @@ final class FileMatcher {
 
   /** Only the user knows whether numbers count up, or old files were changed. */
   private void requireStatedOrder(Listed rotation, List<Listed> outOfOrder) throws LostPlace {
-    List<Listed> numbered = rotations.numberedLike(rotation, outOfOrder);
+    List<Listed> numbered = withLines(rotations.numberedLike(rotation, outOfOrder));
     if (rotations.numbering() == Numbering.UNSTATED && !numbered.isEmpty()) {
       throw LostPlace.unknownOrder(rotation.path(), numbered.getFirst().path());
     }
+  }
+
+  /** An empty rotation has nothing to lose or to repeat, so its age raises no doubt. */
+  private List<Listed> withLines(List<Listed> names) {
+    return names.stream().filter(it -> !rotations.isEmpty(it)).toList();
   }
 
   /** Returns false unless that is the anchor, and the names do not give the order. */
@@ -198,7 +210,7 @@ final class FileMatcher {
     } else {
       missed = unmatchedSince(sinceMillis);
       // The anchor or an older file may be among these, as someone has edited it.
-      if (anchor != null && !missed.isEmpty()) {
+      if (anchor != null && !withLines(missed).isEmpty()) {
         throw LostPlace.noFile();
       }
     }
@@ -305,12 +317,15 @@ final class FileMatcher {
     for (LogFile file : files.reversed()) {
       if (!matched.containsValue(file) && !file.equals(anchor)) {
         Place place = file.place();
+        var candidates = new ArrayList<>(unmatchedSince(place.sinceMillis()));
+        if (file.isEmpty() && files.indexOf(file) < files.indexOf(anchor)) {
+          // All empty files are alike, and one that is newer than the anchor is another.
+          candidates.retainAll(listing.all().subList(0, listing.all().indexOf(next)));
+        }
         var copy =
             place.hasSentAny()
                 ? findEarlier(place, next)
-                : findFirst(
-                    unmatchedSince(place.sinceMillis()),
-                    it -> it.isPrefixOf(file) && file.isPrefixOf(it));
+                : findFirst(candidates, it -> it.isPrefixOf(file) && file.isPrefixOf(it));
         copy.ifPresent(it -> matched.put(it.getKey(), file));
       }
     }
@@ -365,11 +380,13 @@ final class FileMatcher {
     }
     List<Listed> all = listing.rotations();
     List<Listed> before = all.subList(0, all.indexOf(anchor));
-    var missed = new ArrayList<>(unmatchedSince(sinceMillis));
+    var missed = new ArrayList<>(all);
+    missed.removeIf(it -> matched.containsKey(it) || isOlder(it, anchor, sinceMillis));
     List<Listed> older = olderButNamedAfter(anchor, sinceMillis);
     requireStatedOrder(anchor, older);
     var doubtful = new ArrayList<>(ofUnknownAge(anchor, last));
     missed.removeAll(doubtful);
+    doubtful.addAll(backdated(anchor, older));
     doubtful.removeAll(lastMatched);
     if (!doubtful.isEmpty()) {
       throw LostPlace.unknownAge(doubtful.stream().map(Listed::path).toList(), anchor.path());
@@ -409,13 +426,37 @@ final class FileMatcher {
   }
 
   private List<Listed> olderButNamedAfter(Listed anchor, long sinceMillis) {
-    return namedAfter(anchor).stream().filter(it -> isOlder(it, anchor, sinceMillis)).toList();
+    return withLines(
+        namedAfter(anchor).stream().filter(it -> isOlder(it, anchor, sinceMillis)).toList());
   }
 
   private boolean isOlder(Listed name, Listed anchor, long sinceMillis) {
     return matched.containsKey(name)
         ? files.indexOf(matched.get(name)) < files.indexOf(matched.get(anchor))
-        : name.modifiedMillis() < sinceMillis;
+        : name.modifiedMillis() < sinceMillis && !isNewerByStatedOrder(name, anchor);
+  }
+
+  /** A clock can be set back, so the order that the user has stated wins over the files' times. */
+  private boolean isNewerByStatedOrder(Listed name, Listed anchor) {
+    return rotations.numbering() == Numbering.LOWEST_IS_NEWEST
+        && isNewestOpen(anchor)
+        && !rotations.numberedLike(anchor, List.of(name)).isEmpty()
+        && namedAfter(anchor).contains(name);
+  }
+
+  private boolean isNewestOpen(Listed name) {
+    return files.getLast().equals(matched.get(name));
+  }
+
+  /** Those with a later date in their names and an earlier time, unless they were there before. */
+  private List<Listed> backdated(Listed anchor, List<Listed> older) {
+    var dated = new ArrayList<>(older);
+    dated.removeIf(it -> matched.containsKey(it) || !rotations.isSameSeries(anchor, it));
+    dated.removeAll(rotations.numberedLike(anchor, older));
+    long previousSeconds = files.getLast().place().previousMillis() / 1000;
+    boolean wereThere =
+        dated.stream().anyMatch(it -> it.modifiedMillis() / 1000 == previousSeconds);
+    return isNewestOpen(anchor) && !wereThere ? dated : List.of();
   }
 
   /** Changed files among the old ones. Each was edited, or is new and has taken an old name. */

@@ -25,6 +25,8 @@ final class FollowedLog implements AutoCloseable {
 
   private static final Duration DELETED_KEPT_FOR = Duration.ofHours(1);
 
+  private static final Duration ARCHIVING_LIMIT = Duration.ofMinutes(10);
+
   private final Rotations rotations;
   private final UnclaimedFiles unclaimed;
   private final long patienceNanos;
@@ -39,6 +41,7 @@ final class FollowedLog implements AutoCloseable {
   private List<Place> saved = List.of();
 
   private @Nullable ResumePoint resumePoint;
+  private boolean isAnchorDeleted;
 
   /**
    * The newest rotation, while the log begins with all of it. It is not read, because it may be a
@@ -159,6 +162,21 @@ final class FollowedLog implements AutoCloseable {
     return files.isEmpty() ? saved : files.stream().limit(last + 1).map(LogFile::place).toList();
   }
 
+  /**
+   * The same, once all that can be read has been sent. If the anchor has been deleted by then, a
+   * restart begins with the files after it.
+   */
+  List<Place> idlePlaces() {
+    int next = anchorIndex() + 1;
+    if (!isAnchorDeleted
+        || next >= files.size()
+        || files.stream().anyMatch(it -> it.unreadBytes() > 0)) {
+      return places();
+    }
+    Place start = Place.atStart(files.get(next).place().sinceMillis());
+    return List.of(start.movedTo(start.sent(), 1, places().getLast().context()));
+  }
+
   @Override
   public void close() throws IOException {
     listing.close();
@@ -177,10 +195,12 @@ final class FollowedLog implements AutoCloseable {
   }
 
   private void match() throws IOException {
+    // Asked first, so that a file which has left its folder is in the listing below.
+    boolean isArchiving = awaitsArchiving();
     if (!listing.isCurrent()) {
       listedNanos = System.nanoTime();
     }
-    boolean isLastTry = System.nanoTime() - listedNanos >= patienceNanos;
+    boolean isLastTry = !isArchiving && System.nanoTime() - listedNanos >= patienceNanos;
     listing.close();
     listing = new Listing(rotations);
     var open = new ArrayList<>(files);
@@ -201,12 +221,22 @@ final class FollowedLog implements AutoCloseable {
     }
   }
 
+  /** Zeek renames its log at once, and a script moves it to the archive later. */
+  private boolean awaitsArchiving() {
+    return System.nanoTime() - listedNanos < ARCHIVING_LIMIT.toNanos()
+        && files.stream().anyMatch(rotations::awaitsArchiving);
+  }
+
   private Status run(FileMatcher matcher) throws IOException {
     try {
       if (!files.isEmpty()) {
         var held = new ArrayList<>(files);
         if (possibleCopy != null && !held.getLast().stillBeginsWithCopy()) {
-          held.remove(possibleCopy); // It was a copy, and is found again as what the log had.
+          possibleCopy.look();
+          // Every log begins with all of an empty rotation, which is no copy of its later lines.
+          if (!possibleCopy.isEmpty()) {
+            held.remove(possibleCopy); // It was a copy, and is found again as what the log had.
+          }
         }
         matcher.update(held);
       } else if (resumePoint != null) {
@@ -234,6 +264,7 @@ final class FollowedLog implements AutoCloseable {
     if (possibleCopy != null && !possibleCopy.equals(nextCopy)) {
       skipIfCopy(possibleCopy, files.getLast());
     }
+    isAnchorDeleted = matcher.hasOnlyUnsentRotations();
     lastMatched = listing.rotations();
     files.clear();
     files.addAll(matcher.files());

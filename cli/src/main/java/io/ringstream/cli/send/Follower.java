@@ -91,8 +91,8 @@ final class Follower {
       } else if (state.open() != null) {
         state = state.with(null);
         stateFile.write(state);
-      } else if (log.places().getLast().hasSentAny() && !log.places().equals(state.places())) {
-        state = FollowState.at(log.places(), resumeAt);
+      } else if (log.places().getLast().hasSentAny() && !log.idlePlaces().equals(state.places())) {
+        state = FollowState.at(log.idlePlaces(), resumeAt);
         stateFile.write(state);
       } else if (stopNanos == null) {
         idle();

@@ -119,6 +119,15 @@ class Rotations {
     return new LogFile(file);
   }
 
+  /** False too if it cannot be read. */
+  boolean isEmpty(Listed rotation) {
+    try (LogFile file = open(rotation)) {
+      return file.peek(1).length == 0;
+    } catch (IOException unreadable) {
+      return false;
+    }
+  }
+
   /** As {@link #list}, but the times of modification may be out of date. */
   List<Listed> listNames() throws IOException {
     boolean isCurrent =
@@ -193,10 +202,23 @@ class Rotations {
         .toList();
   }
 
+  /**
+   * Whether that file has a usual name beside the log, and {@code --rotated} expects it elsewhere.
+   */
+  boolean awaitsArchiving(LogFile file) {
+    return glob != null
+        && filesIn(realLog.resolveSibling(""), usualNames()).stream()
+            .anyMatch(it -> file.hasInodeOf(it) && listing.stream().noneMatch(it::isSameFile));
+  }
+
   /** There are none once {@code --rotated} has said which files are the log's. */
   private List<Listed> unclaimedIn(Path folder, Predicate<Path> name) {
+    return glob == null ? filesIn(folder, name) : List.of();
+  }
+
+  private static List<Listed> filesIn(Path folder, Predicate<Path> name) {
     var found = new ArrayList<Listed>();
-    for (Path path : glob == null ? readableEntries(folder) : List.<Path>of()) {
+    for (Path path : readableEntries(folder)) {
       Path plain = withoutCompression(path);
       try {
         if (name.test(plain.getFileName()) && Files.isRegularFile(path) && Files.size(path) > 0) {

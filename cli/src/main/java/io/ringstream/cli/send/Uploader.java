@@ -117,7 +117,7 @@ final class Uploader implements AutoCloseable {
       for (int count = in.read(bytes); count >= 0 && !isOver(); count = in.read(bytes)) {
         splitter.feed(bytes, count);
       }
-      if (!isJson && !Files.isRegularFile(input.path()) && !splitter.unfinished().isBlank()) {
+      if (!isJson && !splitter.unfinished().isBlank()) {
         doubtEnd(input);
       }
       if (!isOver()) {
@@ -133,7 +133,14 @@ final class Uploader implements AutoCloseable {
    * Half a line can pass for a whole one. Ctrl-C ends a pipe's writer at once, and this command
    * hears of it a moment later.
    */
-  private void doubtEnd(Input input) {
+  private void doubtEnd(Input input) throws IOException {
+    if (Files.isRegularFile(input.path())) {
+      if (!isOver() && OpenFiles.hasWriter(input.path())) {
+        throw new Failure(
+            "a program is still writing it, and its last line has no end, so that line was not sent. Use --follow for a log that is in use.");
+      }
+      return;
+    }
     totals.awaitFailure(SIGNAL_DELAY);
     if (!isOver()) {
       totals.warn(

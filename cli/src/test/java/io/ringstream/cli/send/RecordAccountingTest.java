@@ -23,9 +23,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 /** However a log is sent, its saved, skipped and unreadable records add up. */
 class RecordAccountingTest extends FollowedLogFixture {
+  private final Terminal terminal = new Terminal(Main.commands());
   private final List<DamagedLog> logs = LongStream.range(0, 500).mapToObj(DamagedLog::new).toList();
 
   @Test
@@ -61,21 +64,27 @@ class RecordAccountingTest extends FollowedLogFixture {
 
   @Test
   void bySend() throws IOException {
-    var terminal = new Terminal(Main.commands());
     for (DamagedLog sent : logs) {
       Files.writeString(path, sent.text());
-      var totals = new SendTotals(_ -> {}, false, true);
-      var options = new BodyOptions(sent.format().toString(), null, List.of(), List.of(), false);
-      try (var uploader =
-          new Uploader(
-              nodeFor(sent), totals, terminal, sent.format(), Columns.UNSTATED, _ -> options)) {
-        uploader.send(new Input(path, true));
-      }
 
-      assertThat(totals.hasFailed()).as(sent.text()).isFalse();
-      totals.report().skipped().forEach(sent::skip);
+      assertThat(send(sent).hasFailed()).as(sent.text()).isFalse();
       sent.assertAccountsFor(sent.lines());
     }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void sendKeepsBackALineThatIsStillBeingWritten() throws IOException {
+    DamagedLog sent =
+        logs.stream().filter(it -> it.format() == BodyFormat.CEF).findFirst().orElseThrow();
+    try (var writer = Files.newOutputStream(path)) {
+      writer.write(
+          (sent.text() + "CEF:0|a|b|1|1|x|1|rt=1767225600 src=10.1.1.1 dst=10.0.0.1")
+              .getBytes(UTF_8));
+
+      assertThat(send(sent).report().errors()).anyMatch(it -> it.contains("still writing"));
+    }
+    sent.assertAccountsFor(sent.lines());
   }
 
   @Test
@@ -95,6 +104,18 @@ class RecordAccountingTest extends FollowedLogFixture {
       losses.clear();
       sent.assertAccountsFor(sent.lines());
     }
+  }
+
+  private SendTotals send(DamagedLog sent) {
+    var totals = new SendTotals(_ -> {}, false, true);
+    var options = new BodyOptions(sent.format().toString(), null, List.of(), List.of(), false);
+    try (var uploader =
+        new Uploader(
+            nodeFor(sent), totals, terminal, sent.format(), Columns.UNSTATED, _ -> options)) {
+      uploader.send(new Input(path, true));
+    }
+    totals.report().skipped().forEach(sent::skip);
+    return totals;
   }
 
   private static void receive(DamagedLog sent, Excerpt excerpt) {

@@ -1,0 +1,33 @@
+package io.ringstream.cli.send;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.attribute.PosixFilePermission.OWNER_WRITE;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+
+/** Asks Linux who has a file open. It shows other users' processes only to root. */
+final class OpenFiles {
+  private OpenFiles() {}
+
+  static boolean hasWriter(Path file) throws IOException {
+    Path real = file.toRealPath();
+    return ProcessHandle.allProcesses()
+        .flatMap(
+            process -> Stream.ofNullable(new File("/proc/" + process.pid() + "/fd").listFiles()))
+        .flatMap(Stream::of)
+        .anyMatch(descriptor -> writesTo(descriptor.toPath(), real));
+  }
+
+  private static boolean writesTo(Path descriptor, Path file) {
+    try {
+      return Files.readSymbolicLink(descriptor).equals(file)
+          && Files.getPosixFilePermissions(descriptor, NOFOLLOW_LINKS).contains(OWNER_WRITE);
+    } catch (IOException closed) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package io.ringstream.cli.send;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Rotations that are empty or slow, or whose times go backwards. */
+class UnusualRotationsTest extends FollowedLogFixture {
+  private static final int KEPT = 3;
+  private static final long TWO_HOURS_MILLIS = 7_200_000;
+
+  @Test
+  void statedOrderWinsOverAClockThatWasSetBack() throws IOException {
+    stateNumbering(Numbering.LOWEST_IS_NEWEST);
+    missARotationWithAnEarlierTime("log.3", "log.2", "log.1");
+
+    assertThat(read()).containsExactly("b 2", "c 3");
+  }
+
+  @Test
+  void aLaterDateWithAnEarlierTimeIsNotSkipped() throws IOException {
+    missARotationWithAnEarlierTime("log-20251231", "log-20260101", "log-20260102");
+
+    assertThatThrownBy(this::read).hasMessageContaining("log-20260102");
+  }
+
+  @Test
+  void aRotationIsAwaitedOnItsWayToTheArchive() throws IOException {
+    Path archive = Files.createDirectory(dir.resolve("old"));
+    nameRotations("old/log*");
+    write("a 1\n");
+    read();
+    write("b 2\n");
+    Path renamed = rename("log-20260101");
+    write("c 3\n");
+    assertThat(read()).isEmpty();
+
+    compress(Files.move(renamed, archive.resolve("log-20260101")));
+
+    assertThat(read()).containsExactly("b 2", "c 3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 1", "true, 2", "false, 0", "false, 1", "false, 2"})
+  void quietDaysStopNothing(boolean copies, int firstCompressed) throws IOException {
+    var random = new Random(firstCompressed);
+    for (int day = 0; day < 150; day++) {
+      String lines = day == 0 || random.nextInt(3) == 0 ? "day " + day + "\n" : "";
+      write(lines);
+      assertThat(read()).isEqualTo(lines.lines().toList());
+      shiftNumbers();
+      if (copies) {
+        copyAndEmpty("log.1");
+      } else {
+        rename("log.1");
+      }
+      if (random.nextBoolean()) {
+        assertThat(read()).isEmpty();
+      }
+      if (Files.exists(dir.resolve("log." + firstCompressed))) {
+        compress(dir.resolve("log." + firstCompressed));
+      }
+      assertThat(read()).isEmpty();
+      if (random.nextInt(6) == 0) {
+        places = log.places().getLast().hasSentAny() ? asStored(log.idlePlaces()) : places;
+        restart();
+      }
+    }
+  }
+
+  @Test
+  void aRestartGoesOnAfterTheLastLinesWereRotatedAway() throws IOException {
+    write("a 1\n");
+    for (int rotation = 0; rotation <= KEPT; rotation++) {
+      read();
+      shiftNumbers();
+      rename("log.1");
+    }
+    read();
+    places = asStored(log.idlePlaces());
+    write("b 2\n");
+    shiftNumbers();
+    rename("log.1");
+    write("c 3\n");
+
+    restart();
+
+    assertThat(read()).containsExactly("b 2", "c 3");
+  }
+
+  private void missARotationWithAnEarlierTime(String oldest, String first, String second)
+      throws IOException {
+    write("z 0\n");
+    read();
+    rename(oldest);
+    write("a 1\n");
+    read();
+    rename(first);
+    clockMillis -= TWO_HOURS_MILLIS;
+    write("b 2\n");
+    rename(second);
+    write("c 3\n");
+    restart();
+  }
+
+  private void shiftNumbers() throws IOException {
+    for (String end : List.of("", ".gz")) {
+      Files.deleteIfExists(dir.resolve("log." + KEPT + end));
+      for (int number = KEPT - 1; number > 0; number--) {
+        if (Files.exists(dir.resolve("log." + number + end))) {
+          Files.move(dir.resolve("log." + number + end), dir.resolve("log." + (number + 1) + end));
+        }
+      }
+    }
+  }
+}
