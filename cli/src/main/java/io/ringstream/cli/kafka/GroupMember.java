@@ -30,6 +30,7 @@ import org.apache.kafka.common.errors.IllegalGenerationException;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.StaleMemberEpochException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 
 /**
@@ -145,6 +146,9 @@ final class GroupMember implements ConsumerRebalanceListener {
   void turn() {
     try {
       try {
+        if (committer.takeUnsureCommit()) {
+          rejoin();
+        }
         fetch();
         openWorkers();
         workers.forEach(this::advance);
@@ -158,6 +162,17 @@ final class GroupMember implements ConsumerRebalanceListener {
     } catch (KafkaException failure) {
       requirePassing(failure);
     }
+  }
+
+  /**
+   * Kafka accepts a late commit for as long as its generation lasts, even over newer ones. So this
+   * member commits nothing more until it has joined as a new one.
+   */
+  private void rejoin() {
+    Set<String> topics = Set.copyOf(consumer.subscription());
+    onPartitionsLost(Set.copyOf(Sets.union(workers.keySet(), unopened)));
+    consumer.unsubscribe();
+    consumer.subscribe(topics, this);
   }
 
   private void fetch() {
@@ -246,9 +261,19 @@ final class GroupMember implements ConsumerRebalanceListener {
 
   private void advance(TopicPartition partition, PartitionWorker worker) {
     worker.checkDelivery();
-    worker.resumeInherited(() -> consumer.position(partition, BROKER_LIMIT));
+    worker.firstLostOffset().ifPresent(offset -> positions.reportLostEnd(partition, offset));
+    worker.resumeInherited(() -> knownPosition(partition));
     if (!stopped) {
       worker.propose();
+    }
+  }
+
+  /** It is -1 while the partition has no leader, which must not hold up the others. */
+  private long knownPosition(TopicPartition partition) {
+    try {
+      return consumer.position(partition, Duration.ZERO);
+    } catch (TimeoutException unknown) {
+      return -1;
     }
   }
 

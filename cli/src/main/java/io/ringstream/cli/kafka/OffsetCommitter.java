@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ final class OffsetCommitter {
   /** The last commit, and any later ones that had no sure outcome. */
   private final Map<TopicPartition, Set<String>> own = new HashMap<>();
 
+  private final Map<TopicPartition, Long> confirmed = new HashMap<>();
+  private boolean hasUnsureCommit;
+
   OffsetCommitter(Consumer<?, ?> consumer) {
     this.consumer = consumer;
   }
@@ -32,6 +36,7 @@ final class OffsetCommitter {
   /** Notes what Kafka holds for the partition, which this member has taken over. */
   void adopt(TopicPartition partition, @Nullable OffsetAndMetadata committed) {
     own.put(partition, new HashSet<>(committed == null ? Set.of() : Set.of(spell(committed))));
+    confirmed.put(partition, committed == null ? -1 : committed.offset());
   }
 
   /** Commits all, or else none and returns the partitions that another member has moved on. */
@@ -41,6 +46,7 @@ final class OffsetCommitter {
         consumer.committed(offsets.keySet(), CHECK_LIMIT).entrySet().stream()
             .filter(held -> held.getValue() != null)
             .filter(held -> !ownOf(held.getKey()).contains(spell(held.getValue())))
+            .filter(held -> !isLate(held.getKey(), held.getValue()))
             .map(Map.Entry::getKey)
             .collect(Collectors.toSet());
     if (overtaken.isEmpty()) {
@@ -48,10 +54,28 @@ final class OffsetCommitter {
       if (System.nanoTime() - startNanos > CHECK_LIMIT.toNanos()) {
         throw new TimeoutException("The check of the group's offsets is out of date.");
       }
-      consumer.commitSync(offsets, limit);
+      try {
+        consumer.commitSync(offsets, limit);
+      } catch (RetriableException noReply) {
+        hasUnsureCommit = true;
+        throw noReply;
+      }
       offsets.forEach(this::adopt);
     }
     return overtaken;
+  }
+
+  /** Whether a commit has had no reply since the last call, and so may yet reach Kafka. */
+  boolean takeUnsureCommit() {
+    boolean had = hasUnsureCommit;
+    hasUnsureCommit = false;
+    return had;
+  }
+
+  /** Kafka's client repeats a commit by itself, and the first try may arrive after later ones. */
+  private boolean isLate(TopicPartition partition, OffsetAndMetadata held) {
+    long last = confirmed.getOrDefault(partition, -1L);
+    return held.offset() < last || (held.offset() == last && Checkpoint.in(held).intent() == null);
   }
 
   private Set<String> ownOf(TopicPartition partition) {

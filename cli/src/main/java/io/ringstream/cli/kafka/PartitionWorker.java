@@ -4,6 +4,7 @@ import io.ringstream.cli.kafka.MessageValidator.Sorted;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Future;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -124,6 +125,17 @@ final class PartitionWorker {
       }
       moveTo(after, new Idle());
     }
+  }
+
+  /** Where other messages have taken the offsets of the inherited batch, if they have. */
+  OptionalLong firstLostOffset() {
+    if (!(state instanceof Inherited(BatchIntent intent)) || !hasAllOf(intent)) {
+      return OptionalLong.empty();
+    }
+    return waiting.stream()
+        .filter(it -> it.offset() < intent.end() && !intent.covers(it))
+        .mapToLong(Message::offset)
+        .findFirst();
   }
 
   /**

@@ -4,6 +4,7 @@ import io.ringstream.cli.terminal.Failure;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.consumer.CommitFailedException;
@@ -25,6 +26,9 @@ final class Positions {
   private final Consumer<?, ?> consumer;
   private final UnaryOperator<String> topicIds;
   private final Totals totals;
+
+  /** The id that each topic had when this process first read it. */
+  private final Map<String, String> firstTopicIds = new HashMap<>();
 
   /** Where a new group begins. */
   enum Start {
@@ -73,6 +77,12 @@ final class Positions {
   /** Where a partition's new owner begins, in the topic that has {@code topicId} now. */
   Checkpoint start(
       TopicPartition partition, String topicId, @Nullable OffsetAndMetadata committed) {
+    String firstId = firstTopicIds.computeIfAbsent(partition.topic(), _ -> topicId);
+    if (committed == null
+        && !ownPart(firstId).equals(ownPart(topicId))
+        && !isOfAnotherCluster(firstId, topicId)) {
+      return afterRecreation(partition, topicId); // Kafka deletes a topic's offsets with it.
+    }
     if (committed == null) {
       if (!hasOffsetsIn(partition.topic())) {
         throw new Failure(
@@ -82,7 +92,8 @@ final class Positions {
             kafka-consumer-groups: messages that are read again count twice."""
                 .formatted(partition.topic()));
       }
-      return Checkpoint.at(beginning(partition), topicId); // The partition has been added since.
+      // The partition has been added since. If its first messages are gone, the fetch finds a gap.
+      return Checkpoint.at(0, topicId);
     }
     String then = Checkpoint.topicIdIn(committed);
     if (!ownPart(then).equals(ownPart(topicId)) && isOfAnotherCluster(then, topicId)) {
@@ -111,9 +122,7 @@ final class Positions {
     OffsetAndMetadata fork =
         gap instanceof LogTruncationException cut ? cut.divergentOffsets().get(partition) : null;
     if (fork != null) {
-      totals.gap(
-          "Kafka has lost the end of %s, from offset %d on. Those messages that had not been read are lost. Reading the new ones from there."
-              .formatted(name(partition), fork.offset()));
+      reportLostEnd(partition, fork.offset());
       return new Checkpoint(fork.offset(), fork.leaderEpoch(), topicId, null);
     }
     long beginning = beginning(partition);
@@ -126,6 +135,12 @@ final class Positions {
         "Kafka deleted offsets %d to %d of %s before they were saved, so any links that they had are lost. Give the topic a longer retention."
             .formatted(position, beginning - 1, name(partition)));
     return Checkpoint.at(beginning, topicId);
+  }
+
+  void reportLostEnd(TopicPartition partition, long offset) {
+    totals.gap(
+        "Kafka has lost the end of %s, from offset %d on. Those messages that had not been saved are lost. Reading the new ones from there."
+            .formatted(name(partition), offset));
   }
 
   static String name(TopicPartition partition) {

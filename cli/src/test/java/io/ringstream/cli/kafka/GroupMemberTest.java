@@ -28,6 +28,7 @@ import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
@@ -49,6 +50,8 @@ class GroupMemberTest {
   private String topicId = "first-id";
   private MockConsumer<byte[], byte[]> consumer;
   private GroupMember member;
+  private boolean holdsCommits;
+  private boolean lacksLeader;
 
   @BeforeEach
   void join() {
@@ -123,6 +126,7 @@ class GroupMemberTest {
     assertThat(bodies).containsExactly("a b\nc d", "a b", "e f");
     assertThat(intents.get(1)).isEqualTo(intents.getFirst());
     assertThat(intents.getLast().producer()).isNotEqualTo(intents.getFirst().producer());
+    assertThat(said.toString()).containsOnlyOnce("lost the end of t/0, from offset 1 on");
   }
 
   @Test
@@ -275,6 +279,76 @@ class GroupMemberTest {
     assertThat(commits.getLast().offset()).isEqualTo(2);
   }
 
+  @Test
+  void afterACommitWithoutAReplyNothingIsCommittedUntilTheMemberHasJoinedAgain() {
+    holdsCommits = true;
+    consumer.addRecord(record(0, 0, "a b"));
+    member.turn();
+    holdsCommits = false;
+    int before = commits.size();
+
+    member.turn();
+    assertThat(commits).hasSize(before);
+    assertThat(consumer.assignment()).isEmpty();
+
+    consumer.rebalance(List.of(PARTITION));
+    member.turn();
+    write(0, 0, "a b");
+    assertThat(bodies).containsExactly("a b");
+  }
+
+  @Test
+  void anOwnCommitThatArrivesLateIsOverwritten() {
+    write(0, 0, "a b");
+    OffsetAndMetadata late = commits.get(commits.size() - 2);
+    write(1, 0, "c d");
+    commits.add(late);
+
+    write(2, 0, "e f");
+
+    assertThat(commits.getLast().offset()).isEqualTo(3);
+    assertThat(bodies).containsExactly("a b", "c d", "e f");
+  }
+
+  @Test
+  void aPartitionWithoutALeaderHoldsUpNoCommit() {
+    reply = new CompletableFuture<>();
+    write(0, 0, "a b");
+    lacksLeader = true;
+    int before = commits.size();
+
+    join("secret");
+    member.turn();
+
+    assertThat(commits).hasSizeGreaterThan(before);
+  }
+
+  @Test
+  void aTopicThatIsCreatedAgainAfterARebalanceIsReadFromItsBeginning() {
+    write(0, 0, "old a");
+    consumer.rebalance(List.of());
+    commits.clear();
+    topicId = "second-id";
+
+    consumer.rebalance(List.of(PARTITION));
+    member.turn();
+    write(0, 0, "new a");
+
+    assertThat(bodies).containsExactly("old a", "new a");
+    assertThat(said.toString()).contains("created again");
+  }
+
+  @Test
+  void anAddedPartitionBeginsBeforeItsDeletedMessagesSoThatTheyAreAGap() {
+    var added = new TopicPartition("t", 1);
+    consumer.updateBeginningOffsets(Map.of(added, 100L));
+
+    consumer.rebalance(List.of(PARTITION, added));
+    member.turn();
+
+    assertThat(consumer.position(added)).isZero();
+  }
+
   private static KafkaOptions withReset(String value) {
     return CommandLine.populateCommand(
         new KafkaOptions(), "--bootstrap=kafka:9092", "-Xauto.offset.reset=" + value);
@@ -286,7 +360,18 @@ class GroupMemberTest {
         new MockConsumer<>("none") {
           @Override
           public void commitSync(Map<TopicPartition, OffsetAndMetadata> offsets, Duration limit) {
+            if (holdsCommits) {
+              throw new TimeoutException("No reply.");
+            }
             commits.addAll(offsets.values());
+          }
+
+          @Override
+          public synchronized long position(TopicPartition partition, Duration limit) {
+            if (lacksLeader) {
+              throw new TimeoutException("No leader.");
+            }
+            return super.position(partition, limit);
           }
 
           @Override
