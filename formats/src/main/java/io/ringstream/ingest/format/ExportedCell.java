@@ -10,7 +10,9 @@ final class ExportedCell {
   /** The apostrophe that an export puts wherever a spreadsheet could see a formula begin. */
   private static final Pattern GUARD =
       Pattern.compile(
-          "(^|[;\\t\\r])'(?=(?:[\\p{Z}\\p{C}\"]|" + SPELLING + "){0,512}+['=+\\-@＝＋－＠])");
+          "(^|[;\\t\\r\\n]|‹U\\+000[9AD]›)'(?=(?:[\\p{Z}\\p{C}\"]|"
+              + SPELLING
+              + "){0,512}+['=+\\-@＝＋－＠])");
 
   private static final Pattern SPELLED_OUT = Pattern.compile(SPELLING);
 

@@ -7,6 +7,11 @@ import org.junit.jupiter.api.Test;
 
 class ExportedCellTest {
   @Test
+  void aGuardAfterATabOrALineBreakIsRemoved() {
+    assertThat(ExportedCell.restore("a‹U+0009›'-\n'=")).isEqualTo("a\t-\n=");
+  }
+
+  @Test
   void anExportedLinkWithoutASensorGetsNone() {
     String export = "src,dst,time,sensor,tags,kind,sender,received\na,b,7,,[],,admin,\n";
 

@@ -54,7 +54,7 @@ export function touching(...entities) {
 export function csv(rows) {
   const cell = (text) =>
     disarm(text)
-      .replace(/(^|;)(?=[ "]*['=+\-@＝＋－＠])/g, "$1'")
+      .replace(/(^|;|‹U\+000[9AD]›)(?=[ "]*['=+\-@＝＋－＠])/g, "$1'")
       .replaceAll('"', '""');
   return rows.map((row) => row.map((text) => `"${cell(text)}"`).join(",") + "\r\n").join("");
 }
