@@ -11,8 +11,8 @@ import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.platform.rpc.RpcRequest.Done;
 
 /**
- * Takes back a member that has returned with an empty disk, though its settings list no living
- * node. Every node calls the other members in turn, and one without metadata asks the caller.
+ * Takes back a member that knows no living node, because its disk is empty or the others have
+ * moved. Every node calls the other members in turn, and one without metadata asks the caller.
  */
 final class Invitations {
   private static final long CALL_EVERY_MILLIS = 500;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.controller.Invitations.Invitation;
 import io.ringstream.controller.client.ControllerClient;
+import io.ringstream.controller.protocol.ControllerMessages.AskIncarnation;
 import io.ringstream.controller.protocol.ControllerMessages.GetMetadata;
 import io.ringstream.controller.protocol.ControllerMessages.MetadataResponse;
 import io.ringstream.controller.state.ControllerStateMachine;
@@ -24,6 +25,7 @@ import io.ringstream.platform.raft.RecoveryEpoch;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.raft.ReplicatedStateMachine;
 import io.ringstream.platform.rpc.ManualRpc;
+import io.ringstream.platform.rpc.RpcException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -108,6 +110,21 @@ class ClusterFounderTest {
     loop.runFor(ClusterFounder.LISTEN_MILLIS);
 
     assertThat(peers.waiting(Invitation.class)).hasSizeGreaterThanOrEqualTo(7);
+  }
+
+  @Test
+  void aNodeThatMissedAMembersNewAddressLearnsItFromThatMembersCall() {
+    cache.adopt(MetadataUpdate.pageFor(0, TestMetadata.founding(4), 0));
+    loop.runFor(0);
+    var moved = new NodeAddress(1, "elsewhere", 1, 2);
+
+    peers.ask(new Invitation(moved));
+    loop.runFor(0);
+    assertThat(peers.addressOf(1)).as("while the old address may answer").isNotEqualTo(moved);
+
+    peers.fail(AskIncarnation.class, RpcException.declined("out of reach"));
+    loop.runFor(0);
+    assertThat(peers.addressOf(1)).isEqualTo(moved);
   }
 
   private void hear(Set<Integer> first, Set<Integer> second) {

@@ -203,7 +203,10 @@ public final class ControllerClient {
     return reply;
   }
 
-  /** A node without metadata asks a member that has called it. Only the main loop may call. */
+  /**
+   * A node without metadata asks a member that has called it, and one without a controller learns
+   * whether that member has moved. Only the main loop may call.
+   */
   public void invitedBy(NodeAddress caller) {
     // The members in the settings are asked anyway.
     if (metadataCache.latest() == null
@@ -211,6 +214,8 @@ public final class ControllerClient {
       invited = true;
       endpoint.peers().meet(List.of(caller));
       askForMetadata(caller.id(), HEARTBEAT_TIMEOUT_MILLIS);
+    } else if (!controllerReachable) {
+      addresses.calledBy(caller, () -> cannotCall(caller));
     }
   }
 

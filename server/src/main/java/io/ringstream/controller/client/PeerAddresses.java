@@ -76,6 +76,17 @@ final class PeerAddresses {
   }
 
   /**
+   * Runs {@code ifSilent} if the caller gives a new address, and does not answer at the old one.
+   */
+  void calledBy(NodeAddress caller, Runnable ifSilent) {
+    NodeAddress inUse =
+        provisional.getOrDefault(caller.id(), committed.getOrDefault(caller.id(), caller));
+    if (!caller.equals(inUse) && probing.add(caller.id())) {
+      probe(caller.id(), ifSilent);
+    }
+  }
+
+  /**
    * Called while there is no controller. Settings are often out of date, and may name a machine
    * that a member has left, so a node that the others can still call leaves it to them.
    */
