@@ -30,7 +30,6 @@ import java.util.stream.Stream;
 
 /** Commits and audits the changes to the catalog of backups. */
 record BackupUpdater(Supplier<ActiveController> controller) {
-  private static final int MAX_BACKUPS = 200;
   private static final Author CLUSTER = Author.cluster(AuditEntryBuilder.CLUSTER);
 
   void serve(LoopRpc endpoint) {
@@ -43,6 +42,16 @@ record BackupUpdater(Supplier<ActiveController> controller) {
   }
 
   static BackupCatalog start(ClusterMetadata metadata, StartBackup ask) {
+    BackupCatalog catalog = metadata.backups();
+    if (catalog.all().size() >= BackupCatalog.MAX_BACKUPS && catalog.find(ask.id()).isEmpty()) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "There are " + BackupCatalog.MAX_BACKUPS + " backups already: delete one.");
+    }
+    return add(metadata, ask);
+  }
+
+  private static BackupCatalog add(ClusterMetadata metadata, StartBackup ask) {
     BackupCatalog catalog = metadata.backups();
     BackupRecord known = catalog.find(ask.id()).orElse(null);
     if (known != null) {
@@ -78,7 +87,7 @@ record BackupUpdater(Supplier<ActiveController> controller) {
     String id = name + "~" + startMillis / 1_000;
     Author author = Author.cluster(StoredPolicy.author(name));
     BackupCatalog started =
-        start(metadata, new StartBackup(id, policy.to(), false, ask.nowMillis(), author));
+        add(metadata, new StartBackup(id, policy.to(), false, ask.nowMillis(), author));
     var runs = new TreeMap<>(started.policyRuns());
     runs.keySet().retainAll(metadata.policies().keySet());
     runs.put(name, new BackupCatalog.PolicyRun(stored.sinceMillis(), ask.nowMillis()));
@@ -158,9 +167,6 @@ record BackupUpdater(Supplier<ActiveController> controller) {
     if (running != null) {
       throw new Refusal(
           Code.CONFLICT, "The backup " + running.id() + " is running: wait for it, or delete it.");
-    } else if (metadata.backups().all().size() >= MAX_BACKUPS) {
-      throw new Refusal(
-          Code.CONFLICT, "There are " + MAX_BACKUPS + " backups already: delete one.");
     } else if (!metadata.migration().areLinksFinal()) {
       throw Refusal.unavailable("The upgrade is still comparing the replicas: see the status.");
     }

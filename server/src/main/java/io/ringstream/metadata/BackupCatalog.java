@@ -3,6 +3,7 @@ package io.ringstream.metadata;
 import io.ringstream.api.Policy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 public record BackupCatalog(
     List<BackupRecord> all, long lastStartedMillis, Map<String, PolicyRun> policyRuns) {
   public static final BackupCatalog EMPTY = new BackupCatalog(List.of(), 0, Map.of());
+
+  public static final int MAX_BACKUPS = 200;
+
+  /** Further room for backups that replace one, and for their failures. */
+  private static final int MAX_REPLACING = 20;
 
   private static final long RETRY_MILLIS = Duration.ofMinutes(10).toMillis();
 
@@ -53,11 +59,29 @@ public record BackupCatalog(
     return new BackupCatalog(List.copyOf(changed), lastStartedMillis, policyRuns);
   }
 
+  /** Only a success deletes a policy's oldest backup, so a full list must not prevent that. */
+  public boolean hasRoomFor(String name, Policy.Backup policy) {
+    long kept =
+        inState(BackupRecord.Done.class).stream().filter(it -> it.belongsTo(name, policy)).count();
+    return all.size() < MAX_BACKUPS + (kept >= policy.keep() ? MAX_REPLACING : 0);
+  }
+
+  /** Of the policies that are due, the one whose last backup began longest ago. */
+  public Optional<String> nextDue(Map<String, StoredPolicy> policies, long nowMillis) {
+    return policies.entrySet().stream()
+        .filter(named -> isDue(named.getKey(), named.getValue(), nowMillis))
+        .map(Map.Entry::getKey)
+        .min(
+            Comparator.comparingLong(
+                name -> policyRuns.getOrDefault(name, new PolicyRun(0, 0)).atMillis()));
+  }
+
   /** A policy is due when it is set, once in every period, and a while after a failure. */
   public boolean isDue(String name, StoredPolicy stored, long nowMillis) {
     if (!(stored.policy() instanceof Policy.Backup policy)
         || stored.mustBeSetAgain()
-        || running().isPresent()) {
+        || running().isPresent()
+        || !hasRoomFor(name, policy)) {
       return false;
     }
     PolicyRun last = policyRuns.get(name);

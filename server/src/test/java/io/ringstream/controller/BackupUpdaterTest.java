@@ -131,6 +131,24 @@ class BackupUpdaterTest {
     assertThat(states()).isEqualTo("[DELETING]");
   }
 
+  @Test
+  void policiesThatAreAlwaysDueTakeTurnsThoughTheyFillTheList() {
+    var often = new StoredPolicy(new Policy.Backup(STORE, 1, 100, null), "ann", NOON, 0);
+    metadata = metadata.withPolicies(Map.of("a", often, "b", often));
+    var turns = new ArrayList<String>();
+    for (long now = NOON; now < NOON + 300 * HOUR; now += HOUR) {
+      turns.add(metadata.backups().nextDue(metadata.policies(), now).orElseThrow());
+      commit(BackupUpdater.startIfDue(metadata, new StartPolicyBackup(turns.getLast(), now)));
+      end(DONE);
+      for (BackupRecord expired : metadata.backups().inState(BackupRecord.Deleting.class)) {
+        commit(BackupUpdater.advance(metadata, new AdvanceBackup(expired, null), time));
+      }
+    }
+
+    assertThat(turns).filteredOn("a"::equals).hasSize(150);
+    assertThat(metadata.backups().all()).hasSize(200);
+  }
+
   private void start(String id) {
     commit(BackupUpdater.start(metadata, new StartBackup(id, STORE, false, NOON, ANN)));
   }

@@ -44,6 +44,17 @@ public record BackupHealth(ClusterMetadata metadata, long nowMillis) {
       warnings.add(
           "The policy %s has no recent backup: see \"ringstream backups\".".formatted(policy));
     }
+    metadata
+        .policies()
+        .forEach(
+            (name, stored) -> {
+              if (stored.policy() instanceof Policy.Backup policy
+                  && !metadata.backups().hasRoomFor(name, policy)) {
+                warnings.add(
+                    "The policy %s makes no backup while the list of backups is full: delete some."
+                        .formatted(name));
+              }
+            });
     metadata.backups().all().forEach(backup -> warning(backup).ifPresent(warnings::add));
     return warnings;
   }

@@ -96,14 +96,11 @@ public final class BackupCoordinator {
       continueSweeps(newest);
     }
     long nowMillis = context.calendar().millis();
-    metadata
-        .policies()
-        .forEach(
-            (name, policy) -> {
-              if (context.calendar().isSettled() && known.isDue(name, policy, nowMillis)) {
-                context.ask(new StartPolicyBackup(name, nowMillis));
-              }
-            });
+    if (context.calendar().isSettled()) {
+      known
+          .nextDue(metadata.policies(), nowMillis)
+          .ifPresent(name -> context.ask(new StartPolicyBackup(name, nowMillis)));
+    }
   }
 
   private void continueBackup(BackupCatalog catalog) {
