@@ -8,6 +8,8 @@
 
 **Fix:** The listing reports such a manifest, with the cluster and start that its key gives. A restore goes on unless that may be the backup that is meant, and then says how to name the other. A sweep finds that backup's indexes by their names. If an index cannot be read, it spares every file that is old enough to be in it.
 
-**Test:** `StoredBackupReaderTest`, and `ShardUploadTest.aDamagedBackupStopsNoDeletingAndCanStillBeRepaired`.
+A later independent test found that SeaweedFS breaks off its reply for a damaged file, which looked like an outage. So a file now counts as unreadable if it fails twice while the store answers about another key.
+
+**Test:** `StoredBackupReaderTest`, `S3StoreTest.aManifestOnWhichTheServerFailsIsNoOutage`, and `ShardUploadTest.aDamagedBackupStopsNoDeletingAndCanStillBeRepaired`.
 
 **Cost:** Files of deleted backups can stay until a later, damaged one is deleted too.

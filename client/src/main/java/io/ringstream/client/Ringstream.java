@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -137,6 +138,14 @@ public final class Ringstream implements AutoCloseable {
   /** The same connections and watermark, but questions take an older graph over a refusal. */
   public Ringstream allowingStale() {
     return new Ringstream(transport, timeout, true, view);
+  }
+
+  /**
+   * Makes a change on this thread, or refuses it with {@code PRECONDITION_FAILED}. The condition is
+   * checked after the subject's revision was read, so what it saw of that subject still holds.
+   */
+  public static void changeIf(BooleanSupplier condition, Runnable change) {
+    ScopedValue.where(Transport.CONDITION, condition).run(change);
   }
 
   /**

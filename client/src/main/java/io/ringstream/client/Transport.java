@@ -27,6 +27,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,9 @@ final class Transport implements AutoCloseable {
   private static final long FIRST_BACKOFF_MILLIS = 20;
   private static final long LONGEST_BACKOFF_MILLIS = 1000;
   private static final int MIN_PROGRESS_BYTES = 16 << 10;
+
+  /** See {@link Ringstream#changeIf}. */
+  static final ScopedValue<BooleanSupplier> CONDITION = ScopedValue.newInstance();
 
   private final HttpClient http;
   private final NodeSelector rotation;
@@ -133,6 +137,11 @@ final class Transport implements AutoCloseable {
     while (true) {
       revisionFor(request, deadline)
           .ifPresent(read -> request.header(Revision.IF_MATCH_HEADER, read.etag()));
+      if (!CONDITION.orElse(() -> true).getAsBoolean()) {
+        throw new Refusal(
+            Code.PRECONDITION_FAILED,
+            "Another change has come first, and stays. Try again if you still want this one.");
+      }
       try {
         return call(request, type, deadline, Set.of());
       } catch (Refusal refusal) {

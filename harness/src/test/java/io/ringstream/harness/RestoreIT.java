@@ -18,6 +18,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -86,6 +88,40 @@ class RestoreIT {
     Command resumed = restore("--resume", "--with-webhooks");
     assertThat(resumed.output()).contains("The watch feed gets no webhook");
     assertThat(resumed.exitCode()).isEqualTo(1);
+  }
+
+  @Test
+  void aCommandThatWasHeldUpOverwritesNoNewerHold() throws Exception {
+    for (String id : List.of("first", "second")) {
+      old.client().send(Request.put("/v1/holds/" + id, Map.of("keep", "src == 'old'")));
+    }
+    backup();
+    Client client = fresh.client();
+    Supplier<String> holds = () -> client.send(Request.get("/v1/holds")).body();
+    try (var proxy =
+        new StallingProxy(
+            fresh.endpoint(0).url().getPort(), Pattern.compile("GET /v1/holds/second"))) {
+      Process command =
+          Script.startWith(
+              Map.of("RINGSTREAM_TOKEN", fresh.token()),
+              dir.resolve("log"),
+              "restore",
+              "--from",
+              dir.resolve("backup"),
+              "--url",
+              proxy.endpoint());
+      try {
+        Await.until("the first hold", holds, all -> all.contains("first"));
+        client.send(Request.put("/v1/holds/second", Map.of("keep", "src == 'new'")));
+        proxy.release();
+        assertThat(command.waitFor(Await.LIMIT)).isTrue();
+      } finally {
+        command.destroyForcibly();
+      }
+    }
+
+    assertThat(holds.get()).contains("'new'");
+    assertThat(dir.resolve("log")).content().contains("Another change has come first");
   }
 
   @Test

@@ -6,16 +6,34 @@ import io.ringstream.api.Backup;
 import io.ringstream.api.Holds;
 import io.ringstream.api.Job;
 import io.ringstream.api.Realm;
+import io.ringstream.api.Restore;
 import io.ringstream.api.View;
 import io.ringstream.api.Watch;
 import io.ringstream.client.Ringstream;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
-/** The cluster, through its HTTP interface. */
-record HttpTarget(Ringstream cluster) implements RestoreTarget {
+/**
+ * The cluster, through its HTTP interface. The command may be paused at any point, so it changes
+ * only what is still as it last saw it, and only while the restore is at the same step.
+ */
+final class HttpTarget implements RestoreTarget {
+  private final Ringstream cluster;
+  private Optional<Restore.Step> seenStep = Optional.empty();
+  private List<String> seenPrefixes = List.of();
+  private Optional<Watch.Definition> seenWatch = Optional.empty();
+
+  HttpTarget(Ringstream cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Each step begins by reading the whole log. */
   @Override
   public List<AuditEntry> audit(long after) {
+    if (after == 0) {
+      seenStep = step();
+    }
     return cluster.audit(after);
   }
 
@@ -26,7 +44,7 @@ record HttpTarget(Ringstream cluster) implements RestoreTarget {
 
   @Override
   public void setHold(String id, String keep) {
-    cluster.setHold(id, keep);
+    changeIf(() -> !holds().holds().containsKey(id), () -> cluster.setHold(id, keep));
   }
 
   @Override
@@ -36,7 +54,7 @@ record HttpTarget(Ringstream cluster) implements RestoreTarget {
 
   @Override
   public Job mute(Backup.Mute mute) {
-    cluster.backups().restore(mute);
+    changeIf(() -> true, () -> cluster.backups().restore(mute));
     return cluster.mutes().await(mute.id(), _ -> {});
   }
 
@@ -47,7 +65,7 @@ record HttpTarget(Ringstream cluster) implements RestoreTarget {
 
   @Override
   public void setMapping(String name, String text) {
-    cluster.mappings().set(name, text);
+    changeIf(() -> mapping(name).isEmpty(), () -> cluster.mappings().set(name, text));
   }
 
   @Override
@@ -57,7 +75,7 @@ record HttpTarget(Ringstream cluster) implements RestoreTarget {
 
   @Override
   public void setAssets(String csv) {
-    cluster.assets().load(csv);
+    changeIf(() -> assets().isEmpty(), () -> cluster.assets().load(csv));
   }
 
   @Override
@@ -67,7 +85,7 @@ record HttpTarget(Ringstream cluster) implements RestoreTarget {
 
   @Override
   public void setRealm(String realm, String name) {
-    cluster.realms().set(realm, name);
+    changeIf(() -> !realms().realms().containsKey(realm), () -> cluster.realms().set(realm, name));
   }
 
   @Override
@@ -77,26 +95,44 @@ record HttpTarget(Ringstream cluster) implements RestoreTarget {
 
   @Override
   public void createView(String id, View.Definition view) {
-    cluster.views().create(id, view);
+    changeIf(
+        () -> view.owner() == null || views().stream().map(View::id).noneMatch(id::equals),
+        () -> cluster.views().create(id, view));
   }
 
   @Override
   public List<String> webhookPrefixes() {
-    return cluster.watches().webhookPrefixes();
+    seenPrefixes = cluster.watches().webhookPrefixes();
+    return seenPrefixes;
   }
 
   @Override
   public void setWebhookPrefixes(List<String> prefixes) {
-    cluster.watches().setWebhookPrefixes(prefixes);
+    changeIf(
+        () -> cluster.watches().webhookPrefixes().equals(seenPrefixes),
+        () -> cluster.watches().setWebhookPrefixes(prefixes));
   }
 
   @Override
   public Optional<Watch.Definition> watch(String id) {
-    return RestoreTarget.ifFound(() -> cluster.backups().watch(id));
+    seenWatch = readWatch(id);
+    return seenWatch;
   }
 
   @Override
   public void setWatch(String id, Watch.Definition watch) {
-    cluster.watches().set(id, watch);
+    changeIf(() -> readWatch(id).equals(seenWatch), () -> cluster.watches().set(id, watch));
+  }
+
+  private Optional<Watch.Definition> readWatch(String id) {
+    return RestoreTarget.ifFound(() -> cluster.backups().watch(id));
+  }
+
+  private Optional<Restore.Step> step() {
+    return RestoreTarget.ifFound(cluster.restores()::find).map(Restore::step);
+  }
+
+  private void changeIf(BooleanSupplier isAsSeen, Runnable change) {
+    Ringstream.changeIf(() -> isAsSeen.getAsBoolean() && step().equals(seenStep), change);
   }
 }

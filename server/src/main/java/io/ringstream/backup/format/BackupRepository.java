@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * manifests/CLUSTER/START                          {@link BackupManifest}
+ * cancelled/CLUSTER/START                          empty: that backup's manifest may yet land
  * data/CLUSTER/settings/START-HASH.settings        {@link BackupSettings}
  * data/CLUSTER/settings/START-HASH.part            {@link BackupSettings.Part}
  * data/CLUSTER/shard-N/START-HASH.index            {@link PageIndex}
@@ -57,6 +58,10 @@ public record BackupRepository(BackupStore store) implements AutoCloseable {
     return MANIFESTS + cluster + "/" + startedMillis;
   }
 
+  public static String tombstoneKey(String cluster, long startedMillis) {
+    return "cancelled/" + cluster + "/" + startedMillis;
+  }
+
   public static String settingsFolder(String cluster) {
     return "data/" + cluster + "/settings/";
   }
@@ -73,7 +78,7 @@ public record BackupRepository(BackupStore store) implements AutoCloseable {
 
   /** The finished backups of all clusters, oldest first. */
   public List<ManifestFile> manifests() {
-    return manifestsIn(MANIFESTS).stream().filter(file -> !isOrphan(file)).toList();
+    return manifestsIn(MANIFESTS).stream().filter(file -> !wasCancelled(file)).toList();
   }
 
   /** Oldest first, and with the orphans. */
@@ -185,7 +190,7 @@ public record BackupRepository(BackupStore store) implements AutoCloseable {
   /** Empty if the file is missing, damaged or forbidden. */
   public <T> Optional<T> readIfSound(String key, Class<T> type) {
     try {
-      return Optional.of(read(key, type));
+      return getUnlessDown(key).map(bytes -> decode(key, bytes, type));
     } catch (BackupStoreException failure) {
       LOG.warn("{}", permanentProblem(failure));
       return Optional.empty();
@@ -195,6 +200,27 @@ public record BackupRepository(BackupStore store) implements AutoCloseable {
   @Override
   public void close() {
     store.close();
+  }
+
+  /** Without a tombstone, an orphan may be a finished backup whose files are lost. */
+  private boolean wasCancelled(ManifestFile file) {
+    return isOrphan(file)
+        && store.get(tombstoneKey(file.cluster(), file.startedMillis())).isPresent();
+  }
+
+  /** A store that fails twice on a file, and answers about another key in between, is not down. */
+  private Optional<byte[]> getUnlessDown(String key) {
+    try {
+      return store.get(key);
+    } catch (BackupStoreException _) {
+      var _ = store.get(key + ".absent");
+    }
+    try {
+      return store.get(key);
+    } catch (BackupStoreException again) {
+      throw BackupStoreException.permanent(
+          "The backup's file " + key + " cannot be read. " + again.getMessage());
+    }
   }
 
   private byte[] bytesOf(String key) {
@@ -253,8 +279,7 @@ public record BackupRepository(BackupStore store) implements AutoCloseable {
   private Optional<ManifestFile> manifestFile(String cluster, long startedMillis) {
     String key = manifestKey(cluster, startedMillis);
     try {
-      return store
-          .get(key)
+      return getUnlessDown(key)
           .map(bytes -> decode(key, bytes, BackupManifest.class))
           .map(content -> new ManifestFile(cluster, startedMillis, content, ""));
     } catch (BackupStoreException failure) {

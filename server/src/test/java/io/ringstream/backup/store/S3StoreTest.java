@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.ringstream.backup.format.BackupRepository;
+import io.ringstream.backup.format.ManifestFile;
 import io.ringstream.backup.format.PageIndex;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -21,6 +22,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the real client against a server that keeps no file. */
 class S3StoreTest {
+  private static final String BROKEN = "manifests/c1/1";
+
   private final List<String> requests = new CopyOnWriteArrayList<>();
   private volatile int uploadStatus;
   private volatile String uploadCode = "";
@@ -66,15 +69,43 @@ class S3StoreTest {
     assertThat(requests).containsExactly("DELETE /bucket/a", "DELETE /bucket/b");
   }
 
+  @Test
+  void aManifestOnWhichTheServerFailsIsNoOutage() {
+    assertThat(new BackupRepository(store).manifests())
+        .singleElement()
+        .extracting(ManifestFile::problem)
+        .asString()
+        .contains(BROKEN + " cannot be read");
+  }
+
   private void reply(HttpExchange exchange) throws IOException {
     try (exchange) {
       exchange.getRequestBody().readAllBytes();
       requests.add(exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath());
-      boolean isUpload = exchange.getRequestMethod().equals("PUT");
-      String code = isUpload ? uploadCode : "NoSuchKey";
-      byte[] body = ("<Error><Code>" + code + "</Code></Error>").getBytes(UTF_8);
-      exchange.sendResponseHeaders(isUpload ? uploadStatus : 404, body.length);
-      exchange.getResponseBody().write(body);
+      String path = exchange.getRequestURI().getPath();
+      if (exchange.getRequestMethod().equals("PUT")) {
+        fail(exchange, uploadStatus, uploadCode);
+      } else if (path.equals("/bucket")) {
+        send(
+            exchange,
+            200,
+            "<ListBucketResult><Contents><Key>%s</Key><Size>1</Size></Contents></ListBucketResult>"
+                .formatted(BROKEN));
+      } else if (path.endsWith(BROKEN)) {
+        fail(exchange, 500, "InternalError");
+      } else {
+        fail(exchange, 404, "NoSuchKey");
+      }
     }
+  }
+
+  private static void fail(HttpExchange exchange, int status, String code) throws IOException {
+    send(exchange, status, "<Error><Code>" + code + "</Code></Error>");
+  }
+
+  private static void send(HttpExchange exchange, int status, String xml) throws IOException {
+    byte[] body = xml.getBytes(UTF_8);
+    exchange.sendResponseHeaders(status, body.length);
+    exchange.getResponseBody().write(body);
   }
 }

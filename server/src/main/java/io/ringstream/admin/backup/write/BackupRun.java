@@ -90,7 +90,8 @@ final class BackupRun {
   /** The watermark is read after the pin was committed, so no replica has purged beyond it. */
   private String writeSettings(BackupCatalog catalog, BackupRecord backup) {
     try (BackupRepository files = context.open(backup.to())) {
-      if (catalog.inState(BackupRecord.Done.class).stream()
+      if (catalog.all().stream()
+              .filter(it -> it.hasFiles() && !(it.state() instanceof BackupRecord.Failed))
               .anyMatch(it -> it.to().equals(backup.to()))
           && files.isNewTo(context.cluster())) {
         throw BackupStoreException.permanent(BackupRepository.NOT_MOUNTED);

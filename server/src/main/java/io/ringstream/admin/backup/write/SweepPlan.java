@@ -15,9 +15,13 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Works out which of a cluster's files in the store {@code to} must stay. */
 record SweepPlan(BackupRepository files, String cluster, BackupCatalog catalog, String to) {
+  private static final Logger LOG = LoggerFactory.getLogger(SweepPlan.class);
+
   /** Deletes the manifests and the settings, and returns what is left to do for each shard. */
   List<ShardTask.SweepShard> begin(int shardCount) {
     if (files.isNewTo(cluster)
@@ -46,12 +50,27 @@ record SweepPlan(BackupRepository files, String cluster, BackupCatalog catalog, 
         .forEach(it -> kept.computeIfAbsent(it.startedMillis(), this::manifest));
     doomed.removeAll(kept.keySet());
     listed(BackupRecord.Deleting.class).forEach(it -> doomed.add(it.startedMillis()));
+    listed(BackupRecord.Deleting.class)
+        .map(BackupRecord::startedMillis)
+        .filter(start -> !kept.containsKey(start))
+        .forEach(this::markIfItsManifestMayLand);
     kept.keySet().removeAll(doomed);
 
     files.store().delete(doomed.stream().map(this::manifestKey).toList());
     deleteSettings(kept);
     files.requireMounted(cluster);
     return IntStream.range(0, shardCount).mapToObj(shard -> order(kept, shard)).toList();
+  }
+
+  /** A manifest is sent only after the indexes. A full store must not prevent the deleting. */
+  private void markIfItsManifestMayLand(long startedMillis) {
+    if (!filesOf(BackupRepository.shardFolder(cluster, 0), startedMillis, ".index").isEmpty()) {
+      try {
+        files.store().put(BackupRepository.tombstoneKey(cluster, startedMillis), new byte[0]);
+      } catch (BackupStoreException failure) {
+        LOG.warn("A cancelled backup gets no tombstone. {}", failure.getMessage());
+      }
+    }
   }
 
   /** The success that made a policy's earlier backups expire may have been lost since. */
@@ -108,12 +127,16 @@ record SweepPlan(BackupRepository files, String cluster, BackupCatalog catalog, 
 
   /** Stands in for a manifest that cannot be read. A root that is lost too gets a made-up key. */
   private Stream<String> rootsByName(String folder, long startedMillis, String extension) {
-    String prefix = folder + startedMillis + "-";
-    List<String> found =
-        files.store().list(folder).keySet().stream()
-            .filter(key -> key.startsWith(prefix) && key.endsWith(extension))
-            .toList();
-    return found.isEmpty() ? Stream.of(prefix + "lost" + extension) : found.stream();
+    List<String> found = filesOf(folder, startedMillis, extension);
+    return found.isEmpty()
+        ? Stream.of(folder + startedMillis + "-lost" + extension)
+        : found.stream();
+  }
+
+  private List<String> filesOf(String folder, long startedMillis, String extension) {
+    return files.store().list(folder).keySet().stream()
+        .filter(key -> key.startsWith(folder + startedMillis + "-") && key.endsWith(extension))
+        .toList();
   }
 
   private Stream<BackupRecord> listed(Class<? extends BackupRecord.State> state) {

@@ -251,12 +251,23 @@ class ShardUploadTest {
     save(0, 1_000);
     BackupManifest sound = finish(begin());
     BackupManifest late = finish(begin());
+    files.store().delete(List.of(manifestKey(late)));
     delete(late);
     files.publish(late);
 
     assertThat(files.manifests()).extracting(ManifestFile::content).containsExactly(sound);
     delete(sound);
-    assertThat(files.store().list("")).isEmpty();
+    assertThat(files.store().list(""))
+        .containsOnlyKeys(BackupRepository.tombstoneKey(CLUSTER, late.startedMillis()));
+  }
+
+  @Test
+  void aBackupThatHasLostAllItsFilesIsStillTheNewest() {
+    BackupManifest older = finish(begin());
+    BackupManifest newest = finish(begin());
+    files.store().delete(List.of(newest.settings(), newest.shards().getFirst().index()));
+
+    assertThat(files.manifests()).extracting(ManifestFile::content).containsExactly(older, newest);
   }
 
   @Test
