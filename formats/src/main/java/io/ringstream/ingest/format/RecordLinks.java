@@ -135,8 +135,11 @@ final class RecordLinks {
     for (Draft draft : drafts) {
       load(draft);
       packer.link(src, dst, timeMillis, ownSensor, draft.tags(), kind);
-      noteRealm(draft.src());
-      noteRealm(draft.dst());
+      // The realm of a failed attempt may be mistyped, so it takes no short name.
+      if (kindPrefix.isEmpty()) {
+        noteRealm(draft.src());
+        noteRealm(draft.dst());
+      }
     }
     if (timeMillis < FIRST_LIKELY_MILLIS) {
       packer.warn(EARLY_WARNING);

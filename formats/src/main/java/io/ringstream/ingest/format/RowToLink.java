@@ -84,7 +84,7 @@ final class RowToLink {
   }
 
   private static void requireValue(Field end, String name) throws BadRecordException {
-    if (CellText.meansNoValue(name)) {
+    if (CellText.meansNoValue(name.startsWith("'-") ? name.substring(1) : name)) {
       throw new BadRecordException(
           "%s is %s, which stands for a missing value: if it is a name, send it in the links format"
               .formatted(end.word(), CellText.shown(name)));

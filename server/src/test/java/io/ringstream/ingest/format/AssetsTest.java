@@ -10,6 +10,7 @@ import io.ringstream.ingest.format.field.AssetCsv;
 import io.ringstream.ingest.format.field.Assets;
 import java.time.Instant;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,6 +27,13 @@ class AssetsTest {
       ;;;;
       """
               .replace("\n", "\r\n"));
+
+  @Test
+  void aRealmThatHasAnotherShortNameIsNotKnownByItsFirstLabel() {
+    var realms = new Realm.Table(Map.of("mill.example", new Realm("works", Realm.State.SET)));
+
+    assertThat(ASSETS.resolve("account:pc1$@mill", 0, realms)).isEqualTo("account:pc1$@mill");
+  }
 
   @ParameterizedTest
   @CsvSource(

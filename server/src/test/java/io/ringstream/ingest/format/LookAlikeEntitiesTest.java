@@ -44,6 +44,15 @@ class LookAlikeEntitiesTest {
   }
 
   @Test
+  void aFailedLogonThatIsKeptAsksForNoName() {
+    ParsedBody body =
+        parse(Bodies.as(BodyFormat.ZEEK, "failed-logons"), logon(ONE).replace("true", "false"));
+
+    assertThat(body.links()).isOne();
+    assertThat(body.newRealms()).isEmpty();
+  }
+
+  @Test
   void aNameThatAnotherBatchHasOnlyReservedMustBeReservedAgain() {
     var table = Map.of(ONE, new Realm("corp", Realm.State.RESERVED));
 

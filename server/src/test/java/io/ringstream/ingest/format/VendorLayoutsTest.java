@@ -113,6 +113,13 @@ class VendorLayoutsTest {
   }
 
   @Test
+  void aGuardedDashAndPowerShellsArrayAreMissingValues() {
+    ParsedBody body = read(as(BodyFormat.CSV), "src,dst\na,b\na,'-\na,System.Object[]\n");
+
+    assertThat(body.skipped()).isEqualTo(Map.of("unreadable", 2L));
+  }
+
+  @Test
   void aListOfOneTagIsNoTag() {
     ParsedBody body =
         read(as(BodyFormat.CSV), "src,dst,tags\na,b,{x}\na,b,[x]\na,b,{}\na,b,[x];[y]\n");

@@ -72,7 +72,12 @@ public final class Assets {
       }
     }
     String machine = byName.getOrDefault(label, AMBIGUOUS);
-    return machine.startsWith(HOST + label + "." + realm + ".") ? machine : null;
+    String start = HOST + label + ".";
+    // If the table has the machine's realm, it has given that another short name.
+    boolean fits =
+        machine.startsWith(start + realm + ".")
+            && !realms.realms().containsKey(machine.substring(start.length()));
+    return fits ? machine : null;
   }
 
   void addName(String machine) {

@@ -39,6 +39,7 @@ public final class MissingValues {
           "(unknown)",
           "<unknown>",
           "(not set)",
+          "(missing)",
           "not available");
 
   private static final int LONGEST_WORD =

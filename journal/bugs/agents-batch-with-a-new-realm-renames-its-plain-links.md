@@ -1,0 +1,13 @@
+# A new realm in an agent's batch renames that batch's plain links
+
+**Found by:** an independent test of names.
+
+**How it showed:** `account:zed@mill.example` was stored as `account:zed@mill`.
+
+**Cause:** Packed links no longer show their format when they are renamed.
+
+**Fix:** Open, and no fix was tried. Parsing the body again after the reservation would end it.
+
+**Test:** `OpenNamingBugsTest`, expected to fail.
+
+**Cost:** None.
