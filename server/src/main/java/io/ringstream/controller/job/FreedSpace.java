@@ -88,8 +88,13 @@ final class FreedSpace {
     return disk.full() && !disk.isFullOfViews();
   }
 
+  /** No cut makes room on a node that has been drained. */
   private List<NodeReport.Disk> disks(ClusterMetadata metadata) {
     return metadata.memberIds().stream()
+        .filter(
+            node ->
+                metadata.isWorker(node)
+                    || metadata.shards().stream().anyMatch(shard -> shard.holders().contains(node)))
         .flatMap(node -> liveness.nodeReport(node).stream())
         .map(NodeReport::disk)
         .toList();
