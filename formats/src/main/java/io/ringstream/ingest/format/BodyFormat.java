@@ -5,10 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.base.Ascii;
-import com.google.common.base.Suppliers;
 import com.google.common.io.Resources;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
+import io.ringstream.ingest.format.mapping.LazyMapping;
 import io.ringstream.ingest.format.mapping.Mapping;
 import io.ringstream.ingest.format.mapping.WordRows;
 import io.ringstream.ingest.format.table.Columns;
@@ -57,12 +57,12 @@ public final class BodyFormat {
 
   private final String name;
   private final @Nullable Supplier<String> text;
-  private final Supplier<Optional<Mapping>> mapping;
+  private final @Nullable LazyMapping mapping;
 
   private BodyFormat(String name, @Nullable Supplier<String> text) {
     this.name = Ascii.toLowerCase(name);
     this.text = text;
-    this.mapping = Suppliers.memoize(() -> mappingText().map(Mapping::compile));
+    this.mapping = text == null ? null : new LazyMapping(text);
   }
 
   /** The format of a mapping, whose text is read and compiled when a body first needs it. */
@@ -129,7 +129,7 @@ public final class BodyFormat {
   }
 
   public Optional<Mapping> mapping() {
-    return mapping.get();
+    return Optional.ofNullable(mapping).map(LazyMapping::get);
   }
 
   /** The keys under which an outer object may list this format's records. */

@@ -2,6 +2,7 @@ package io.ringstream.controller.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.ByteSource;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.controller.state.ControllerHistory.Tenure;
 import io.ringstream.metadata.ClusterMetadata;
@@ -10,9 +11,11 @@ import io.ringstream.metadata.MetadataChanges;
 import io.ringstream.metadata.MetadataUpdate;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.codec.StoredFormat;
+import io.ringstream.platform.disk.FileContent;
 import io.ringstream.platform.raft.ReplicatedStateMachine;
 import io.ringstream.watch.WatchLogRecord;
 import io.ringstream.watch.WatchState;
+import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -136,5 +139,27 @@ public final class ControllerStateMachine implements ReplicatedStateMachine<Bool
   @Override
   public void jumpTo(byte[] snapshot) {
     open(snapshot);
+  }
+
+  @Override
+  public boolean needsSalvage() {
+    return false;
+  }
+
+  /** With all watches and alerts a snapshot has about 90 MB, for which the heap has no room. */
+  @Override
+  public FileContent snapshotContent() {
+    var snapshot = new Snapshot(state);
+    return out -> CborCodec.write(snapshot, out);
+  }
+
+  @Override
+  public void openStored(@Nullable ByteSource snapshot) throws IOException {
+    state = snapshot == null ? null : CborCodec.readStored(snapshot, Snapshot.class).state();
+  }
+
+  @Override
+  public void jumpToStored(ByteSource snapshot) throws IOException {
+    openStored(snapshot);
   }
 }

@@ -8,6 +8,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
@@ -23,8 +25,11 @@ import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import com.google.common.base.Throwables;
+import com.google.common.io.ByteSource;
 import io.ringstream.platform.disk.NewerFormatException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.lang.reflect.Constructor;
 import java.util.List;
 import java.util.Map;
@@ -74,11 +79,35 @@ public final class CborCodec {
     try {
       return decode(bytes, type);
     } catch (IllegalArgumentException notUnderstood) {
-      Throwables.getCausalChain(notUnderstood)
-          .forEach(cause -> Throwables.throwIfInstanceOf(cause, NewerFormatException.class));
-      throw new NewerFormatException(
-          type.getSimpleName(), offendingName(notUnderstood), notUnderstood);
+      throw newerFormat(type, notUnderstood);
     }
+  }
+
+  /** Like {@link #encode(Object)}, to a stream that stays open. */
+  public static void write(Object value, OutputStream out) throws IOException {
+    MAPPER.writer().without(JsonGenerator.Feature.AUTO_CLOSE_TARGET).writeValue(out, value);
+  }
+
+  /** Like {@link #decodeStored}. A read that fails is not taken for a newer format. */
+  public static <T> T readStored(ByteSource bytes, Class<T> type) throws IOException {
+    checkArgument(type.isAnnotationPresent(StoredFormat.class), "%s is not marked as stored", type);
+    try (InputStream in = bytes.openStream()) {
+      return MAPPER.readerFor(type).readValue(in);
+    } catch (JacksonException notUnderstood) {
+      if (Throwables.getRootCause(notUnderstood) instanceof IOException failedRead
+          && !(failedRead instanceof JacksonException)) {
+        throw failedRead;
+      }
+      throw newerFormat(type, new IllegalArgumentException(notUnderstood));
+    }
+  }
+
+  private static NewerFormatException newerFormat(
+      Class<?> type, IllegalArgumentException notUnderstood) {
+    Throwables.getCausalChain(notUnderstood)
+        .forEach(cause -> Throwables.throwIfInstanceOf(cause, NewerFormatException.class));
+    return new NewerFormatException(
+        type.getSimpleName(), offendingName(notUnderstood), notUnderstood);
   }
 
   /** The name that stands for a request, or for a member of a sealed interface. */

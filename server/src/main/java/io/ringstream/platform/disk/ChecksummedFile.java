@@ -1,12 +1,22 @@
 package io.ringstream.platform.disk;
 
+import com.google.common.io.ByteSource;
+import com.google.common.io.ByteStreams;
+import com.google.common.io.MoreFiles;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.CheckedOutputStream;
 
 /**
  * A file that is written and read whole, names its format and ends in a checksum.
@@ -31,6 +41,45 @@ public final class ChecksummedFile {
   /** Replaces the file durably and all at once. {@code magic} says what kind of file it is. */
   public static void write(Path file, int magic, byte[] payload) {
     DurableFiles.write(file, framed(magic, payload));
+  }
+
+  /** The same for a payload that is too large to be held in memory. */
+  public static void write(Path file, int magic, FileContent payload) {
+    DurableFiles.write(
+        file,
+        out -> {
+          var summed = new CheckedOutputStream(out, new CRC32C());
+          var data = new DataOutputStream(summed);
+          data.writeInt(magic);
+          data.writeInt(VERSION);
+          payload.writeTo(data);
+          data.writeInt((int) summed.getChecksum().getValue());
+        });
+  }
+
+  /**
+   * Like {@link #read}, but the payload stays on disk. The file must not change while it is used.
+   */
+  public static ByteSource verify(Path file, int magic) throws CorruptFileException {
+    try (var channel = FileChannel.open(file)) {
+      long payloadBytes = channel.size() - OVERHEAD_BYTES;
+      if (payloadBytes < 0) {
+        throw new CorruptFileException(file, "its length is impossible");
+      }
+      var summed = new CheckedInputStream(Channels.newInputStream(channel), new CRC32C());
+      var data = new DataInputStream(summed);
+      ByteBuffer header = ByteBuffer.wrap(data.readNBytes(HEADER_BYTES));
+      ByteStreams.exhaust(ByteStreams.limit(data, payloadBytes));
+      int computed = (int) summed.getChecksum().getValue();
+      requireSound(file, computed == data.readInt(), header, magic);
+      return MoreFiles.asByteSource(file).slice(HEADER_BYTES, payloadBytes);
+    } catch (EOFException _) {
+      throw new CorruptFileException(file, "it ends early");
+    } catch (CorruptFileException damage) {
+      throw damage;
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot read " + file, e);
+    }
   }
 
   /** For a file that can be made again: a crash may leave it damaged. */
@@ -75,18 +124,23 @@ public final class ChecksummedFile {
   private static byte[] payloadOf(Path file, ByteBuffer bytes, int magic)
       throws CorruptFileException {
     int end = bytes.limit() - Integer.BYTES;
+    requireSound(file, bytes.getInt(end) == FileIo.checksum(bytes, 0, end), bytes, magic);
+    return Arrays.copyOfRange(bytes.array(), HEADER_BYTES, end);
+  }
+
+  private static void requireSound(Path file, boolean checksumIsRight, ByteBuffer header, int magic)
+      throws CorruptFileException {
     // The checksum comes first, so that a flipped bit is never taken for a newer version.
-    if (bytes.getInt(end) != FileIo.checksum(bytes, 0, end)) {
+    if (!checksumIsRight) {
       throw new CorruptFileException(file, "its checksum is wrong");
     }
-    if (bytes.getInt() != magic) {
+    if (header.getInt() != magic) {
       throw new CorruptFileException(file, "it is another kind of file");
     }
-    int version = bytes.getInt();
+    int version = header.getInt();
     if (version < 1 || version > VERSION) {
       throw new NewerFormatException(file, version, VERSION);
     }
-    return Arrays.copyOfRange(bytes.array(), HEADER_BYTES, end);
   }
 
   private static ByteBuffer readWhole(Path file, Read read) throws CorruptFileException {

@@ -9,9 +9,9 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.FileSystems;
@@ -32,15 +32,25 @@ public final class DurableFiles {
     write(file, bytes, file.getFileName().toString());
   }
 
+  public static void write(Path file, FileContent content) {
+    replace(file, content, file.getFileName().toString());
+  }
+
   /**
    * Replaces a file for one of several writers, each of which gives its temporary file a name of
    * its own.
    */
   public static void write(Path file, byte[] bytes, String temporaryName) {
+    replace(file, out -> out.write(bytes), temporaryName);
+  }
+
+  private static void replace(Path file, FileContent content, String temporaryName) {
     Path temporary = file.resolveSibling(temporaryName + TEMPORARY_SUFFIX);
     try {
       try (var channel = FileChannel.open(temporary, CREATE, TRUNCATE_EXISTING, WRITE)) {
-        FileIo.write(channel, ByteBuffer.wrap(bytes));
+        var out = new BufferedOutputStream(FileIo.streamTo(channel));
+        content.writeTo(out);
+        out.flush();
         channel.force(true);
       }
       Files.move(temporary, file, ATOMIC_MOVE, REPLACE_EXISTING);

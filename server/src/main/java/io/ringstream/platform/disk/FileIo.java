@@ -1,6 +1,7 @@
 package io.ringstream.platform.disk;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
@@ -24,6 +25,21 @@ public final class FileIo {
       int written = channel.write(nextSlice(bytes));
       bytes.position(bytes.position() + written);
     }
+  }
+
+  /** An unbuffered stream that writes in the same way. Closing it leaves the channel open. */
+  static OutputStream streamTo(FileChannel channel) {
+    return new OutputStream() {
+      @Override
+      public void write(int value) throws IOException {
+        write(new byte[] {(byte) value});
+      }
+
+      @Override
+      public void write(byte[] bytes, int from, int length) throws IOException {
+        FileIo.write(channel, ByteBuffer.wrap(bytes, from, length));
+      }
+    };
   }
 
   /** Fills what remains of {@code into} from {@code offset} on. False if the file ends first. */

@@ -61,7 +61,7 @@ public final class LogRecovery {
     this.mark = SyncMark.read(folder);
     Path newest = RaftLogVerifier.newestSnapshot(snapshots).orElse(null);
     if (newest != null) {
-      RaftLogVerifier.readSnapshot(newest);
+      RaftLogVerifier.checkSnapshot(newest);
     }
     this.snapshot = newest == null ? TermIndex.valueOf(0, -1) : RaftLogVerifier.takenAt(newest);
   }

@@ -59,6 +59,10 @@ public final class RaftLogVerifier {
     return ChecksummedFile.read(file, SnapshotStore.MAGIC);
   }
 
+  static void checkSnapshot(Path file) throws CorruptFileException {
+    ChecksummedFile.verify(file, SnapshotStore.MAGIC);
+  }
+
   public static boolean holdsEntries(Path file) {
     return LogFile.isOne(file);
   }
@@ -103,7 +107,7 @@ public final class RaftLogVerifier {
 
   /** Verifies the snapshots of a log that is in use. */
   static void checkSnapshots(Path log) throws IOException {
-    checkEach(log, SNAPSHOTS, RaftLogVerifier::isSnapshot, RaftLogVerifier::readSnapshot);
+    checkEach(log, SNAPSHOTS, RaftLogVerifier::isSnapshot, RaftLogVerifier::checkSnapshot);
   }
 
   /**

@@ -3,6 +3,7 @@ package io.ringstream.platform.raft;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.io.ByteSource;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.FatalExit;
 import io.ringstream.platform.rpc.RpcException;
@@ -117,7 +118,7 @@ final class RatisStateMachine<R> extends BaseStateMachine {
     storage.init(raftStorage);
     // Nothing writes here yet, and from now on only the log's own folder changes.
     DurableFiles.syncTree(raftStorage.getStorageDir().getRoot().toPath());
-    machine.open(load());
+    machine.openStored(load());
     getLifeCycle().transition(LifeCycle.State.STARTING);
     getLifeCycle().transition(LifeCycle.State.RUNNING);
   }
@@ -174,10 +175,10 @@ final class RatisStateMachine<R> extends BaseStateMachine {
   /** Ratis has put the leader's snapshot in place. Its name must be durable before it is used. */
   @Override
   public void reinitialize() throws IOException {
-    byte[] snapshot = requireNonNull(load());
-    storage.save(getLastAppliedTermIndex(), snapshot);
+    ByteSource snapshot = requireNonNull(load());
+    storage.save(getLastAppliedTermIndex(), snapshot::copyTo);
     DurableFiles.syncDirectory(requireNonNull(requireNonNull(logFolder).getParent()));
-    machine.jumpTo(snapshot);
+    machine.jumpToStored(snapshot);
     bytesSinceSnapshot = 0;
     getLifeCycle().transition(LifeCycle.State.STARTING);
     getLifeCycle().transition(LifeCycle.State.RUNNING);
@@ -231,6 +232,9 @@ final class RatisStateMachine<R> extends BaseStateMachine {
     if (folderIsReleased) {
       throw RpcException.unknown("the log is closed");
     }
+    if (!machine.needsSalvage()) {
+      return;
+    }
     SingleFileSnapshotInfo own = storage.getLatestSnapshot();
     byte[] snapshot;
     try {
@@ -266,8 +270,8 @@ final class RatisStateMachine<R> extends BaseStateMachine {
     return Message.EMPTY;
   }
 
-  private byte @Nullable [] load() throws IOException {
-    byte[] bytes = storage.load();
+  private @Nullable ByteSource load() throws IOException {
+    ByteSource bytes = storage.load();
     SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
     if (snapshot != null) {
       setLastAppliedTermIndex(snapshot.getTermIndex());
@@ -278,7 +282,7 @@ final class RatisStateMachine<R> extends BaseStateMachine {
 
   private void snapshot(TermIndex at, boolean erase) throws IOException {
     SingleFileSnapshotInfo previous = storage.getLatestSnapshot();
-    storage.save(at, machine.snapshot());
+    storage.save(at, machine.snapshotContent());
     bytesSinceSnapshot = 0;
     // The log normally reaches back one snapshot further, so that a short absence needs no more.
     RaftLog log = requireNonNull(server).getDivision(getGroupId()).getRaftLog();

@@ -1,5 +1,8 @@
 package io.ringstream.platform.raft;
 
+import com.google.common.io.ByteSource;
+import io.ringstream.platform.disk.FileContent;
+import java.io.IOException;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +44,27 @@ public interface ReplicatedStateMachine<R> {
    */
   default void salvage(byte @Nullable [] snapshot, Iterator<LoggedEntry> entries) {}
 
+  /** False if its snapshot holds all its data, so that {@link #salvage} has nothing to do. */
+  default boolean needsSalvage() {
+    return true;
+  }
+
   /** Installs the leader's snapshot. */
   void jumpTo(byte[] snapshot);
+
+  /** Like {@link #snapshot}. A machine with a large state overrides this and the next two. */
+  default FileContent snapshotContent() {
+    byte[] bytes = snapshot();
+    return out -> out.write(bytes);
+  }
+
+  default void openStored(@Nullable ByteSource snapshot) throws IOException {
+    open(snapshot == null ? null : snapshot.read());
+  }
+
+  default void jumpToStored(ByteSource snapshot) throws IOException {
+    jumpTo(snapshot.read());
+  }
 
   /** Releases its files, once its log has closed. */
   default void close() {}

@@ -2,7 +2,9 @@ package io.ringstream.platform.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.ByteSource;
 import io.ringstream.platform.disk.ChecksummedFile;
+import io.ringstream.platform.disk.FileContent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotStore implements StateMachineStorage {
   static final int MAGIC = 0x52535350; // RSSP
 
+  /** The leader can replace a small snapshot within moments, so that is read at once. */
+  private static final long MAX_HELD_BYTES = 8 << 20;
+
   private @Nullable Path folder;
   private volatile @Nullable SingleFileSnapshotInfo latest;
 
@@ -33,17 +38,23 @@ final class SnapshotStore implements StateMachineStorage {
     folder = storage.getStorageDir().getStateMachineDir().toPath();
   }
 
-  /** Looks for the newest on disk, and reads it. */
-  synchronized byte @Nullable [] load() throws IOException {
+  /** Looks for the newest on disk, and verifies it. */
+  synchronized @Nullable ByteSource load() throws IOException {
     SingleFileSnapshotInfo newest = newestOnDisk();
     latest = newest;
-    return newest == null ? null : ChecksummedFile.read(newest.getFile().getPath(), MAGIC);
+    if (newest == null) {
+      return null;
+    }
+    Path file = newest.getFile().getPath();
+    return Files.size(file) <= MAX_HELD_BYTES
+        ? ByteSource.wrap(ChecksummedFile.read(file, MAGIC))
+        : ChecksummedFile.verify(file, MAGIC);
   }
 
   /**
    * Writes a snapshot durably, and then removes all others, unless the leader's has overtaken it.
    */
-  synchronized void save(TermIndex at, byte[] snapshot) throws IOException {
+  synchronized void save(TermIndex at, FileContent snapshot) throws IOException {
     SingleFileSnapshotInfo newest = newestOnDisk();
     if (newest != null && newest.getIndex() > at.getIndex()) {
       return;

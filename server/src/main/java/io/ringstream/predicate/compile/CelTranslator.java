@@ -7,6 +7,7 @@ import io.ringstream.api.Refusal;
 import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.StringExpr;
 import io.ringstream.predicate.compile.SymbolicValue.Known;
+import io.ringstream.regex.PatternCost;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -156,7 +157,7 @@ final class CelTranslator {
       String regex = RegexValidator.checked(arguments.getLast());
       long instructions = RegexValidator.instructions(regex);
       int chars = arguments.getFirst() instanceof Known(String text) ? text.length() : 0;
-      budget.spend(10 * RegexValidator.compileSteps(regex) + instructions * (1 + chars));
+      budget.spend(10 * PatternCost.compileSteps(regex) + instructions * (1 + chars));
       if (arguments.getFirst() instanceof Known text) {
         return constant(
             call,

@@ -8,6 +8,7 @@ import io.ringstream.predicate.StringExpr;
 import io.ringstream.predicate.compile.SymbolicValue.Known;
 import io.ringstream.predicate.compile.SymbolicValue.Tags;
 import io.ringstream.predicate.compile.SymbolicValue.Timed;
+import io.ringstream.regex.CapitalGuard;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

@@ -6,6 +6,9 @@ import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.StringExpr;
+import io.ringstream.regex.CapitalGuard;
+import io.ringstream.regex.CaseFolding;
+import io.ringstream.regex.PatternCost;
 import java.util.regex.Matcher;
 
 /** Admits only regular expressions that are valid and cheap, both to compile and to run. */
@@ -24,23 +27,12 @@ public final class RegexValidator {
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumWeight(MAX_CACHED_BYTES)
-          .weigher(RegexValidator::bytesOf)
+          .weigher(PatternCost::bytesOf)
           .build();
-
-  private static final java.util.regex.Pattern UNICODE_CLASS =
-      java.util.regex.Pattern.compile("\\\\[pP]");
 
   /** A counted repetition, and before it the end of a group or quotation if there is one. */
   private static final java.util.regex.Pattern REPETITION =
       java.util.regex.Pattern.compile("(\\)|\\\\E)?\\{(?:\\d+,)?(\\d+),?}");
-
-  private static final java.util.regex.Pattern IGNORE_CASE =
-      java.util.regex.Pattern.compile("\\(\\?[msU]*i");
-
-  /** Matches a character from U+1C00 upward, written as itself or as an escape. */
-  private static final java.util.regex.Pattern HIGH_CHARACTER =
-      java.util.regex.Pattern.compile(
-          "[^\\x00-\\x{1BFF}]|\\\\x\\{0*+(?!1[0-9abAB]..})\\p{XDigit}{4}");
 
   private RegexValidator() {}
 
@@ -50,12 +42,11 @@ public final class RegexValidator {
           "A regular expression must be a constant. To compare one field with another, use"
               + " contains, startsWith or endsWith.");
     }
-    // RE2/J never returns from folding the case of U+1C80 to U+1C88, alone or within a range.
-    if (IGNORE_CASE.matcher(regex).find() && HIGH_CHARACTER.matcher(regex).find()) {
+    if (CaseFolding.meetsHighCharacter(regex)) {
       throw new UnsupportedExpression(
           "(?i) cannot be used with characters from U+1C00 upward. Write both cases, as in [Aa].");
     }
-    if (regex.length() <= MAX_LENGTH && compileSteps(regex) > MAX_COMPILE_STEPS) {
+    if (regex.length() <= MAX_LENGTH && PatternCost.compileSteps(regex) > MAX_COMPILE_STEPS) {
       throw new UnsupportedExpression(
           "This regular expression takes too long to compile. Use fewer Unicode classes such as"
               + " \\pL, and fewer ranges under (?i).");
@@ -114,35 +105,10 @@ public final class RegexValidator {
    * take too long to compile, and is then weighed without that.
    */
   static long steps(String regex, long textBytes) {
-    long toCompile = compileSteps(regex);
+    long toCompile = PatternCost.compileSteps(regex);
     return toCompile > MAX_COMPILE_STEPS
         ? toCompile
         : toCompile + instructions(regex) * Math.max(1, textBytes / CompileBudget.BYTES_PER_STEP);
-  }
-
-  /**
-   * An estimate from the text alone, in steps of about a microsecond. The size of the program does
-   * not show this cost: 490 alternatives of {@code \pL} take a third of a second, and give three
-   * instructions. Such a class has hundreds of ranges, which are sorted again at each merge with
-   * another class, and (?i) folds the case of a range one character at a time.
-   */
-  static long compileSteps(String regex) {
-    long classes = UNICODE_CLASS.matcher(regex).results().count();
-    long steps = regex.length() + classes * (60 + 10 * (classes + count(regex, '|')));
-    if (IGNORE_CASE.matcher(regex).find()) {
-      boolean mayBeWide = regex.contains("\\x{") || regex.chars().anyMatch(unit -> unit > 0x7f);
-      steps += count(regex, '-') * (mayBeWide ? 150 : 16);
-    }
-    return steps;
-  }
-
-  /** A pattern keeps its matchers' queues too, and a Unicode class has hundreds of ranges. */
-  private static int bytesOf(String regex, Pattern pattern) {
-    return Math.toIntExact(4_096 + 192L * pattern.programSize() + 64 * compileSteps(regex));
-  }
-
-  private static long count(String regex, char sought) {
-    return regex.chars().filter(unit -> unit == sought).count();
   }
 
   /**

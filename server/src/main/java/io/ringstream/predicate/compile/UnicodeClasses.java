@@ -1,6 +1,7 @@
 package io.ringstream.predicate.compile;
 
 import io.ringstream.predicate.Formula;
+import io.ringstream.regex.RegexTokens;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

@@ -14,6 +14,7 @@ import io.ringstream.api.Link;
 import io.ringstream.api.Refusal;
 import io.ringstream.ingest.format.mapping.Mapping;
 import java.io.ByteArrayInputStream;
+import java.lang.ref.WeakReference;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,8 @@ class MappingTest {
       int(r.n) > 6 && !(r.a in ["Bob", r.n]) ? "yes" : "no" → yes
       has(r.none) || size(values(r.d.e)) != 2 ? "yes" : "no" → no
       r.a.matches("^A.{2}$") && r.a.endsWith("n") ? "yes" : "no" → yes
+      r.a.matches("(?i)^(ログオン|[ぁ-ん]+|ann)$") ? "yes" : "no" → yes
+      "windows".matches("Wx|[Ww]indows") ? "yes" : "no" → yes
       domain(values(r.d.e)) → domain:p.example domain:q.example
       [host("PC1"), address("PC1"), host("::1"), host("localhost"), host("::FFFF:10.0.0.1")] → host:pc1 host:10.0.0.1
       server("https://bob:secret@Shop.Example:8443/cart") → domain:shop.example
@@ -70,11 +73,42 @@ class MappingTest {
       host(r.a, r.n) → not on 2
       has(r.a) → expected a text
       r.a.matches("((a{999}){999}){999}") ? "a" : "b" → repeats too much
+      r.a.matches("(?i)^[a-z0-9¡-힣.-]+$") ? "a" : "b" → U+1C80
+      r.a.matches("(?i:[^¡-힣])") ? "a" : "b" → U+1C80
+      r.a.matches("(?i)ログ)") ? "a" : "b" → error parsing regexp
       """)
   void aWrongExpressionIsRefusedWithItsPlace(String expression, String complaint) {
     assertThatThrownBy(() -> Mapping.compile(giving(expression)))
         .isInstanceOf(Refusal.class)
         .hasMessageContainingAll("rules[0].links[0].dst", complaint);
+  }
+
+  @Test
+  void onlyTheRecentMappingsWithLargePatternsStayInMemory() {
+    BodyFormat first = BodyFormat.mapped("first", () -> withLargePatterns(50));
+    var compiled = new WeakReference<>(first.mapping().orElseThrow());
+    System.gc();
+    assertThat(compiled.refersTo(null)).isFalse();
+
+    for (String name : List.of("second", "third")) {
+      BodyFormat.mapped(name, () -> withLargePatterns(50)).mapping();
+    }
+    System.gc();
+
+    assertThat(compiled.refersTo(null)).isTrue();
+    assertThat(links(read(as(first), RECORD))).hasSize(1);
+  }
+
+  @Test
+  void thePatternsOfOneMappingHaveALimit() {
+    assertThatThrownBy(() -> Mapping.compile(withLargePatterns(100)))
+        .hasMessageContaining("too large together");
+  }
+
+  private static String withLargePatterns(int count) {
+    return "rules:\n"
+        + "- when: r.a.matches('^.{0,999}$') && r.n.matches('^.{0,999}$')\n  links: [{src: r.a, dst: r.n}]\n"
+            .repeat(count);
   }
 
   @Test

@@ -26,6 +26,7 @@ final class ExpressionCompiler {
   private static final int MAX_NODES = 2_000;
   private static final int MAX_DEPTH = 48;
   private static final int MAX_PATH_KEYS = 12;
+  private static final int MAX_PATTERN_BYTES = 64 << 20;
   private static final CelParser PARSER =
       CelParserFactory.standardCelParserBuilder()
           .setOptions(
@@ -40,6 +41,7 @@ final class ExpressionCompiler {
   private final List<String> prefixes;
   private final Map<String, Term> variables = new HashMap<>();
   private int nodes;
+  private int patternBytes;
 
   /** Each field is also sought under each of the {@code prefixes}. */
   ExpressionCompiler(List<String> prefixes) {
@@ -52,6 +54,10 @@ final class ExpressionCompiler {
 
   int variableCount() {
     return variables.size();
+  }
+
+  int patternBytes() {
+    return patternBytes;
   }
 
   void define(String name, Term value) {
@@ -69,6 +75,14 @@ final class ExpressionCompiler {
           "at column %d, %s"
               .formatted(first.getSourceLocation().getColumn() + 1, first.getMessage()),
           invalid);
+    }
+  }
+
+  private void addPattern(int bytes) {
+    patternBytes += bytes;
+    if (patternBytes > MAX_PATTERN_BYTES) {
+      throw new IllegalArgumentException(
+          "the mapping's patterns are too large together. Write + or * for counted repetitions");
     }
   }
 
@@ -185,7 +199,7 @@ final class ExpressionCompiler {
         if (regex == null) {
           throw new IllegalArgumentException("write matches as TEXT.matches(\"PATTERN\")");
         }
-        yield Functions.matches(term(operands.getFirst()).text(), regex);
+        yield Functions.matches(term(operands.getFirst()).text(), regex, this::addPattern);
       }
       default -> {
         List<Term> terms = operands.stream().map(this::term).toList();

@@ -14,11 +14,15 @@ import io.ringstream.ingest.format.field.LinkKinds;
 import io.ringstream.ingest.format.field.MissingValues;
 import io.ringstream.ingest.format.logs.LogFieldValues;
 import io.ringstream.ingest.format.logs.WebRequests;
+import io.ringstream.regex.CapitalGuard;
+import io.ringstream.regex.CaseFolding;
+import io.ringstream.regex.PatternCost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +64,8 @@ record Functions(String name, List<Term> terms) {
     };
   }
 
-  static Term matches(Expression<String> text, String regex) {
+  /** {@code takesBytes} is told about how much memory the pattern holds. */
+  static Term matches(Expression<String> text, String regex, IntConsumer takesBytes) {
     // RE2/J unrolls counted repeats before it can be asked for the size of the result.
     double size =
         REPEAT_COUNT
@@ -72,8 +77,17 @@ record Functions(String name, List<Term> terms) {
       throw new IllegalArgumentException("the pattern is too long, or repeats too much");
     }
     try {
-      var pattern = com.google.re2j.Pattern.compile(regex);
-      long cost = 1L + pattern.programSize() / REGEX_STEPS_PER_CHAR;
+      if (CaseFolding.mayNeverEnd(regex)) {
+        throw new IllegalArgumentException(
+            "(?i) cannot be used with a range that includes U+1C80 to U+1C88. Write both cases, as in [a-zA-Z]");
+      }
+      var written = com.google.re2j.Pattern.compile(regex);
+      var pattern =
+          CapitalGuard.isNeeded(regex)
+              ? com.google.re2j.Pattern.compile(CapitalGuard.guarded(regex))
+              : written;
+      takesBytes.accept(PatternCost.bytesOf(regex, pattern));
+      long cost = 1L + written.programSize() / REGEX_STEPS_PER_CHAR;
       return Term.ofCondition(
           scope -> {
             String value = text.in(scope);

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param recordKeys the keys under which an outer object may list the records
  * @param columns those of rows of words that follow no header
+ * @param patternBytes about how much memory its patterns hold
  * @param times null if links get the time of their arrival
  */
 public record Mapping(
@@ -19,6 +20,7 @@ public record Mapping(
     List<String> columns,
     LogSchema schema,
     int variableCount,
+    int patternBytes,
     Expression<Boolean> require,
     @Nullable Expression<List<String>> times,
     Expression<String> sensor,

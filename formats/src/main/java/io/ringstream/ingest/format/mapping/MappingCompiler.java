@@ -128,6 +128,7 @@ final class MappingCompiler {
         root.get("columns").texts(MAX_ITEMS),
         expressions.schema(),
         expressions.variableCount(),
+        expressions.patternBytes(),
         require,
         times,
         sensor,

@@ -1,4 +1,4 @@
-package io.ringstream.predicate.compile;
+package io.ringstream.regex;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
  * Splits a valid RE2 pattern into quotations, classes, escapes, openings of groups and single
  * characters.
  */
-final class RegexTokens {
+public final class RegexTokens {
   private static final Pattern NAMED_CLASS = Pattern.compile("\\[:\\^?[a-z]+:]");
 
   /** An escape with a number, or the opening of a group that has a name or flags. */
@@ -21,7 +21,7 @@ final class RegexTokens {
 
   private RegexTokens() {}
 
-  static List<String> of(String regex) {
+  public static List<String> of(String regex) {
     var tokens = new ArrayList<String>();
     for (int at = 0; at < regex.length(); at += tokens.getLast().length()) {
       tokens.add(regex.substring(at, tokenEnd(regex, at)));
@@ -30,7 +30,7 @@ final class RegexTokens {
   }
 
   /** The indexes of the tokens for which (?i) is in force. */
-  static BitSet ignoringCase(List<String> tokens) {
+  public static BitSet ignoringCase(List<String> tokens) {
     var caseless = new BitSet();
     var outer = new ArrayDeque<Boolean>();
     boolean ignores = false;

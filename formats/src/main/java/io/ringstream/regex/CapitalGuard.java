@@ -1,4 +1,4 @@
-package io.ringstream.predicate.compile;
+package io.ringstream.regex;
 
 import static java.util.stream.Collectors.joining;
 
@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
  * alternatives, it takes {@code W} and {@code [Ww]} for the same. It compares classes correctly, so
  * each capital becomes a class, with a surrogate that no text has. That adds no instruction.
  */
-final class CapitalGuard {
+public final class CapitalGuard {
   /** The bug needs a capital letter, which may be written as an escape. */
   private static final Pattern CAPITAL = Pattern.compile("[A-Z\\P{ASCII}]|\\\\[x0-7]");
 
@@ -20,12 +20,12 @@ final class CapitalGuard {
   private CapitalGuard() {}
 
   /** A letter in both cases takes a class, a flag or a group that does not capture. */
-  static boolean isNeeded(String regex) {
+  public static boolean isNeeded(String regex) {
     return CAPITAL.matcher(regex).find() && (regex.contains("[") || regex.contains("(?"));
   }
 
   /** A pattern with the same meaning as {@code regex}, which must be valid. */
-  static String guarded(String regex) {
+  public static String guarded(String regex) {
     return RegexTokens.of(regex).stream()
         .map(token -> token.startsWith("\\Q") ? guardedQuotation(token) : guardedToken(token))
         .collect(joining());
