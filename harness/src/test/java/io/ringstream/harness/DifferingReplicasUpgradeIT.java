@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
@@ -74,18 +75,19 @@ class DifferingReplicasUpgradeIT {
   }
 
   @Test
-  void linksAreSavedWhileANodeIsAwaitedAndItsDiskIsRefilledLater() throws Exception {
+  void linksAreSavedWhileALateNodeIsAwaitedAndThoseThatOnlyItHasAreKept() throws Exception {
     RecordedRelease release = RecordedRelease.unpack("0.2.0-differing", 22_200, files);
     // A controller of three starts without a member only if the others' disks are vouched for.
     String vouching = "trust-disk = true\n";
-    LocalCluster cluster = release.open(clusters, Set.of(2), "replace-after = 30s\n" + vouching);
+    LocalCluster cluster = release.open(clusters, Set.of(2), "replace-after = 5s\n" + vouching);
     Client client = cluster.client();
     client.save(Handmade.line("host:new", "hub:plain"));
     assertThat(links(client, "hub:plain", "seen")).isEqualTo(6);
     assertThat(client.status().warnings())
         .anyMatch(warning -> warning.contains("The upgrade is comparing"));
 
-    Await.until("the comparison", () -> audit(client), log -> log.contains("Nodes [2] were away"));
+    Await.sleep(Duration.ofSeconds(20));
+    assertThat(audit(client)).doesNotContain("upgrade.compared");
     for (int node = 0; node < 3; node++) {
       Path settings = cluster.data(node).resolveSibling("node.conf");
       Files.writeString(settings, Files.readString(settings).replace(vouching, ""));
@@ -100,9 +102,29 @@ class DifferingReplicasUpgradeIT {
     }
     client.awaitHealthy();
 
-    assertThat(client.summary().links()).isEqualTo(17);
-    assertThat(links(client, "hub:disputed", "seen")).isZero();
+    assertThat(client.summary().links()).isEqualTo(29);
+    assertThat(links(client, "hub:disputed", "keep")).isEqualTo(12);
     assertThat(links(client, "hub:untagged", "case")).isEqualTo(6);
+  }
+
+  @Test
+  void theComparisonGoesOnWithoutANodeThatTheOperatorReplaces() throws Exception {
+    LocalCluster cluster =
+        RecordedRelease.unpack("0.2.0-differing", 22_200, files)
+            .open(clusters, Set.of(2), "replace-after = 5s\ntrust-disk = true\n");
+    Client client = cluster.client();
+    cluster.add();
+
+    Script.run("nodes", "drain", 2, "--dir", cluster.dir()).requireSuccess();
+
+    Await.until("the comparison", () -> audit(client), log -> log.contains("upgrade.compared"));
+    Await.until("the tags", () -> links(client, "hub:untagged", "case"), count -> count == 6);
+    Path settings = cluster.data(2).resolveSibling("node.conf");
+    Files.writeString(settings, Files.readString(settings).replace("trust-disk = true", ""));
+    cluster.restart(2);
+    RecordedRelease.awaitRebuild(client);
+    assertThat(client.summary().links()).isEqualTo(16);
+    assertThat(links(client, "hub:disputed", "keep")).isZero();
   }
 
   @Test

@@ -27,7 +27,8 @@ public record Migration(int jobs, List<Long> ends, Map<Integer, Formula> mutes, 
   /**
    * The replicas of each shard are coming to agree. Jobs and backups wait for that.
    *
-   * @param leftOut the nodes that were away for too long, and will copy the others' outcome
+   * @param leftOut the nodes that were given up while they were away, and will copy the others'
+   *     outcome
    * @param mustRebuild the groups may be wrong even if the replicas turn out to be equal
    */
   public record Comparing(List<Integer> leftOut, boolean mustRebuild) implements Phase {}

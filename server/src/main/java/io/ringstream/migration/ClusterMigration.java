@@ -69,7 +69,7 @@ public final class ClusterMigration {
     return metadata == null || metadata.migration().areLinksFinal()
         ? List.of()
         : List.of(
-            "The upgrade is comparing the replicas of the older links, and waits for nodes %s. New links are saved, but jobs and backups wait. A node that is down is left out after replace-after."
+            "The upgrade is comparing the replicas of the older links, and waits for nodes %s. New links are saved, but jobs and backups wait. A node that is down may have links that no other has: start it. To give those up, start it with an empty folder, or replace it."
                 .formatted(awaitedNodes(metadata)));
   }
 
@@ -83,7 +83,9 @@ public final class ClusterMigration {
     }
     awaited.forEach(this::poll);
     awaited.stream()
-        .filter(node -> liveness.isAwayFor(node, replaceAfterMillis))
+        .filter(
+            node ->
+                metadata.draining().contains(node) && liveness.isAwayFor(node, replaceAfterMillis))
         .filter(
             node -> shardsOf(metadata, node).allMatch(shard -> canGoOn(metadata, shard, liveness)))
         .findFirst()

@@ -117,9 +117,18 @@ public final class ReplicaReconciler {
    * A move that can still finish is allowed to, because it might otherwise finish after it was
    * cancelled.
    */
-  private boolean mustGo(ClusterMetadata metadata, ReplicaPlacement placement, int node) {
-    return liveness.isAwayFor(node, replaceAfterMillis)
+  private boolean mustGo(ClusterMetadata metadata, int group, int node) {
+    ReplicaPlacement placement = metadata.placement(group);
+    return (liveness.isAwayFor(node, replaceAfterMillis)
+            && !awaitsComparison(metadata, group, node))
         || (!metadata.isWorker(node) && (placement.isAtRest() || liveness.isDown(node)));
+  }
+
+  /** Until an upgrade has compared it, a replica may have acknowledged links that no other has. */
+  private static boolean awaitsComparison(ClusterMetadata metadata, int group, int node) {
+    return group != ClusterMetadata.CONTROLLER_GROUP
+        && metadata.migration().trustsOldLinksOf(node)
+        && metadata.migratedEnd(group) > 0;
   }
 
   /** {@link ShardQuorumRecovery} cannot help a shard that is moving to two new nodes at once. */
@@ -147,7 +156,7 @@ public final class ReplicaReconciler {
     var target = new ArrayList<>(placement.target());
     int leaver =
         IntStream.range(0, target.size())
-            .filter(i -> mustGo(metadata, placement, target.get(i)))
+            .filter(i -> mustGo(metadata, group, target.get(i)))
             .findFirst()
             .orElse(-1);
     if (leaver < 0 && !placement.isAtRest()) {
