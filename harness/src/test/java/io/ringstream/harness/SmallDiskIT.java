@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.ringstream.api.Job;
+import io.ringstream.api.Status;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
@@ -25,7 +26,10 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Nodes on small file systems that really run out of room. Mounting those needs root. */
+/**
+ * Nodes on small file systems that really run out of room. Mounting those needs root. Without it
+ * the tests are skipped, except in CI, where they fail.
+ */
 @Tag("long")
 class SmallDiskIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
@@ -51,13 +55,11 @@ class SmallDiskIT {
   void aCutWithoutRoomFailsAndFitsOnceTheRoomThatItNamedIsFree() {
     start(1, "1g");
     for (int batch = 0; batch < 4; batch++) {
-      client.save(
-          IntStream.range(batch * 50_000, (batch + 1) * 50_000)
-              .mapToObj(i -> "{\"src\":\"a%d\",\"dst\":\"b%d\"}\n".formatted(i, i))
-              .collect(joining()));
+      savePairs(batch * 50_000, 50_000);
     }
     assertThat(client.summary().links()).isEqualTo(200_000);
     Await.until("a stage to retire", client::status, status -> Ring.retiredStages(status) > 0);
+    int links = topUpUntilNoEraCanEnd(200_000);
     Await.until("its files to go, and the disk to rest", this::isAtRest, rests -> rests);
     Path foreign = fillBut(0, 4 << 20);
 
@@ -65,7 +67,7 @@ class SmallDiskIT {
     Job failed = client.awaitCut("first", Client::hasEnded);
 
     assertThat(failed.state()).isEqualTo(Job.State.FAILED);
-    assertThat(client.summary().links()).isEqualTo(200_000);
+    assertThat(client.summary().links()).isEqualTo(links);
     Matcher needed = Pattern.compile("node 0 .* free at least (\\d+) MiB").matcher(failed.reason());
     assertThat(needed.find()).as(failed.reason()).isTrue();
 
@@ -142,6 +144,9 @@ class SmallDiskIT {
       Path data = cluster.data(node);
       Script.shell("mv '%1$s' '%1$s.old' && mkdir '%1$s'".formatted(data)).requireSuccess();
       var mount = Script.shell("mount -t tmpfs -o size=%s tmpfs '%s'".formatted(diskSize, data));
+      if ("true".equals(System.getenv("CI"))) {
+        mount.requireSuccess();
+      }
       assumeTrue(mount.exitCode() == 0, mount.output());
       mounted.add(data);
       Script.shell("cp -a '%1$s.old/.' '%1$s'".formatted(data)).requireSuccess();
@@ -157,7 +162,37 @@ class SmallDiskIT {
     return client.awaitCut(id, Job::purged);
   }
 
-  /** Between two full eras there is one journal too, but the next writes follow in a moment. */
+  private void savePairs(int first, int count) {
+    client.save(
+        IntStream.range(first, first + count)
+            .mapToObj(i -> "{\"src\":\"a%d\",\"dst\":\"b%d\"}\n".formatted(i, i))
+            .collect(joining()));
+  }
+
+  /**
+   * An era writes its files when it ends, and the status does not say whether it is about to. But
+   * none ends while it is less than an eighth full. Returns the new number of links.
+   */
+  private int topUpUntilNoEraCanEnd(int saved) {
+    for (int links = saved; ; links += BATCH_LINKS) {
+      long entities = 2L * links;
+      Status.Directory names =
+          Await.until(
+                  "every link to be in the builder or a retired stage",
+                  () -> Ring.serving(client.status()),
+                  ring ->
+                      ring.stages().size() == 1
+                          && ring.directory().entitiesOnDisk() + ring.directory().entitiesInMemory()
+                              == entities)
+              .directory();
+      if (names.entitiesInMemory() < names.entitiesOnDisk() / names.retiredStages() / 16) {
+        return links;
+      }
+      savePairs(links, BATCH_LINKS);
+    }
+  }
+
+  /** A retired stage's files are deleted, and its runs may be merged, in the background. */
   private boolean isAtRest() {
     double before = fill();
     Await.sleep(Duration.ofSeconds(3));
