@@ -4,9 +4,11 @@ import static io.ringstream.harness.oracle.Promise.ALERTS_ARE_NOT_LOST;
 import static io.ringstream.harness.oracle.Promise.ALERTS_ARE_NOT_REPEATED;
 import static io.ringstream.harness.oracle.Promise.ALERTS_ARE_TRUE;
 import static io.ringstream.harness.oracle.Promise.ALERTS_KEEP_THEIR_NUMBERS;
+import static io.ringstream.harness.oracle.Promise.ALERTS_SHOW_REAL_LINKS;
 
 import io.ringstream.api.Alert;
 import io.ringstream.api.Job.Kind;
+import io.ringstream.api.Link;
 import io.ringstream.api.Watch;
 import io.ringstream.harness.history.Alerting;
 import io.ringstream.harness.history.Exchange;
@@ -36,11 +38,15 @@ final class Alerts {
   private final Verdict verdict;
   private final Map<String, Watched> watches = new TreeMap<>();
   private final TreeMap<Long, Alert> byNumber = new TreeMap<>();
+  private final List<Copy> copies = new ArrayList<>();
   private final PriorityQueue<Step> steps =
       new PriorityQueue<>(Comparator.comparingLong(Step::watermark).thenComparingLong(Step::rank));
 
   /** The names that have alerted, as far as the steps have come, and have matched ever since. */
   private final Set<List<String>> standing = new HashSet<>();
+
+  /** An alert as one request got it. */
+  private record Copy(Alert alert, long askedNanos) {}
 
   private record Watched(Set<String> a, Set<String> b, long acceptedNanos) {}
 
@@ -85,6 +91,35 @@ final class Alerts {
               Long.MAX_VALUE,
               LAST,
               groups -> requireAll(matching(groups, Long.MAX_VALUE), "by the end")));
+    }
+  }
+
+  /**
+   * A link was stored at its alert's watermark, and outlasted every cut that was known to be done
+   * when it was asked for. Paths are asked for only once the graph no longer changes.
+   */
+  void prepareEvidence(Jobs jobs, Evidence evidence, AlertEvidence judge) {
+    long lastCut =
+        jobs.effects().stream()
+            .filter(effect -> effect.is(Kind.CUT))
+            .mapToLong(Effect::watermark)
+            .max()
+            .orElse(-1);
+    for (Copy copy : copies) {
+      Alert alert = copy.alert();
+      alert.evidence().forEach(evidence::cite);
+      Link link = alert.link();
+      List<Link> path = alert.path();
+      if (link != null) {
+        long cut = jobs.cutsSeenDone().highestBefore(copy.askedNanos());
+        for (long watermark : List.of(alert.watermark(), Math.max(alert.watermark(), cut))) {
+          steps.add(new Step(watermark, LAST, _ -> judge.checkLink(alert, link)));
+        }
+      } else if (path != null) {
+        steps.add(new Step(Long.MAX_VALUE, LAST, _ -> judge.checkPath(alert, path)));
+      } else if (alert.b() == null && history.isComplete()) {
+        verdict.require(lastCut > alert.watermark(), ALERTS_SHOW_REAL_LINKS, alert, "has no link");
+      }
     }
   }
 
@@ -155,6 +190,7 @@ final class Alerts {
           "was",
           first);
       seen.add(exchange, alert.watermark());
+      copies.add(new Copy(alert, exchange.sentNanos()));
     }
   }
 

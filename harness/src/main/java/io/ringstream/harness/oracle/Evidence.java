@@ -10,8 +10,8 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * Picks out the links that paths have cited, since the oracle cannot remember them all. It may pick
- * a few more, which does no harm.
+ * Picks out the links that paths and alerts have cited, since the oracle cannot remember them all.
+ * It may pick a few more, which does no harm.
  */
 final class Evidence {
   private static final int BITS = 28;

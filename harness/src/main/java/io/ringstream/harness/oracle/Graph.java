@@ -30,6 +30,7 @@ final class Graph {
   private final Groups groups;
   private final Rule.@Nullable Test view;
   private final Set<Link> citedLinks = new HashSet<>();
+  private final Set<Link> citedWithoutTags = new HashSet<>();
   private final long[] droppedBy;
   private @Nullable StoredLinks stored;
   private long storedThrough;
@@ -39,7 +40,13 @@ final class Graph {
   private long links;
 
   /** What one batch adds. {@code ends} holds pairs of entities that may be news. */
-  private record Gain(int[] ends, int[] mutedEnds, int links, long[] droppedBy, List<Link> cited) {}
+  private record Gain(
+      int[] ends,
+      int[] mutedEnds,
+      int links,
+      long[] droppedBy,
+      List<Link> cited,
+      List<Link> citedWithoutTags) {}
 
   /**
    * {@code view} selects the links of a view, to which no mute applies. It is null for the whole
@@ -116,6 +123,11 @@ final class Graph {
     return citedLinks.contains(Evidence.withSortedTags(cited));
   }
 
+  /** Whether a link that an alert has cited is stored, muted or not, and whatever its tags. */
+  boolean stores(Link cited) {
+    return citedWithoutTags.contains(Evidence.withSortedTags(cited.withTags(List.of())));
+  }
+
   long droppedBy(Effect cut) {
     return droppedBy[effects.indexOf(cut)];
   }
@@ -125,6 +137,7 @@ final class Graph {
     groups.clear();
     storedLinks().ifPresent(StoredLinks::clear);
     citedLinks.clear();
+    citedWithoutTags.clear();
     Arrays.fill(droppedBy, 0);
     batchesTaken = 0;
     links = 0;
@@ -137,6 +150,7 @@ final class Graph {
     IntStream.Builder mutedEnds = IntStream.builder();
     long[] dropped = new long[effects.size()];
     var cited = new ArrayList<Link>();
+    var withoutTags = new ArrayList<Link>();
     int kept = 0;
     for (int row = 0; row < batch.size(); row++) {
       int tags = rules.tags(batch, row, acks.watermark(index), dropped);
@@ -144,11 +158,15 @@ final class Graph {
         continue;
       }
       kept++;
+      boolean mayBeCited = evidence.mayBeCited(batch, row);
+      if (mayBeCited) {
+        withoutTags.add(evidence.link(batch, row, 0));
+      }
       if (rules.isMuted(batch, row, tags)) {
         mutedEnds.add(batch.src()[row]).add(batch.dst()[row]);
         continue;
       }
-      if (evidence.mayBeCited(batch, row)) {
+      if (mayBeCited) {
         cited.add(evidence.link(batch, row, tags));
       }
       if (!groups.connected(batch.src()[row], batch.dst()[row])) {
@@ -158,7 +176,12 @@ final class Graph {
     }
 
     return new Gain(
-        Arrays.copyOf(ends, endsUsed), mutedEnds.build().toArray(), kept, dropped, cited);
+        Arrays.copyOf(ends, endsUsed),
+        mutedEnds.build().toArray(),
+        kept,
+        dropped,
+        cited,
+        withoutTags);
   }
 
   private boolean includes(Batch batch, int row, int tags) {
@@ -184,5 +207,6 @@ final class Graph {
     links += gain.links();
     Arrays.setAll(droppedBy, i -> droppedBy[i] + gain.droppedBy()[i]);
     citedLinks.addAll(gain.cited());
+    citedWithoutTags.addAll(gain.citedWithoutTags());
   }
 }

@@ -78,6 +78,7 @@ public final class Oracle {
     Claim.lastAboutLinks(aboutAll).ifPresent(graph::storeLinksThrough);
     var examiner = new AnswerChecker(workload, graph, verdict);
     alerts.prepare(jobs);
+    alerts.prepareEvidence(jobs, evidence, new AlertEvidence(graph, verdict));
     for (Claim claim : aboutAll) {
       alerts.checkThrough(claim.watermark(), graph);
       examiner.examine(claim);

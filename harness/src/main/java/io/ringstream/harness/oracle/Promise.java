@@ -36,6 +36,8 @@ public enum Promise {
   MEMBERS_ARE_COMPLETE,
   /** An alert names what its watch does, and is true at its watermark. */
   ALERTS_ARE_TRUE,
+  /** Without targets, an alert has a stored link that names its name, until a cut drops that. */
+  ALERTS_SHOW_REAL_LINKS,
   /** Alerts are numbered from 1 without gaps, and one that has been seen never changes or goes. */
   ALERTS_KEEP_THEIR_NUMBERS,
   /** A name that matches at the scope of a cut or mute, or at the end, has alerted. */

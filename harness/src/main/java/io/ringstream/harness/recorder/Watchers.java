@@ -49,8 +49,9 @@ final class Watchers implements AutoCloseable {
   }
 
   /**
-   * Sets every watch again, waits for the alerts that are still due, and reads all from the first.
-   * The graph must no longer change. If an alert never comes, the oracle says so.
+   * Sets every watch again, waits for the alerts that are still due, and reads all from the first,
+   * and one page with paths. The graph must no longer change. If an alert never comes, the oracle
+   * says so.
    */
   void audit() {
     if (watches.isEmpty()) {
@@ -69,6 +70,7 @@ final class Watchers implements AutoCloseable {
       before = after;
       after = note(after, wire.untilFinal(page(after)).getLast());
     }
+    note(0, wire.untilFinal(page(0).with("paths", true)).getLast());
     audited = true;
   }
 

@@ -122,12 +122,15 @@ final class Story implements Workload {
   }
 
   Story watching(String id, int a, int b) {
+    return watching(id, Watch.Definition.of(List.of(name(a)), List.of(name(b))));
+  }
+
+  Story watching(String id, Watch.Definition watch) {
     var saved =
         new Watch.Saved(
             new Watch(
                 id, 1, 1, 0, 0, null, "ann", Instant.EPOCH, null, false, false, null, false, "ann"),
             null);
-    var watch = Watch.Definition.of(List.of(name(a)), List.of(name(b)));
     settings.add(new Alerting.Setting(id, watch, List.of(exchange(ok(saved)))));
     return this;
   }
