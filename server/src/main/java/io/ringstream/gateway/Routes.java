@@ -24,6 +24,7 @@ import static io.vertx.core.http.HttpMethod.PUT;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.base.Ascii;
 import io.ringstream.api.Code;
 import io.ringstream.api.Job.Kind;
 import io.ringstream.api.Refusal;
@@ -55,6 +56,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -376,7 +378,17 @@ public final class Routes {
             status,
             cost,
             parameters,
-            permission == WATCH ? endpoint : forMembers));
+            permission == WATCH ? endpoint : forMembers,
+            canonicalId(path)));
+  }
+
+  private static UnaryOperator<String> canonicalId(String path) {
+    return switch (path) {
+      case "/v1/realms/{id}" -> Ascii::toLowerCase;
+      case "/v1/nodes/{id}" -> MembershipEndpoints::canonicalId;
+      case "/v1/people/{id}" -> SignOnEndpoints::canonicalId;
+      default -> UnaryOperator.identity();
+    };
   }
 
   /** A node that was removed meanwhile has gone by metadata that lacks the jobs and holds. */

@@ -77,6 +77,20 @@ class ChangeGateTest extends GatewayFixture {
     assertThat(cluster.fencedSubjects).containsExactly("/v1/tokens/temp", "/v1/tokens/temp");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "realms/CORP.Example, realms/corp.example",
+    "nodes/03, nodes/3",
+    "people/Ann@corp.example, people/user:ann@corp.example"
+  })
+  void everySpellingOfAnIdHasOneSubject(String other, String canonical) throws Exception {
+    start();
+    connect().call("PUT /v1/" + other, "{}");
+    connect().call("PUT /v1/" + canonical, "{}");
+
+    assertThat(cluster.fencedSubjects).containsExactly("/v1/" + canonical, "/v1/" + canonical);
+  }
+
   @Test
   void aChangeThatMayHaveLainInItsSocketThroughALongPauseIsNotMade() {
     start();

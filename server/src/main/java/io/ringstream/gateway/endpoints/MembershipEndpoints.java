@@ -44,7 +44,11 @@ public record MembershipEndpoints(ClusterApi cluster) {
     return cluster.upgrades().raiseLevel((int) level, call.author());
   }
 
+  public static String canonicalId(String id) {
+    return Long.toString(StrictDecoding.whole("id", id, 0, MAX_ID));
+  }
+
   private static int id(AdmittedRequest call) {
-    return (int) StrictDecoding.whole("id", call.id(), 0, MAX_ID);
+    return Integer.parseInt(call.id());
   }
 }

@@ -16,7 +16,7 @@ public record RealmEndpoints(ClusterApi cluster) {
   private static final Pattern SHORT_NAME = Pattern.compile("[a-z0-9][a-z0-9_-]{0,127}");
 
   public CompletableFuture<Realm> find(AdmittedRequest call) {
-    String realm = Ascii.toLowerCase(call.id());
+    String realm = call.id();
     return cluster
         .realms()
         .list()
@@ -25,7 +25,7 @@ public record RealmEndpoints(ClusterApi cluster) {
   }
 
   public CompletableFuture<Realm.Table> set(AdmittedRequest call) {
-    String realm = Ascii.toLowerCase(call.id());
+    String realm = call.id();
     String name = Ascii.toLowerCase(call.json().only("name").text("name"));
     if (!Realm.canHaveShortName(realm)) {
       throw StrictDecoding.invalid("id", "must be a whole realm, such as corp.example");
@@ -37,6 +37,6 @@ public record RealmEndpoints(ClusterApi cluster) {
   }
 
   public CompletableFuture<Realm.Table> remove(AdmittedRequest call) {
-    return cluster.realms().remove(Ascii.toLowerCase(call.id()), call.author());
+    return cluster.realms().remove(call.id(), call.author());
   }
 }

@@ -251,10 +251,11 @@ public final class AdmittedRequest {
     return id;
   }
 
-  /** Decoded, but not checked. */
+  /** Decoded and in its canonical spelling, so that an endpoint and its revision mean one thing. */
   public String lastSegment() {
     String path = request.path();
-    return StrictDecoding.unescape("id", path.substring(path.lastIndexOf('/') + 1));
+    String id = StrictDecoding.unescape("id", path.substring(path.lastIndexOf('/') + 1));
+    return route.canonicalId().apply(id);
   }
 
   public @Nullable String header(String name) {

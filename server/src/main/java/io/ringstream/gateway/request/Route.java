@@ -7,6 +7,7 @@ import io.ringstream.gateway.admission.AdmissionControl;
 import io.vertx.core.http.HttpMethod;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /**
  * One operation of the HTTP interface.
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
  * @param path as the OpenAPI file spells it; only the last segment may be {@code {id}}
  * @param status of a reply that is no refusal
  * @param parameters all that the query may hold
+ * @param canonicalId gives one spelling for all ids that mean the same thing, or throws the refusal
  */
 public record Route(
     HttpMethod method,
@@ -22,7 +24,18 @@ public record Route(
     int status,
     AdmissionControl.Cost cost,
     List<String> parameters,
-    Endpoint endpoint) {
+    Endpoint endpoint,
+    UnaryOperator<String> canonicalId) {
+  public Route(
+      HttpMethod method,
+      String path,
+      RoutePermission permission,
+      int status,
+      AdmissionControl.Cost cost,
+      List<String> parameters,
+      Endpoint endpoint) {
+    this(method, path, permission, status, cost, parameters, endpoint, UnaryOperator.identity());
+  }
 
   /** Serves a request that has all arrived, without blocking. It may throw a refusal. */
   public interface Endpoint {

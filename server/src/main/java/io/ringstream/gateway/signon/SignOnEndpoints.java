@@ -46,13 +46,17 @@ public final class SignOnEndpoints {
     return cluster.signOn().turnOff(call.author()).thenApply(_ -> new SignInEndpoints.Offer(false));
   }
 
+  public static String canonicalId(String id) {
+    return PersonClaims.named(id);
+  }
+
   public CompletableFuture<SignOn.Person> person(AdmittedRequest call) {
-    String name = PersonClaims.named(call.lastSegment());
+    String name = call.lastSegment();
     return cluster.signOn().people().thenApply(all -> find(all, name));
   }
 
   public CompletableFuture<SignOn.Person> setShutOut(AdmittedRequest call) {
-    String name = PersonClaims.named(call.lastSegment());
+    String name = call.lastSegment();
     JsonBody body = call.json().only("shut_out");
     if (!body.has("shut_out")) {
       throw StrictDecoding.invalid("shut_out", "must be true or false");

@@ -1,0 +1,13 @@
+# A late change undid a newer one that spelled its id otherwise
+
+**Found by:** independent tests of the controller and of a record of requests.
+
+**How it showed:** A held `let-in` of `ann@corp.example` got 200 despite its old `If-Match`, and undid a `shut-out` of `user:ann@corp.example`. The realm `CORP.EXAMPLE` and the node `03` did the same.
+
+**Cause:** The revision's subject was the text of the path. Each endpoint normalised its id only afterwards.
+
+**Fix:** A route says how its id is normalised, and the request gives that one spelling to both the revision and the endpoint.
+
+**Test:** `ChangeGateTest.everySpellingOfAnIdHasOneSubject`.
+
+**Cost:** During an upgrade, a node of 0.3.0 still goes by the text of the path.
