@@ -109,7 +109,9 @@ class Jobs:
         if len(self.liftable_holds) > 1:
             path = self.liftable_holds.pop(0)
             del self.holds[path]
-            self.client.insist("hold", "DELETE", path, expected=list(self.holds))
+            etag = self.client.insist("revision", "GET", path, {"revision_only": "true"})["reply"]["etag"]
+            headers = {"If-Match": etag, "Idempotency-Key": "lift"}
+            self.client.insist("hold", "DELETE", path, headers=headers, expected=list(self.holds))
         self._await(cut)
         self.client.insist("hold", "GET", "/v1/holds", expected=list(self.holds))
 

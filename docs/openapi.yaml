@@ -15,11 +15,13 @@ info:
     controller only through a relay gives 503 to jobs and changes: send those to another node.
     Refusals are RFC 9457 problems with a stable `code`. Send a request again after 429 or 503.
 
-    Each hold, policy, job, watch, token and node has a **revision**, and so have the webhook
+    Each hold, policy, job, watch, view, mapping, realm, person, token and node has one **revision**,
+    however a path spells its id, and so have the webhook
     prefixes. A `GET` gives it in `ETag`, also with a 404. Send it in `If-Match` with a change, so that
     a request which arrives late cannot undo a newer one. The change gets 412 if another change to
     that subject was accepted since, even one that changed nothing. Reads and refusals do not count.
     Cancelling an unknown job does count, though it gets 404, because its order may be on its way.
+    Lifting or changing a hold requires `If-Match`.
     A token's revocation gets 412 only if the token was created since.
 
     Names are compared byte for byte. A query is percent-encoded UTF-8 in which `+` is a space and
@@ -1024,7 +1026,7 @@ paths:
         that cut sees them. That goes for an admin's cuts and a policy's too. A hold that cannot be
         evaluated at a cut's time keeps every link.
         Setting or changing a hold cancels, in the same step, every cut that has not taken effect.
-        The same request again changes nothing, and lists the same cuts.
+        The same request again changes nothing, and lists the same cuts. Another predicate for a hold that is in force gets 409 without `If-Match`.
         There may be 64 holds, of 256 KiB in all.
       parameters:
         - $ref: "#/components/parameters/Id"
@@ -1052,7 +1054,7 @@ paths:
       operationId: liftHold
       tags: [holds]
       summary: Lift a hold
-      description: Cuts that were ordered before still spare its links.
+      description: Cuts that were ordered before still spare its links. Lifting a hold that is in force gets 409 without `If-Match`.
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/IfMatch"
@@ -1063,6 +1065,7 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Holds"}
+        "409": {$ref: "#/components/responses/Conflict"}
         "412": {$ref: "#/components/responses/PreconditionFailed"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}

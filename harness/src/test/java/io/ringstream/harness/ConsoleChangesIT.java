@@ -27,7 +27,7 @@ class ConsoleChangesIT extends ConsoleFixture {
     browser.click("#give");
     browser.await("dialog[open]", "Delete 1 link for good?");
 
-    client.send(Request.delete("/v1/holds/early"));
+    client.sendWithRevision(Request.delete("/v1/holds/early"));
     browser.click("#confirm");
 
     awaitANewPreviewAndNoCut("early");
@@ -91,7 +91,7 @@ class ConsoleChangesIT extends ConsoleFixture {
     client.send(Request.put("/v1/cuts/twice", order));
     client.awaitCut("twice", Client::hasEnded);
 
-    client.send(Request.delete("/v1/holds/twice"));
+    client.sendWithRevision(Request.delete("/v1/holds/twice"));
 
     assertThat(client.send(Request.put("/v1/cuts/twice", order)).as(Job.class).dropped()).isOne();
     assertThat(client.send(Request.put("/v1/cuts/another", order)).status()).isEqualTo(409);
@@ -161,6 +161,8 @@ class ConsoleChangesIT extends ConsoleFixture {
           if (options.method === "PUT") {
             window.fetch = realFetch;
             const headers = { authorization: options.headers.authorization };
+            if (request.method === "DELETE")
+              headers["if-match"] = (await realFetch(path, { headers })).headers.get("etag");
             await realFetch(path, { ...request, headers });
           }
           return realFetch(url, options);

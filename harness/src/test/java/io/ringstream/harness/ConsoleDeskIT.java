@@ -147,7 +147,7 @@ class ConsoleDeskIT extends ConsoleFixture {
 
     browser.await(".refusal", "This was changed meanwhile");
     assertThat(client.send(Request.get("/v1/holds/again")).status()).isEqualTo(200);
-    client.send(Request.delete("/v1/holds/again"));
+    client.sendWithRevision(Request.delete("/v1/holds/again"));
   }
 
   private Job cut(String id) {

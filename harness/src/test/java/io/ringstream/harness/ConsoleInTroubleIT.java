@@ -74,7 +74,7 @@ class ConsoleInTroubleIT extends ConsoleFixture {
   private void saysWhichHoldCancelledACut() {
     client.jobCut("overtaken", LABORIOUS);
     client.send(Request.put("/v1/holds/case-4", Map.of("keep", "false")));
-    client.send(Request.delete("/v1/holds/case-4"));
+    client.sendWithRevision(Request.delete("/v1/holds/case-4"));
     browser.press("2");
     browser.await("[data-order='cut/overtaken']", "The hold case-4 was set");
     browser.press("3");

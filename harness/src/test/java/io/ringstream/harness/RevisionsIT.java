@@ -121,7 +121,7 @@ class RevisionsIT {
   }
 
   @Test
-  void aLiftThatAProxyHeldUndoesTheNewerHoldOnlyIfItStatesNoRevision() throws IOException {
+  void aRequestThatAProxyHeldNeitherLiftsNorNarrowsTheNewerHold() throws IOException {
     String path = "/v1/holds/legal";
     var held = new AtomicReference<Request>();
     client.send(Request.put(path, KEEP));
@@ -134,8 +134,12 @@ class RevisionsIT {
     assertThat(client.send(held.get()).status()).isEqualTo(412);
     assertThat(client.send(Request.get(path)).status()).isEqualTo(200);
 
-    assertThat(client.send(Request.delete(path)).status()).isEqualTo(200);
-    assertThat(client.send(Request.get(path)).status()).isEqualTo(404);
+    for (Request bare : List.of(Request.delete(path), Request.put(path, Map.of("keep", "false")))) {
+      Reply reply = client.send(bare);
+      assertThat(reply.status()).isEqualTo(409);
+      assertThat(reply.body()).contains("If-Match");
+    }
+    assertThat(client.send(Request.get(path)).json().path("keep").asText()).isEqualTo("true");
   }
 
   @Test

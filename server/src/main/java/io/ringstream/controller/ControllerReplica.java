@@ -188,7 +188,7 @@ public final class ControllerReplica {
         LiftHold.class,
         lift ->
             activeController()
-                .holds(lift.author(), pendingState -> HoldUpdater.lift(pendingState, lift.id())));
+                .holds(lift.author(), pendingState -> HoldUpdater.lift(pendingState, lift)));
     endpoint.serve(ListHolds.class, _ -> activeController().holds(READER, _ -> {}));
     endpoint.serve(ListPolicies.class, _ -> activeController().policies(READER, _ -> {}));
     endpoint.serve(CountShards.class, _ -> activeController().shards());

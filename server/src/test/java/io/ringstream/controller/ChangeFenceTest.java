@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.api.Token;
 import io.ringstream.controller.job.HoldUpdater;
+import io.ringstream.controller.protocol.ControllerMessages.LiftHold;
 import io.ringstream.controller.protocol.ControllerMessages.SetHold;
 import io.ringstream.controller.state.ControllerStateMachine;
 import io.ringstream.controller.state.NextControllerState;
@@ -107,6 +108,9 @@ class ChangeFenceTest {
   }
 
   private void lift(Author author) {
-    fence.decide(state, author, () -> HoldUpdater.lift(state, "case"));
+    fence.decide(
+        state,
+        author,
+        () -> HoldUpdater.lift(state, new LiftHold("case", Author.cluster("admin"))));
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
 import io.ringstream.controller.job.HoldUpdater;
+import io.ringstream.controller.protocol.ControllerMessages.LiftHold;
 import io.ringstream.controller.protocol.ControllerMessages.RevokeToken;
 import io.ringstream.controller.protocol.ControllerMessages.SetHold;
 import io.ringstream.controller.state.ControllerStateMachine;
@@ -140,7 +141,10 @@ class RevisionsTest {
   }
 
   private void lift(Precondition stated) {
-    change("hold", stated, round -> HoldUpdater.lift(round, "hold"));
+    change(
+        "hold",
+        stated,
+        round -> HoldUpdater.lift(round, new LiftHold("hold", Author.cluster("admin"))));
   }
 
   private void setToken(String name, String secret, String previous) {

@@ -2,6 +2,7 @@ package io.ringstream.harness.http;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Job;
+import io.ringstream.api.Revision;
 import io.ringstream.api.Shards;
 import io.ringstream.api.Status;
 import java.util.List;
@@ -38,6 +39,10 @@ public final class Client {
   public Reply send(Request request) {
     return Await.until(
         "a final reply to " + request, () -> sendOnce(request), reply -> !reply.invitesRetry());
+  }
+
+  public Reply sendWithRevision(Request change) {
+    return send(change.at(send(change.forRevision()).as(Revision.class)));
   }
 
   /** Saves one batch exactly once, and returns its watermark. */

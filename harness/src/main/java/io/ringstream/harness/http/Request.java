@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.ringstream.api.Json;
+import io.ringstream.api.Revision;
 import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.UUID;
 
 /** One HTTP request. {@code target} is the path and the query. */
 public record Request(String method, String target, Map<String, String> headers, ByteBuffer body) {
@@ -47,6 +49,17 @@ public record Request(String method, String target, Map<String, String> headers,
     var more = new LinkedHashMap<>(headers);
     more.put(name, value);
     return new Request(method, target, more, body);
+  }
+
+  /** Reads the revision of what this request changes. */
+  public Request forRevision() {
+    return get(target).with(Revision.ONLY_PARAMETER, true);
+  }
+
+  /** This change, such that it may be tried again but undoes no other. */
+  public Request at(Revision revision) {
+    return header(Revision.IF_MATCH_HEADER, revision.etag())
+        .header(Revision.KEY_HEADER, UUID.randomUUID().toString());
   }
 
   public Request with(String parameter, Object value) {

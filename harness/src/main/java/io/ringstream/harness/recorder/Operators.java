@@ -1,6 +1,7 @@
 package io.ringstream.harness.recorder;
 
 import io.ringstream.api.Job;
+import io.ringstream.api.Revision;
 import io.ringstream.harness.history.Exchange;
 import io.ringstream.harness.history.History.HoldChange;
 import io.ringstream.harness.history.History.Ordering;
@@ -52,7 +53,8 @@ final class Operators implements AutoCloseable {
     String path = "/v1/holds/" + id;
     Request request =
         keep == null ? Request.delete(path) : Request.put(path, Map.of("keep", keep.cel()));
-    holdChanges.add(new HoldChange(id, keep, wire.untilFinal(request)));
+    Revision read = wire.untilFinal(request.forRevision()).getLast().reply().as(Revision.class);
+    holdChanges.add(new HoldChange(id, keep, wire.untilFinal(request.at(read))));
   }
 
   List<HoldChange> holdChanges() {

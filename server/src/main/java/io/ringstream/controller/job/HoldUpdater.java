@@ -2,12 +2,14 @@ package io.ringstream.controller.job;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
+import io.ringstream.controller.protocol.ControllerMessages.LiftHold;
 import io.ringstream.controller.protocol.ControllerMessages.SetHold;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobQueue;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.StoredHold;
+import io.ringstream.service.Author;
 import java.util.List;
 import java.util.TreeMap;
 
@@ -28,6 +30,8 @@ public final class HoldUpdater {
     StoredHold known = metadata.holds().get(request.id());
     if (known != null && known.keep().equals(request.keep())) {
       return;
+    } else if (known != null) {
+      requireRevision(request.id(), request.author());
     }
     List<JobRecord> cuts = new JobQueue(metadata).unfinishedCuts();
     List<String> ids = cuts.stream().map(cut -> cut.spec().id()).toList();
@@ -47,10 +51,22 @@ public final class HoldUpdater {
     cuts.forEach(cut -> JobScheduler.end(pendingState, cut, new JobRecord.Cancelled(request.id())));
   }
 
-  public static void lift(NextControllerState pendingState, String id) {
+  public static void lift(NextControllerState pendingState, LiftHold request) {
     var holds = new TreeMap<>(pendingState.metadata().holds());
-    if (holds.remove(id) != null) {
+    if (holds.remove(request.id()) != null) {
+      requireRevision(request.id(), request.author());
       pendingState.revise(pendingState.metadata().withHolds(holds));
+    }
+  }
+
+  /** Without a revision, a client's request that was held on its way looks like a new one. */
+  private static void requireRevision(String id, Author author) {
+    boolean isClient = author.secretSha256() != null;
+    if (isClient && author.precondition() == null) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "The hold %1$s is in force. To lift or change it, send the ETag of GET /v1/holds/%1$s in the header If-Match, as the command and the libraries do since version 0.3.0."
+              .formatted(id));
     }
   }
 }
