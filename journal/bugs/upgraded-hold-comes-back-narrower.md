@@ -6,7 +6,7 @@
 
 **Cause:** The earlier meaning exists only in compiled form.
 
-**Fix:** The backup marks such a hold's text so that it does not compile. A restore by any version then makes it keep every link, names it, and exits with 1. Backups that 0.3.0 has made lack the mark.
+**Fix:** The backup marks such a hold's text so that it does not compile. A restore by any version then makes it keep every link, names it, and exits with 1. Backups of 0.2.0 to 0.3.0 lack the mark, and an independent test showed that a cut then drops held links. That part is open: a plain backup does not say which version made it.
 
 **Test:** `UpgradedHoldTest`.
 

@@ -3,8 +3,10 @@ package io.ringstream.admin.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.ringstream.KnownBug;
 import io.ringstream.admin.backup.SettingsBackup;
 import io.ringstream.api.Backup;
+import io.ringstream.api.Holds;
 import io.ringstream.api.Json;
 import io.ringstream.api.View;
 import io.ringstream.api.Watch;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores the view "logons" of ann into a cluster in which kim has it. */
 class SettingsRestoreTest {
@@ -61,6 +64,20 @@ class SettingsRestoreTest {
     assertThat(notes).singleElement().asString().startsWith("The view logons has a new now");
   }
 
+  @Test
+  @ExpectedToFail(value = "An older backup has only a hold's text", withExceptions = KnownBug.class)
+  void aHoldThatMeantMoreToTheVersionThatBackedItUpKeepsEveryLink() {
+    Backup point =
+        Json.MAPPER.convertValue(
+            Map.of("watermark", 0, "plan_version", 0, "holds", Map.of("h", "src < '～'")),
+            Backup.class);
+
+    new HoldRestore(cluster(View.State.READY), new RestoreHistory(List.of(), 0), false, notes::add)
+        .run("monday", point);
+
+    KnownBug.showsIn(() -> assertThat(written).containsExactly("true"));
+  }
+
   private View view(View.State state) {
     return new View(
         "logons",
@@ -80,21 +97,24 @@ class SettingsRestoreTest {
         "kim");
   }
 
+  private RestoreTarget cluster(View.State state) {
+    return Reflection.newProxy(
+        RestoreTarget.class,
+        (_, method, arguments) ->
+            switch (method.getName()) {
+              case "views" -> List.of(view(state));
+              case "watch" -> Optional.empty();
+              case "holds" -> new Holds(Map.of(), List.of());
+              case "setHold", "createView", "setWatch" -> written.add(arguments[1]);
+              default -> List.of();
+            });
+  }
+
   private boolean restore(View.State state, List<String> watches) {
-    RestoreTarget cluster =
-        Reflection.newProxy(
-            RestoreTarget.class,
-            (_, method, arguments) ->
-                switch (method.getName()) {
-                  case "views" -> List.of(view(state));
-                  case "watch" -> Optional.empty();
-                  case "createView", "setWatch" -> written.add(arguments[1]);
-                  default -> List.of();
-                });
     var point = new Backup(0, 0, List.of(), List.of(), Map.of(), List.of(), Map.of(), Map.of(), "");
     var watch =
         Json.MAPPER.convertValue(Map.of("a", List.of("x"), "view", "gone"), Watch.Definition.class);
-    return new SettingsRestore(cluster, "monday", point, true, notes::add)
+    return new SettingsRestore(cluster(state), "monday", point, true, notes::add)
         .afterLinks(
             Map.of("logons", LOGONS.ownedBy("ann")),
             new WatchRestore(List.of(), watches, _ -> watch, false));

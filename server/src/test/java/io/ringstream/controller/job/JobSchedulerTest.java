@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Code;
 import io.ringstream.api.Job;
 import io.ringstream.api.Refusal;
@@ -29,12 +30,16 @@ import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.StringExpr;
 import io.ringstream.service.Author;
+import io.ringstream.watch.PackedNameList;
+import io.ringstream.watch.WatchLists;
+import io.ringstream.watch.WatchLogRecord;
 import io.ringstream.watch.WatchState;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobSchedulerTest {
   private final NodeLiveness liveness = new NodeLiveness(() -> 0);
@@ -94,6 +99,22 @@ class JobSchedulerTest {
     reconciler.reconcile(pendingState, _ -> true);
 
     assertThat(pendingState.metadata().building()).isSameAs(replacement);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Any watch makes a cut wait for a replacement that may not fit",
+      withExceptions = KnownBug.class)
+  void aWatchThatNeedsNoForestDoesNotHoldUpACut() {
+    var lists = new WatchLists(PackedNameList.of(List.of("a")), null);
+    pendingState.change(new WatchLogRecord.Upload(0, CborCodec.encode(lists)));
+    pendingState.change(new WatchLogRecord.Put("w", null, "ann", 0, "ann"));
+    pendingState.revise(pendingState.metadata().building(0));
+    placeLargeCut(1);
+
+    reconcileWithDiskAt(1);
+
+    KnownBug.showsIn(() -> assertThat(pendingState.metadata().isReplacingForest()).isFalse());
   }
 
   @Test

@@ -180,6 +180,23 @@ class DirectoryReconcilerTest {
     assertThat(directory.start(1).totals()).isEqualTo(totals);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A base waits for every replica that is up",
+      withExceptions = KnownBug.class)
+  void aBaseWithTwoCopiesDoesNotWaitForEverForAThird() {
+    var totals = new ForestTotals(1, 2, 2, 1, 2, List.of(0L, 1L));
+    directory =
+        directory.withBase(new ForestBase(new long[] {7}, 7, JobMatchCounts.NONE, totals, 0));
+    for (int second = 0; second < 600; second++) {
+      nowMillis += 1_000;
+      report(1, 1, 0);
+      reconcile();
+    }
+
+    KnownBug.showsIn(() -> assertThat(directory.awaitsBase()).isFalse());
+  }
+
   private DirectoryAssignment reconcile() {
     directory = reconciler.reconcile(metadata, metadata.serving().with(directory));
     return directory;
