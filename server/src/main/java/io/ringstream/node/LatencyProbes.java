@@ -29,6 +29,7 @@ public final class LatencyProbes {
   private static final int PINGED_PEERS = 3;
   private static final long PING_TIMEOUT_MILLIS = 2_000;
   private static final int MAX_DELAY_MILLIS = 60_000;
+  private static final long HUNG_DISK_MILLIS = 15_000;
 
   /**
    * What the probes need of the machine.
@@ -62,6 +63,7 @@ public final class LatencyProbes {
   private long sampledAtMillis;
   private long withheldMillis;
   private boolean syncing;
+  private volatile boolean isDiskHung;
   private long syncStartMillis;
   private int nextPeer;
 
@@ -87,6 +89,11 @@ public final class LatencyProbes {
         cpu.value,
         disk.value,
         inbound.isUnreachable() ? SlowNode.UNREACHABLE_MILLIS : network.value);
+  }
+
+  /** A controller on such a disk cannot even commit that it is slow. Any thread may call. */
+  boolean isDiskHung() {
+    return isDiskHung;
   }
 
   /**
@@ -116,6 +123,7 @@ public final class LatencyProbes {
   private void probeDisk() {
     if (syncing) {
       disk.add(loop.nowMillis() - syncStartMillis);
+      isDiskHung = loop.nowMillis() - syncStartMillis >= HUNG_DISK_MILLIS;
       return;
     }
     syncing = true;
@@ -130,6 +138,7 @@ public final class LatencyProbes {
 
   private void syncEnded(long millis) {
     syncing = false;
+    isDiskHung = false;
     disk.add(millis);
   }
 

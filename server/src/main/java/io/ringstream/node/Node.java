@@ -263,8 +263,8 @@ public final class Node implements ClusterApi {
     var inbound =
         new InboundProbe(
             config.self(), world.machine().loop(), world.peers(), controller::cannotCall);
-    replicaHandle.resignWhile(inbound::isUnreachable);
     this.probes = new LatencyProbes(world.machine(), world.peers(), metadataCache, inbound);
+    replicaHandle.resignWhile(() -> inbound.isUnreachable() || probes.isDiskHung());
     this.upgrades = new UpgradeService(main, metadataCache, controller);
     this.audit = new AuditService(loops.main(), loops.scan(), metadataCache.archive(), controller);
     new ArchiveFollower(

@@ -57,6 +57,20 @@ class LatencyProbesTest {
   }
 
   @Test
+  void aDiskCountsAsHungWhileOneSyncTakesVeryLong() {
+    var stuck = new CompletableFuture<Integer>();
+    sync = stuck;
+    loop.runFor(10_000);
+    assertThat(probes.isDiskHung()).isFalse();
+    loop.runFor(10_000);
+    assertThat(probes.isDiskHung()).isTrue();
+
+    stuck.complete(0);
+    loop.runFor(1_000);
+    assertThat(probes.isDiskHung()).isFalse();
+  }
+
+  @Test
   void aNodeThatItsPeersCannotCallBackSaysSoUntilOneDoes() {
     for (int second = 0; second < InboundProbe.UNREACHABLE_AFTER_SAMPLES; second++) {
       assertThat(probes.delays().networkMs()).isZero();

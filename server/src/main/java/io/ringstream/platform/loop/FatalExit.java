@@ -1,8 +1,10 @@
 package io.ringstream.platform.loop;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.ringstream.platform.config.StartupException;
 import io.ringstream.platform.disk.NewerFormatException;
+import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -12,6 +14,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class FatalExit {
   private static final Logger LOG = LoggerFactory.getLogger(FatalExit.class);
+  private static final Duration MAX_REPORT_TIME = Duration.ofSeconds(10);
 
   private FatalExit() {}
 
@@ -26,15 +29,30 @@ public final class FatalExit {
         throw refusing(String.valueOf(refusal.getMessage()));
       }
     }
-    LOG.error("Stopping, because {}", why, cause);
-    Runtime.getRuntime().halt(1);
+    halt(1, () -> LOG.error("Stopping, because {}", why, cause));
     return new AssertionError(why, cause);
   }
 
   /** For when starting again would not help. The exit status says so, as at start-up. */
   public static Error refusing(String sentence) {
-    System.err.println(sentence);
-    Runtime.getRuntime().halt(2);
+    halt(2, () -> System.err.println(sentence));
     return new AssertionError(sentence);
+  }
+
+  /** The log's output may be blocked, and that may be the very reason for stopping. */
+  private static void halt(int status, Runnable report) {
+    try {
+      Thread.ofPlatform()
+          .daemon()
+          .name("fatal-exit")
+          .start(
+              () -> {
+                Uninterruptibles.sleepUninterruptibly(MAX_REPORT_TIME);
+                Runtime.getRuntime().halt(status);
+              });
+    } finally {
+      report.run();
+      Runtime.getRuntime().halt(status);
+    }
   }
 }
