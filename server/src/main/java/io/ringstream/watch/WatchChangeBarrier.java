@@ -82,7 +82,10 @@ public final class WatchChangeBarrier {
       return Optional.of(List.of());
     }
     BitSet ended = watch.alertedAmong(next.a());
-    ended.and(change.newTargets().unmatched());
+    // An alert that a name was seen does not say that it is connected.
+    if (!watch.lists().readsLinks()) {
+      ended.and(change.newTargets().unmatched());
+    }
     return Optional.of(List.of(new WatchLogRecord.EndedByJob(Map.of(id, ended.toLongArray()))));
   }
 

@@ -3,6 +3,7 @@ package io.ringstream.controller;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.controller.protocol.WatchMessages.DeleteWatch;
 import io.ringstream.controller.protocol.WatchMessages.PutWatch;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes to watches, beside a forest that gives no answers. */
 class WatchCoordinatorTest extends WatchCoordinatorFixture {
@@ -52,6 +54,23 @@ class WatchCoordinatorTest extends WatchCoordinatorFixture {
     assertThat(await(put(watch + 1, ADMIN))).isCompleted();
     loop.runFor(WatchCoordinator.CHANGE_EVERY_MILLIS);
     assertThat(await(put(watch + 2, ANALYST))).isCompleted();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A removal keeps its turn while it waits for its check",
+      withExceptions = KnownBug.class)
+  void aChangeThatOnlyAddsDoesNotWaitBehindARemoval() {
+    await(put(1, ANALYST));
+    var _ = watches.delete(new DeleteWatch("feed", false, ADMIN));
+    long startMillis = loop.nowMillis();
+    var lists = new WatchLists(PackedNameList.of(List.of("a")), PackedNameList.of(List.of("b")));
+
+    assertThat(
+            await(watches.put(new PutWatch("other", lists, null, null, null, null, null, ADMIN))))
+        .isCompleted();
+
+    KnownBug.showsIn(() -> assertThat(loop.nowMillis() - startMillis).isLessThan(1_000));
   }
 
   private CompletableFuture<?> put(int names, Author author) {

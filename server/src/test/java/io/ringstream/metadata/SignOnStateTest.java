@@ -3,6 +3,7 @@ package io.ringstream.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.SignOn.Grant;
 import io.ringstream.api.SignOn.Settings;
 import io.ringstream.api.Token.Role;
@@ -10,6 +11,7 @@ import io.ringstream.service.SignOnApi.VerifiedPerson;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SignOnStateTest {
   private static final Grant STAFF = new Grant("staff", Role.VIEWER, null);
@@ -55,6 +57,21 @@ class SignOnStateTest {
         .hasMessageContaining("shut out");
     assertThat(state.lettingIn("user:ann").signIn("b", renamed, SETTINGS, now).sessions())
         .containsOnlyKeys("b");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the accounts of stored sessions are shut out",
+      withExceptions = KnownBug.class)
+  void aNewNameDoesNotLetInSomebodyWhoWasShutOutWithoutASession() {
+    signIn("a", "ann", "soc");
+    state = state.signOut("a").shuttingOut("user:ann");
+    var renamed = new VerifiedPerson("user:anne", "ann", List.of("soc"));
+
+    KnownBug.showsIn(
+        () ->
+            assertThatThrownBy(() -> state.signIn("b", renamed, SETTINGS, now))
+                .hasMessageContaining("shut out"));
   }
 
   @Test

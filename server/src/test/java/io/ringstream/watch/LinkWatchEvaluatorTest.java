@@ -3,6 +3,7 @@ package io.ringstream.watch;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Alert;
 import io.ringstream.metadata.ShardPositions;
 import io.ringstream.platform.codec.CborCodec;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One shard, of whose links only one end matters, and which reads ten of them for each request. */
 class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
@@ -101,6 +103,27 @@ class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
     loop.runFor(10_000);
 
     assertThat(alertedNames()).hasSize(7);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each change of a watch starts a cut's search again",
+      withExceptions = KnownBug.class)
+  void changesThatAddNoNameDoNotHoldOffACut() {
+    put("w", List.of("bad"));
+    save(Collections.nCopies(500, "noise"));
+    save(List.of("bad"));
+    loop.runFor(60_000);
+    evaluator.expectCut(2, 1);
+    var permits = new ArrayList<Boolean>();
+
+    for (int second = 0; second < 60; second++) {
+      put("w", List.of("bad"));
+      loop.runFor(1_000);
+      permits.add(evaluator.permitCut(state, 2, new long[] {links.size()}).isPresent());
+    }
+
+    KnownBug.showsIn(() -> assertThat(permits).contains(true));
   }
 
   private LinkWatchEvaluator newLeader() {

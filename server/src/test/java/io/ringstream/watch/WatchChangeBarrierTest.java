@@ -52,6 +52,38 @@ class WatchChangeBarrierTest {
   }
 
   @Test
+  void aNameThatWasSeenAlertsAgainIfItIsAlreadyConnectedToItsFirstTarget() {
+    control.join("name", "vault");
+    control.put("w", List.of("name"), null);
+    control.commit(
+        List.of(new WatchLogRecord.Sighted("w", 1, List.of(new Sighting(0, null, 0, 0)), 1, 0)));
+    var lists =
+        new WatchLists(PackedNameList.of(List.of("name")), PackedNameList.of(List.of("vault")));
+    var linksAreRead =
+        new WatchProgress() {
+          @Override
+          public boolean hasChecked(StoredWatch watch, long watermark) {
+            return true;
+          }
+
+          @Override
+          public void expedite(long watermark) {}
+        };
+    var forest = new FakeControl();
+    forest.join("name", "vault");
+    var barrier = new WatchChangeBarrier("w", lists, control, linksAreRead, forest, forest.loop);
+    var _ = barrier.check();
+    forest.loop.runFor(1_000);
+
+    List<WatchLogRecord> ended = barrier.permit(control.state, control.generation).orElseThrow();
+    control.put("w", List.of("name"), List.of("vault"));
+    control.commit(ended);
+    control.loop.runFor(1_000);
+
+    assertThat(control.alertedNames()).containsExactly("name", "name");
+  }
+
+  @Test
   void aLongListIsCheckedThoughNoPassHasOneWatermark() {
     List<String> others = IntStream.range(0, 15_000).mapToObj(i -> "name-" + i).toList();
     control.addAlone(others);

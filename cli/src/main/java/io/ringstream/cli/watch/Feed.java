@@ -3,13 +3,17 @@ package io.ringstream.cli.watch;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.Comparators;
 import com.google.common.net.InetAddresses;
 import com.google.common.net.InternetDomainName;
 import io.ringstream.api.Json;
 import io.ringstream.cli.terminal.Failure;
 import java.net.IDN;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -25,8 +29,12 @@ final class Feed {
   private static final Pattern NETWORK = Pattern.compile("([^/%]+)/(\\d{1,3})");
   private static final Pattern HASH = Pattern.compile("\\p{XDigit}{32,128}");
 
+  /** {@link IDN} follows IDNA 2003, which turns a domain with one of these into another domain. */
+  private static final CharMatcher DEVIATIONS = CharMatcher.anyOf("\u00df\u03c2\u200c\u200d");
+
   private final Instant now;
   private final Map<String, Instant> expiries = new LinkedHashMap<>();
+  private final Map<String, Instant> statedExpiries = new HashMap<>();
   private final Map<String, Integer> skipped = new TreeMap<>();
 
   enum Format {
@@ -42,6 +50,21 @@ final class Feed {
   /** Each name with its latest expiry, which is {@link Instant#MAX} if the feed gives none. */
   Map<String, Instant> expiries() {
     return expiries;
+  }
+
+  /** The latest expiry that any indicator states for the name, or else {@link Instant#MIN}. */
+  Instant statedExpiry(String name) {
+    return statedExpiries.getOrDefault(name, Instant.MIN);
+  }
+
+  /** Leaves out the networks and suffixes, which match nothing in a watch with targets. */
+  void skipPatterns() {
+    for (String name : List.copyOf(expiries.keySet())) {
+      if (!name.startsWith("host:") && !name.startsWith("domain:")) {
+        expiries.remove(name);
+        skip("network or suffix, in a watch with targets");
+      }
+    }
   }
 
   /** How many indicators were left out, by their kind or the reason. */
@@ -63,11 +86,17 @@ final class Feed {
 
   /** Adds an address, a network, a domain or a domain's suffix. */
   void add(String value, Instant expiry) {
-    Optional<String> name = nameOf(value.strip().replace("[.]", ".").toLowerCase(Locale.ROOT));
-    if (name.isEmpty()) {
+    String written = value.strip().replace("[.]", ".").toLowerCase(Locale.ROOT);
+    Optional<String> name = nameOf(written);
+    if (DEVIATIONS.matchesAnyOf(written)) {
+      skip("domain that must be written in its xn-- form");
+    } else if (name.isEmpty()) {
       skip("neither an address nor a domain");
     } else if (expiry.isAfter(now)) {
-      expiries.merge(name.get(), expiry, (one, other) -> one.isAfter(other) ? one : other);
+      expiries.merge(name.get(), expiry, Comparators::max);
+      if (!expiry.equals(Instant.MAX)) {
+        statedExpiries.merge(name.get(), expiry, Comparators::max);
+      }
     } else {
       skip("expired");
     }

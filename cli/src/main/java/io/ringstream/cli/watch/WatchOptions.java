@@ -2,6 +2,7 @@ package io.ringstream.cli.watch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Comparators;
 import io.ringstream.api.Watch;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Formatting;
@@ -166,8 +167,12 @@ final class WatchOptions {
       feed.read(NameFiles.textOf(file), format);
     }
     var a = new ArrayList<>(joined(names, format == null ? file : null));
-    a.addAll(feed.expiries().keySet());
     List<String> b = joined(targets, targetFile);
+    if (!b.isEmpty()) {
+      feed.skipPatterns();
+    }
+    Map<String, Instant> expiries = expiriesWith(a);
+    a.addAll(feed.expiries().keySet());
     if (a.isEmpty() && !skipped().isEmpty()) {
       throw new Failure("None of the feed's indicators can be watched: " + describe(skipped()));
     } else if (a.isEmpty()) {
@@ -184,7 +189,7 @@ final class WatchOptions {
         view,
         eachNeighbor,
         maxAlerts,
-        expiriesOf(a),
+        expiries,
         webhookFormat,
         null);
   }
@@ -195,14 +200,18 @@ final class WatchOptions {
         .collect(Collectors.joining("; ", "", "."));
   }
 
-  private Map<String, Instant> expiriesOf(List<String> all) {
+  /** A name that comes both with an expiry and without one gets the later of the two. */
+  private Map<String, Instant> expiriesWith(List<String> undated) {
     var expiries = new HashMap<>(feed.expiries());
-    expiries.values().removeIf(Instant.MAX::equals);
+    undated.forEach(name -> expiries.put(name, Instant.MAX));
     if (expireDays != null) {
       Instant usual =
           Instant.now().truncatedTo(ChronoUnit.SECONDS).plus(Duration.ofDays(expireDays));
-      all.forEach(name -> expiries.putIfAbsent(name, usual));
+      expiries.replaceAll(
+          (name, end) ->
+              end.equals(Instant.MAX) ? Comparators.max(usual, feed.statedExpiry(name)) : end);
     }
+    expiries.values().removeIf(Instant.MAX::equals);
     return expiries;
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Instant;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeedTest {
   private final Feed feed = new Feed(Instant.parse("2027-01-01T00:00:00Z"));
@@ -83,6 +84,22 @@ class FeedTest {
             "domain:xn--bcher-kva.example");
     assertThat(feed.skipped())
         .isEqualTo(Map.of("hash", 1, "url", 1, "neither an address nor a domain", 2));
+  }
+
+  @Test
+  void aDomainIsNeverWatchedAsAnotherOne() {
+    feed.read("straße.example", Feed.Format.PLAIN);
+
+    assertThat(feed.expiries()).isEmpty();
+    assertThat(feed.skipped().values()).containsExactly(1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "Only the xn-- form is watched", withExceptions = AssertionError.class)
+  void anInternationalDomainIsAlsoWatchedAsALogMayWriteIt() {
+    feed.read("bücher.example", Feed.Format.PLAIN);
+
+    assertThat(feed.expiries()).containsKey("domain:bücher.example");
   }
 
   @Test

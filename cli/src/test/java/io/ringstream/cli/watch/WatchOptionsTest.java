@@ -7,6 +7,7 @@ import io.ringstream.cli.terminal.Failure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,6 +20,36 @@ class WatchOptionsTest {
         .noneMatch(WatchOptions::hasKind);
     assertThat(List.of("host:fe80::1", "domain:bad.example", "c:a"))
         .allMatch(WatchOptions::hasKind);
+  }
+
+  @Test
+  void theDefaultExpiryShortensNoStatedOne(@TempDir Path folder) throws IOException {
+    Path feed =
+        Files.writeString(
+            folder.resolve("feed"),
+            """
+        {"type":"bundle","objects":[
+         {"type":"indicator","id":"1","pattern":"[domain-name:value = 'a.example']","valid_until":"2999-01-01T00:00:00Z"},
+         {"type":"indicator","id":"2","pattern":"[domain-name:value = 'a.example']"}]}
+        """);
+    WatchOptions options =
+        CommandLine.populateCommand(
+            new WatchOptions(), "--file=" + feed, "--format=STIX", "--expire-days=1");
+
+    assertThat(options.definition().expires())
+        .containsEntry("domain:a.example", Instant.parse("2999-01-01T00:00:00Z"));
+  }
+
+  @Test
+  void aFeedsPatternsAreLeftOutOfAWatchWithTargetsAndCounted(@TempDir Path folder)
+      throws IOException {
+    Path feed = Files.writeString(folder.resolve("feed"), "203.0.113.0/24\n*.a.example\nb.example");
+    WatchOptions options =
+        CommandLine.populateCommand(
+            new WatchOptions(), "--file=" + feed, "--format=PLAIN", "--to=host:vault");
+
+    assertThat(options.definition().a()).containsExactly("domain:b.example");
+    assertThat(options.skipped().values()).containsExactly(2);
   }
 
   @Test

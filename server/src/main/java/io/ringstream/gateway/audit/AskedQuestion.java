@@ -3,6 +3,7 @@ package io.ringstream.gateway.audit;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.ringstream.api.Token;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,22 @@ record AskedQuestion(
     int replyBytes) {
   private static final int FIXED_BYTES = 512;
   private static final int BYTES_PER_VALUE = 64;
+  private static final int VALUES_IF_SHORTENED = 10;
+
+  /** This line with only the first values of each list. {@code NAME_omitted} counts the others. */
+  AskedQuestion shortened() {
+    var first = new LinkedHashMap<String, List<String>>();
+    asked.forEach(
+        (name, values) -> {
+          first.put(name, values.stream().limit(VALUES_IF_SHORTENED).toList());
+          if (values.size() > VALUES_IF_SHORTENED) {
+            first.put(
+                name + "_omitted", List.of(Integer.toString(values.size() - VALUES_IF_SHORTENED)));
+          }
+        });
+    return new AskedQuestion(
+        time, node, by, role, client, path, first, status, watermark, replyBytes);
+  }
 
   /** About what it takes on the heap. */
   int heapBytes() {

@@ -84,11 +84,13 @@ public final class QuestionLog implements AutoCloseable {
   }
 
   void add(AskedQuestion question) {
-    if (room.tryAcquire(question.heapBytes())) {
-      waiting.add(question);
-    } else {
+    if (!offer(question) && !offer(question.shortened())) {
       lose(1);
     }
+  }
+
+  private boolean offer(AskedQuestion question) {
+    return room.tryAcquire(question.heapBytes()) && waiting.add(question);
   }
 
   /** Writes what is waiting, unless the disk hangs. */

@@ -2,6 +2,8 @@ package io.ringstream.controller.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
+import io.ringstream.api.Watch;
 import io.ringstream.controller.protocol.WatchMessages.Definition;
 import io.ringstream.controller.protocol.WatchMessages.GetWatch;
 import io.ringstream.metadata.TestMetadata;
@@ -9,6 +11,7 @@ import io.ringstream.platform.config.Configs;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.ManualRpc;
+import io.ringstream.service.Author;
 import io.ringstream.service.ReplyMemory;
 import io.ringstream.watch.PackedNameList;
 import io.ringstream.watch.WatchLists;
@@ -16,19 +19,40 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WatchServiceTest {
-  @Test
-  void aWatchIsReadOnceItsTrueSizeHasBeenReserved(@TempDir Path data) {
-    var loop = new ManualEventLoop();
-    var peers = new ManualRpc();
-    var controller =
+  private final ManualEventLoop loop = new ManualEventLoop();
+  private final ManualRpc peers = new ManualRpc();
+  private ControllerClient controller;
+
+  @BeforeEach
+  void connect(@TempDir Path data) {
+    controller =
         new ControllerClient(
             Configs.of("c", 0, TestMetadata.members(1), data, Duration.ZERO, Duration.ZERO),
             new LoopRpc(peers, loop),
             TestMetadata.metadataCache(data, TestMetadata.founding(1)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A watch accepts patterns that can never match",
+      withExceptions = KnownBug.class)
+  void aNetworkThatCanNeverMatchIsRefused() {
+    var watch = Watch.Definition.of(List.of("203.0/16"), null);
+    var saved =
+        new WatchService(controller, null, null, loop).put("feed", watch, Author.cluster("ann"));
+    loop.runFor(0);
+
+    KnownBug.showsIn(() -> assertThat(saved).isCompletedExceptionally());
+  }
+
+  @Test
+  void aWatchIsReadOnceItsTrueSizeHasBeenReserved() {
     var reserved = new ArrayList<Long>();
 
     var read =

@@ -3,6 +3,7 @@ package io.ringstream.gateway.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.ringstream.KnownBug;
 import io.ringstream.api.Json;
 import io.ringstream.api.Token;
 import java.io.IOException;
@@ -10,12 +11,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QuestionLogTest {
   private static final long LIMIT_BYTES = 2 << 20;
@@ -86,19 +89,50 @@ class QuestionLogTest {
     assertThat(lines()).extracting(line -> line.path("lost").asInt()).containsExactly(1, 0);
   }
 
+  @Test
+  void aLookupThatIsTooLargeForTheQueueIsLoggedInShort() throws IOException {
+    QuestionLog log = open();
+    log.add(question("bob", Collections.nCopies(10_000, "x".repeat(400)), 1));
+    log.writeWaiting();
+
+    JsonNode line = lines().getFirst();
+    assertThat(line.path("by").asText()).isEqualTo("bob");
+    assertThat(line.at("/asked/entity_omitted/0").asText()).isEqualTo("9990");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "One user can push the others' lines out",
+      withExceptions = KnownBug.class)
+  void aFloodOfQuestionsLeavesAnotherUsersLine() throws IOException {
+    QuestionLog log = open();
+    log.add(question("bob", List.of("host:a"), 0));
+    for (int i = 0; i < 100; i++) {
+      log.add(question("x".repeat(50_000), i));
+      log.writeWaiting();
+    }
+
+    List<String> askers = lines().stream().map(line -> line.path("by").asText()).toList();
+    KnownBug.showsIn(() -> assertThat(askers).contains("bob"));
+  }
+
   private QuestionLog open() throws IOException {
     return new QuestionLog(0, new NumberedFiles(root.resolve("log"), LIMIT_BYTES), lost::addAndGet);
   }
 
   private static AskedQuestion question(String entity, long watermark) {
+    return question("ann", List.of(entity), watermark);
+  }
+
+  private static AskedQuestion question(String by, List<String> entities, long watermark) {
     return new AskedQuestion(
         Instant.EPOCH,
         0,
-        "ann",
+        by,
         Token.Role.HUNTER,
         "127.0.0.1",
         "/v1/group",
-        Map.of("entity", List.of(entity)),
+        Map.of("entity", entities),
         200,
         watermark,
         99);
