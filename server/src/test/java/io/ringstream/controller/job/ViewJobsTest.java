@@ -3,13 +3,16 @@ package io.ringstream.controller.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Job;
 import io.ringstream.api.View;
 import io.ringstream.controller.build.BuildReconciler;
 import io.ringstream.controller.protocol.ControllerMessages.ReportTaggingCount;
+import io.ringstream.controller.protocol.DiskDemand;
 import io.ringstream.controller.protocol.ViewMessages.CreateView;
 import io.ringstream.controller.protocol.ViewMessages.RefreshView;
 import io.ringstream.controller.protocol.ViewMessages.ReportFailedRefresh;
+import io.ringstream.controller.state.DiskRoom;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.view.ViewDescriptions;
 import io.ringstream.controller.view.ViewReconciler;
@@ -28,6 +31,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the controller decides about views, with builds and rings played by the test. */
 class ViewJobsTest extends JobQueueFixture {
@@ -161,6 +165,22 @@ class ViewJobsTest extends JobQueueFixture {
     assertThat(scheduler.usage(state()).diskFull()).isFalse();
     reportViews(97, 1);
     assertThat(scheduler.usage(state()).diskFull()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A refused batch counts as a full disk, whatever took the room",
+      withExceptions = KnownBug.class)
+  void aBatchThatOnlyViewsLeaveNoRoomForIsNoReasonForAging() {
+    nowMillis += 60_000;
+    reportViews(89, 80);
+    assertThat(scheduler.usage(state()).diskFull()).isFalse();
+
+    liveness
+        .largeBatches()
+        .credit(new DiskRoom(liveness, state().metadata()), 0, 0, new DiskDemand(0, 0, 900_000));
+
+    KnownBug.showsIn(() -> assertThat(scheduler.usage(state()).diskFull()).isFalse());
   }
 
   @Test
