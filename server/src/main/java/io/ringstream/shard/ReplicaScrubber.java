@@ -5,6 +5,8 @@ import io.ringstream.shard.state.ShardStateMachine;
 import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.SegmentInfo;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,7 +19,7 @@ final class ReplicaScrubber {
 
   private final int shard;
   private final LinkStore store;
-  private final IndexScrubber index;
+  private final List<IndexScrubber> indexes = new ArrayList<>();
   private final long everyMillis;
   private long scrubbedTo = Long.MAX_VALUE;
   private long nextPassMillis;
@@ -25,7 +27,8 @@ final class ReplicaScrubber {
   ReplicaScrubber(int shard, ShardStateMachine replica, Duration every, long nowMillis) {
     this.shard = shard;
     this.store = replica.store();
-    this.index = new IndexScrubber(replica.index());
+    indexes.add(new IndexScrubber(replica.index()));
+    indexes.addAll(replica.pairCounts().newScrubbers());
     everyMillis = every.toMillis();
     nextPassMillis = nowMillis + everyMillis;
   }
@@ -34,9 +37,9 @@ final class ReplicaScrubber {
     if (scrubbedTo == Long.MAX_VALUE && nowMillis >= nextPassMillis) {
       scrubbedTo = 0;
       nextPassMillis = nowMillis + everyMillis;
-      index.startPass();
+      indexes.forEach(IndexScrubber::startPass);
     }
-    index.step();
+    indexes.forEach(IndexScrubber::step);
     if (scrubbedTo < Long.MAX_VALUE) {
       Optional<SegmentInfo> next =
           store.segments().stream().filter(segment -> segment.span().to() > scrubbedTo).findFirst();
@@ -53,6 +56,6 @@ final class ReplicaScrubber {
 
   /** A deleted file keeps its bytes on the disk for as long as it is open. */
   void closeFiles() {
-    index.close();
+    indexes.forEach(IndexScrubber::close);
   }
 }

@@ -53,6 +53,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -115,6 +116,24 @@ class MixedFolderTest {
       }
     }
     assertThat(withoutGaps).isGreaterThan(100);
+  }
+
+  @Test
+  void theScrubDeletesDamagedCountsOfPairs() throws IOException {
+    try (var replica = new Replica(MOMENTS.getLast())) {
+      Map<String, byte[]> counts =
+          Maps.filterKeys(replica.files(), name -> name.contains("pairs/"));
+      for (var file : counts.entrySet()) {
+        // The byte is in the checksum of the last block, which the footer follows.
+        file.getValue()[file.getValue().length - 70] ^= 1;
+        Files.write(replica.disk.getPath(file.getKey()), file.getValue());
+      }
+
+      var scrubber = new ReplicaScrubber(0, replica.machine, Duration.ZERO, 0);
+      IntStream.range(0, 20).forEach(scrubber::step);
+
+      assertThat(replica.files().keySet()).doesNotContainAnyElementsOf(counts.keySet());
+    }
   }
 
   /** In half of the mixes, a file that only one moment has is always there, as after {@code cp}. */

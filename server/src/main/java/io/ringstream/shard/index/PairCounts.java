@@ -64,6 +64,10 @@ public final class PairCounts implements AutoCloseable {
     }
   }
 
+  public List<IndexScrubber> newScrubbers() {
+    return List.of(new IndexScrubber(main), new IndexScrubber(late));
+  }
+
   /** See {@link LinkIndex#fingerprints}. */
   public Set<Long> fingerprints() {
     return Sets.union(main.fingerprints(), late.fingerprints());
