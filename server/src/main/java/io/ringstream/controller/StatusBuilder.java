@@ -69,10 +69,9 @@ record StatusBuilder(
         new RecoveryWarnings(state, liveness, DiskRoom.of(liveness, state, ringProgress));
     Map<String, String> policies = policyWarnings();
     var zones = new ZoneWarnings(metadata, liveness);
-    List<String> zoneWarnings = zones.all();
     return new Status(
         whole,
-        zones.hasZones() && zoneWarnings.isEmpty(),
+        zones.isSpread(),
         asker.node(),
         leader,
         state.ledger().watermark(),
@@ -87,7 +86,7 @@ record StatusBuilder(
                 List.copyOf(policies.values()),
                 nodeWarnings(nodes, recovery),
                 slowWarnings(),
-                zoneWarnings,
+                zones.all(),
                 recovery.all(),
                 ProducerWarnings.of(metadata, liveness),
                 IndexWarnings.of(metadata, liveness),

@@ -14,7 +14,19 @@ import java.util.stream.IntStream;
 record ZoneWarnings(ClusterMetadata metadata, NodeLiveness liveness) {
   private static final int LEAST_ZONES = 3;
 
-  boolean hasZones() {
+  /** Whether a zone could be lost now. The status has other warnings for missing replicas. */
+  boolean isSpread() {
+    return hasZones()
+        && all().isEmpty()
+        && metadata.groups().stream().allMatch(this::hasAllReplicas);
+  }
+
+  private boolean hasAllReplicas(int group) {
+    return metadata.placement(group).members().stream()
+        .allMatch(node -> liveness.isUp(node) && liveness.hasCompleteReplica(node, group));
+  }
+
+  private boolean hasZones() {
     return !metadata.zones().equals(Zones.NONE);
   }
 

@@ -2,6 +2,8 @@ package io.ringstream.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.api.Status;
+import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.TestMetadata;
@@ -9,6 +11,7 @@ import io.ringstream.metadata.Zones;
 import io.ringstream.model.Label;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class ZoneWarningsTest {
@@ -29,6 +32,32 @@ class ZoneWarningsTest {
 
     assertThat(warnings(metadata.withPlacement(3, moving))).contains("shards [3, 4]");
     assertThat(warnings(metadata.withPlacement(3, moving.arrived()))).contains("shards [4]");
+  }
+
+  @Test
+  void nothingIsSpreadWhileAZoneIsDownOrIsBeingRefilled() {
+    ClusterMetadata metadata = inZones("a", "b", "c");
+    var liveness = new NodeLiveness(() -> 0);
+    var zones = new ZoneWarnings(metadata, liveness);
+    List.of(0, 1).forEach(node -> liveness.heard(node, report(metadata, true)));
+    assertThat(zones.isSpread()).isFalse();
+
+    liveness.heard(2, report(metadata, false));
+    assertThat(zones.isSpread()).isFalse();
+
+    liveness.heard(2, report(metadata, true));
+    assertThat(zones.isSpread()).isTrue();
+  }
+
+  private static NodeReport report(ClusterMetadata metadata, boolean isComplete) {
+    List<NodeReport.ReplicaStatus> replicas =
+        metadata.groups().stream()
+            .map(
+                group ->
+                    new NodeReport.ReplicaStatus(group, isComplete, isComplete, Set.of(), null))
+            .toList();
+    var disk = new NodeReport.Disk(0, false);
+    return new NodeReport(1, 1, disk, 4, 0, replicas, List.of(), List.of(), Status.Delays.NONE);
   }
 
   private static String warnings(ClusterMetadata metadata) {
