@@ -2,6 +2,7 @@ package io.ringstream.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.controller.SoleMemberGuard.ClusterHasGrown;
 import io.ringstream.controller.protocol.ControllerMessages.GetMetadata;
 import io.ringstream.controller.protocol.ControllerMessages.MetadataResponse;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SoleMemberGuardTest {
   private final ManualRpc peers = new ManualRpc();
@@ -95,6 +97,18 @@ class SoleMemberGuardTest {
             guard.mustKeepSilent(
                 cache.metadata().withPlacement(group, alone.towards(List.of(1, 0)))))
         .isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an image from before the cluster grew leads alone while no member reaches it",
+      withExceptions = KnownBug.class)
+  void anImageFromBeforeTheGrowthDoesNotLeadWhileItIsCutOff() {
+    isCopy = true;
+    SoleMemberGuard guard = guard(1);
+    loop.runFor(60_000);
+
+    KnownBug.showsIn(() -> assertThat(guard.passes(cache.metadata())).isFalse());
   }
 
   private SoleMemberGuard guard(int configured) {

@@ -3,6 +3,7 @@ package io.ringstream.controller.reconcile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Status;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.ControllerState;
@@ -12,7 +13,9 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.watch.WatchState;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MembershipReconcilerTest {
   private final NodeLiveness liveness = new NodeLiveness(() -> 0);
@@ -36,6 +39,19 @@ class MembershipReconcilerTest {
     reconciler.drain(pendingState, 1);
 
     assertThat(pendingState.metadata().draining()).containsExactly(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "adding a drained node that is silent succeeds at its old address",
+      withExceptions = KnownBug.class)
+  void addingADrainedNodeWaitsUntilItsAddressIsHeard() {
+    pendingState.revise(pendingState.metadata().withMembers(TestMetadata.members(5), List.of(4)));
+
+    KnownBug.showsIn(
+        () ->
+            assertThatThrownBy(() -> reconciler.admit(pendingState, 4, Optional.empty()))
+                .hasMessageContaining("has not contacted"));
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.ringstream.platform.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
+import io.ringstream.KnownBug;
 import io.ringstream.platform.raft.VoteCounter.Memory;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VoteCounterTest {
   @ParameterizedTest(name = "{1} of {0}")
@@ -98,13 +100,21 @@ class VoteCounterTest {
     assertThat(VoteCounter.elects(first(3), votes)).isTrue();
   }
 
-  /**
-   * Members 0, 1 and 2 committed an entry. The first two are back on snapshots of their volumes.
-   */
   /** Two of them may be snapshots while two lag. Only a witness can tell that from a power cut. */
   @Test
   void fourRestartedMembersElectWithoutTheFifthWhateverTheirDisksHaveForgotten() {
     assertThat(VoteCounter.elects(first(5), votes(Set.of(0, 1, 3, 4), Memory.UNPROVEN))).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "two snapshots pass for a power cut while every witness is away",
+      withExceptions = KnownBug.class)
+  void twoOldDisksAndTwoThatLagElectNobodyWithoutTheFifth() {
+    // Members 0, 1 and 2 committed an entry. The first two are back on snapshots of their volumes.
+    boolean elects = VoteCounter.elects(first(5), votes(Set.of(0, 1, 3, 4), Memory.UNPROVEN));
+
+    KnownBug.showsIn(() -> assertThat(elects).isFalse());
   }
 
   private static Set<Integer> first(int members) {

@@ -1,8 +1,10 @@
 package io.ringstream.shard.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.ringstream.KnownBug;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.os.PageCache;
 import java.io.IOException;
@@ -10,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ScrubTest {
   private static final Path THREAD_IO = Path.of("/proc/thread-self/io");
@@ -28,6 +31,25 @@ class ScrubTest {
       store.scrub(segment);
 
       assertThat(bytesReadFromDisk()).isGreaterThan(before);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "damage to the open segment stops the node, and only its restart repairs it",
+      withExceptions = KnownBug.class)
+  void damageToTheOpenSegmentLeavesTheReadToAnotherReplica(@TempDir Path folder)
+      throws IOException {
+    try (LinkStore store = LinkStore.open(folder, 0)) {
+      Stores.save(store, 100, 1_000);
+      byte[] bytes = Files.readAllBytes(folder.resolve("open"));
+      bytes[40] ^= 1;
+      Files.write(folder.resolve("open"), bytes);
+
+      Throwable failure = catchThrowable(() -> store.read(new PositionRange(0, 3), 3));
+
+      assertThat(failure).isNotNull();
+      KnownBug.showsIn(() -> assertThat(failure).isInstanceOf(MissingLinksException.class));
     }
   }
 
