@@ -1,0 +1,29 @@
+# What the fixes of 0.3.1 cost
+
+- **Decision:** Keep the fixes. Sending is about 7% slower for plain links, and 10% for Zeek's JSON.
+- **Stands:** Yes.
+- **Evidence:** Before and after: four alternating runs each of `1db0d386` and `64041188`, on an idle machine with 32 cores.
+- **Repeat it:** Start `bin/ringstream local start --nodes 5 --memory 2g`, and time `bin/ringstream send` of each file below.
+
+## Speed
+
+Each file had six million records among 600,000 addresses, of which a few were far busier than the rest. One `send` of the plain links warmed the cluster up.
+After each run, the count of links was exact, and the counts of entities and groups were the same in both versions.
+
+| | 0.3.0 | With the fixes |
+|---|---|---|
+| `send` of plain links, 1,000 a second | 975, 969, 1,034, 953 | 986, 912, 867, 898 |
+| `send` of Zeek's JSON, 1,000 a second | 679, 722, 654, 696 | 598, 633, 605, 637 |
+| Median reply to one plain link, ms | 26.1, 26.5, 26.5, 28.2 | 26.4, 26.5, 27.3, 26.6 |
+| Median reply to one record of Zeek, ms | 25.9, 25.9, 26.9, 26.6 | 26.4, 26.1, 26.1, 26.4 |
+| CPU of the whole run, s | 266, 250, 261, 270 | 268, 249, 280, 273 |
+
+The fixes were timed only together. Three of them touch every batch: [splitting records](records-and-wrappers.md), the
+[read of the naming rules](bugs/woken-node-saves-logs-under-the-old-assets-mapping-and-site.md) before a log is parsed, and the controller's [mark against overwritten folders](overwritten-folders.md).
+The bulk and collector interfaces, backups, cuts and saturated nodes were not timed.
+
+## Availability
+
+- A backup [reads all its files back](verifying-backups.md) before it is done.
+- Jobs [wait for the watches in a view](watched-views.md), with no time limit.
+- After a long stop, views and the deleting of backups [wait until the time is confirmed](jumps-are-no-age.md).
