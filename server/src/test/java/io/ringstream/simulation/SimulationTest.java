@@ -3,16 +3,18 @@ package io.ringstream.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.simulation.EventCounts.Event;
+import java.util.EnumSet;
 import org.junit.jupiter.api.Test;
 
 /** A few seeds for every build. {@code .ci/run} goes through thousands. */
 class SimulationTest {
+  private static final int SEEDS_AT_ONCE = 24;
+  private static final int MAX_SEEDS = 240;
+
   @Test
   void everyPromiseIsKeptWhileStagesSealAndRetireAndNodesFail() {
-    var seeds = new Seeds(1, 24);
-    assertThat(seeds.failures()).isEmpty();
-    assertThat(seeds.histogram().neverSeen())
-        .doesNotContain(
+    var unseen =
+        EnumSet.of(
             Event.SEAL,
             Event.NEW_RING_EPOCH,
             Event.STAGE_RETIRED,
@@ -26,6 +28,15 @@ class SimulationTest {
             Event.SNAPSHOT_JUMP,
             Event.PARTITION,
             Event.POWER_LOSS);
+
+    // Any change to the nodes' messages changes what a seed brings, and some events are rare.
+    for (int first = 1; first < MAX_SEEDS && !unseen.isEmpty(); first += SEEDS_AT_ONCE) {
+      var seeds = new Seeds(first, first + SEEDS_AT_ONCE - 1);
+      assertThat(seeds.failures()).isEmpty();
+      unseen.retainAll(seeds.histogram().neverSeen());
+    }
+
+    assertThat(unseen).as("the events that no seed brought").isEmpty();
   }
 
   @Test
