@@ -215,7 +215,7 @@
       <scope>test</scope>
     </dependency>
     <dependency>
-      <!-- For @ExpectedToFail, on the tests of docs/known-issues.md. -->
+      <!-- For @ExpectedToFail, on the tests of the README's known issues. -->
       <groupId>org.junit-pioneer</groupId>
       <artifactId>junit-pioneer</artifactId>
       <version>2.3.0</version>

@@ -161,3 +161,18 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [Seeded faults on the real Ratis](random-raft-faults.md) | Yes | Tests |
 | [The checks of version 0.1](checks-0.1.md) | History | Tests |
 | [The measurements of version 0.1](performance-0.1.md) | History | Before and after |
+
+## The fixes of 0.3.1
+
+| Decision | Stands | Evidence |
+|---|---|---|
+| [How a page of the console learns that its answers are out of date](console-versions.md) | Yes | Tests |
+| [What the fixes of 0.3.1 cost](cost-of-0.3.1.md) | Yes | Before and after |
+| [Founding takes a file that the node deletes](founding-once.md) | Yes | Tests |
+| [One rule says how far the time is trusted, and a jump is no age](jumps-are-no-age.md) | Yes | Tests |
+| [The record of a purge lists its files](mixed-folders.md) | Yes | Tests |
+| [A file's name exposes a folder that was overwritten](overwritten-folders.md) | Yes | Tests |
+| [Records and wrappers](records-and-wrappers.md) | Yes | Tests |
+| [Refusing shippers](refusing-shippers.md) | Yes | Tests |
+| [A backup reads every file that it needs](verifying-backups.md) | Yes | Tests |
+| [Jobs wait for the watches in views](watched-views.md) | Yes | Tests |

@@ -36,4 +36,4 @@ Such a cut now gets 409 from a gap until a confirmation. It is not 503, because 
 Refusing on a new cluster as well would break the first cut of every plain HTTP client, with no sign that any clock is wrong. The same holds for a quick upgrade, which used to count as a gap.
 So an upgrade has its own level, at which policies wait as before. It becomes a gap if the leader's file `last-time`, which 0.2.1 wrote, shows a stop of over ten minutes.
 
-What remains is [a limit](../docs/promises.md#what-no-system-can-tell-apart): a cut is believed if its client states the same wrong time, or states none while the cluster has seen no gap.
+What remains is [a limit](../docs/promises.md#cases-that-look-alike): a cut is believed if its client states the same wrong time, or states none while the cluster has seen no gap.

@@ -7,7 +7,7 @@
 
 ## The entries
 
-The rows follow the README of 643a8835: D is lost data, W is a wrong answer, and S is security. The limits are in [the promises](../docs/promises.md#what-no-system-can-tell-apart).
+The rows follow the README of 643a8835: D is lost data, W is a wrong answer, and S is security. The limits are in [the promises](../docs/promises.md#cases-that-look-alike).
 
 In the last column, *marked* means that the test was expected to fail at 643a8835. *Run* means that this check also ran it there without the mark, and saw it fail.
 Today's tests were not run at that commit, so a test with another name shows only that the same case failed there. A dagger (†) marks a test of today that this check read and did not run.

@@ -28,7 +28,7 @@ Words still matter in a few places, such as `NULL`, `Total` and `user host`. The
 The code did not shrink as we had expected: the guessing went, but stated columns, separators and the checks of edge lists took more lines than it had.
 
 `--skip-errors` used to read the lines after an open quote as rows when a file was rotated. That invented links if the writer
-had only paused, so it is gone. What remains is a [limit](../docs/promises.md#what-no-system-can-tell-apart).
+had only paused, so it is gone. What remains is a [limit](../docs/promises.md#cases-that-look-alike).
 
 An export can hold a link with up to 516 tags, and a sender may give only 16. Splitting such a link would change the counts, and raising
 the limit for everyone would let a sensor make taggings fail. So the higher limit holds only for an exported record that an admin sends.

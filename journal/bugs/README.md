@@ -1,7 +1,7 @@
 # Bugs
 
 Each file records one bug: who found it, how it showed, its cause, its fix and its test.
-The manual lists [those that are still open](../../docs/known-issues.md). [The fixes of 0.2.1](../fixes-0.2.1.md) are also summed up on one page.
+The README lists [those that are still open](../../README.md#known-issues). [The fixes of 0.2.1](../fixes-0.2.1.md) are also summed up on one page.
 
 ## Saving
 
@@ -484,3 +484,127 @@ The manual lists [those that are still open](../../docs/known-issues.md). [The f
 - [The watchdog would not have noticed a deadlock, or a gateway that spins](watchdog-misses-deadlocks-and-the-gateway.md)
 - [A webhook whose 2xx reply had a malformed header got one alert for ever](webhook-2xx-with-a-malformed-header.md)
 - [The word `now` in a name was taken for the clock](word-now-in-a-name-is-taken-for-the-clock.md)
+
+## Found in 0.3.0, and in its fixes
+
+- ["Try again" ran another cut than the one on the screen](console-try-again-runs-another-cut.md)
+- ["Try again" undid a newer change](console-try-again-undoes-a-newer-change.md)
+- [A CEF line inside JSON was read together with the JSON](cef-inside-a-shippers-json-is-read-with-the-json.md)
+- [A CSV export loaded with an extra apostrophe after a tab or a line break](csv-export-loads-with-an-apostrophe-after-a-tab-or-line-break.md)
+- [A `Refusal` in a worker hung Python's pool](python-refusal-in-a-worker-process-hangs-the-pool.md)
+- [A backup policy never ran beside one that was always due](backup-policy-never-runs-beside-one-that-is-always-due.md)
+- [A backup succeeded though a page had landed under its mount, and its policy deleted the sound one](backup-succeeds-though-its-folder-was-remounted-and-cannot-be-restored.md)
+- [A backup that shared a damaged file succeeded, and could not be restored](backup-that-shares-a-damaged-file-succeeds-and-cannot-be-restored.md)
+- [A backup that was deleted while its folder was unmounted stayed in the store](deleting-a-backup-while-its-folder-is-unmounted-deletes-nothing.md)
+- [A backup took an error inside a 200 for a saved file](backup-takes-an-error-in-a-200-reply-for-a-saved-file.md)
+- [A batch that was saved before an upgrade is called unsaved after it](batch-saved-before-the-upgrade-is-called-unsaved-after-it.md)
+- [A controller whose log output blocked stopped the cluster for good](blocked-log-output-of-the-controller-stops-the-cluster-for-good.md)
+- [A copy through the command held a watch without its view, and its restore lost the later watches](folder-backup-keeps-a-watch-without-its-view-and-loses-later-watches.md)
+- [A cut hid a match in a view that was being built](cut-hides-a-match-in-a-building-view-and-audits-nothing.md)
+- [A cut that had waited a minute skipped the check of a healthy view](cut-that-waited-a-minute-skips-the-check-of-a-healthy-view.md)
+- [A dash with a spreadsheet's apostrophe joined unrelated hosts](csv-guarded-dash-joins-unrelated-hosts.md)
+- [A document with `@timestamp` and a line in `message` got 201 and gave no link](bulk-takes-any-stamped-document-for-ecs-and-saves-nothing.md)
+- [A drained node's disk made aging delete links again and again](a-drained-nodes-disk-makes-aging-delete-links-again-and-again.md)
+- [A dry run that went on after a tagging ignored the tags, and said that it was exact](dry-run-cursor-ignores-a-tagging-and-says-exact.md)
+- [A feed's international domain was watched as another domain](feed-watches-another-spelling-of-an-international-domain.md)
+- [A firewall's record with `src` and `dst` was saved as a plain link](parsed-firewall-record-is-taken-for-a-plain-link.md)
+- [A flipped bit in the open segment stops the node](flipped-bit-in-the-open-segment-stops-the-node.md)
+- [A flow log's header stopped applying part of the way through a request](agent-request-forgets-the-flow-logs-header.md)
+- [A folder that was copied during a cut hid neighbours that the cut spared](folder-copied-during-a-cut-hides-surviving-neighbours.md)
+- [A folder that was copied during a purge brought dropped names back](folder-copied-during-a-purge-brings-dropped-names-back.md)
+- [A folder that was restored with `cp` brought a cut's links back](folder-restored-with-cp-brings-cut-links-back.md)
+- [A hold with two meanings came back from a backup with one](upgraded-hold-comes-back-narrower.md)
+- [A hung disk of the active controller stopped all ingest](hung-disk-of-the-active-controller-stops-all-ingest.md)
+- [A hunter hid and deleted links by tagging them](hunters-tag-lets-a-mute-hide-links-and-a-policy-delete-them.md)
+- [A hunter's view made aging delete half of all links](a-hunters-view-makes-aging-delete-links.md)
+- [A jump of the clock made watches pass over a name that had not expired](clock-jump-makes-a-watch-pass-over-an-unexpired-name-for-good.md)
+- [A large lookup was answered, but never logged](large-lookup-is-answered-but-never-in-the-question-log.md)
+- [A late change undid a newer one that spelled its id otherwise](late-let-in-undoes-a-shut-out-that-spells-the-name-otherwise.md)
+- [A late request without `If-Match` lifted a newer hold](lift-without-a-revision-undoes-a-newer-hold.md)
+- [A leader that was paused during a restore overwrote a newer hold](woken-leader-of-a-finished-restore-overwrites-a-newer-hold.md)
+- [A line of Zeek, Suricata or Okta in `message` was refused](bulk-refuses-a-line-of-zeek-or-suricata-in-message.md)
+- [A list of one tag was saved with its brackets](csv-list-of-one-tag-is-saved-with-its-brackets.md)
+- [A machine's account became the asset of another realm](machine-account-goes-to-the-asset-of-another-realm.md)
+- [A manifest that landed after its backup was deleted stopped all deleting](late-manifest-of-a-deleted-backup-stops-all-deleting.md)
+- [A mapping with `(?i)` and a wide range of characters spun a core for ever](a-mapping-with-a-caseless-unicode-range-spins-cores-for-ever.md)
+- [A million watched names and their alerts killed the nodes](a-million-watched-names-and-their-alerts-kill-the-nodes.md)
+- [A new realm in an agent's batch renames that batch's plain links](agents-batch-with-a-new-realm-renames-its-plain-links.md)
+- [A node that had been paused saved logs under the old assets, mapping and site](woken-node-saves-logs-under-the-old-assets-mapping-and-site.md)
+- [A node that missed the others' new addresses never rejoined](node-that-missed-the-others-new-addresses-never-rejoins.md)
+- [A node that woke after a cut went on with a dry run that had counted the deleted links](woken-node-continues-a-dry-run-with-deleted-links.md)
+- [A paused restore from a plain folder woke and overwrote a newer hold](woken-folder-restore-overwrites-a-newer-hold.md)
+- [A power cut while a snapshot was installed lost the log, and stopped the cluster](power-cut-in-a-snapshot-install-loses-the-log-and-stops-the-cluster.md)
+- [A restore failed for good once a slow clock was put right](restore-fails-for-good-once-a-slow-clock-is-put-right.md)
+- [A restore gave a view that is never refreshed a new `now`](restore-moves-a-fixed-views-now-and-its-watch-goes-deaf.md)
+- [A restore took the backup of a copied cluster for the real one's](restore-takes-the-backup-of-a-cloned-cluster-for-the-real-ones.md)
+- [A restore was complete, though one of its views had failed](restore-is-complete-though-a-view-that-was-ready-has-failed.md)
+- [A resumed restore gave a view back to its old owner](resumed-restore-gives-a-view-back-to-its-old-owner.md)
+- [A running `kafka` ended when a topic was created again some seconds after its deletion](kafka-ends-when-a-topic-is-created-again-while-it-runs.md)
+- [A shared short realm and an unstated site join strangers](short-realm-and-unstated-site-join-strangers-though-the-records-differ.md)
+- [A short jump of the clock deleted a policy's earlier backups](short-clock-jump-deletes-a-policys-earlier-backups.md)
+- [A small zone took a replica of every shard, and its node died at every start](a-small-zone-takes-every-shard-and-its-node-dies-at-every-start.md)
+- [A store that gives 404 to a delete stopped all deleting](store-that-gives-404-to-a-delete-stops-all-deleting.md)
+- [A stray line of JSON cost all of Zeek's rows after it](stray-json-costs-zeeks-rows.md)
+- [A translated direction cost the computer its links](windows-loses-the-computer-when-the-direction-is-translated.md)
+- [A view that was late for a job swallowed a second alert](late-view-swallows-a-second-alert-and-audits-nothing.md)
+- [A watch accepted networks and suffixes that can never match](watch-accepts-networks-and-suffixes-that-can-never-match.md)
+- [A watch that gained targets never said that a name was connected](watch-that-gains-targets-never-alerts.md)
+- [A woken node committed a tagging that a new limit forbade](woken-node-commits-a-tagging-that-a-new-limit-forbids.md)
+- [A woken node counted, and began a backup of, a half-restored cluster](woken-node-counts-and-backs-up-a-half-restored-cluster.md)
+- [Adding the tokens to a trial restore turned the real webhooks on](adding-the-tokens-to-a-trial-restore-turns-the-real-webhooks-on.md)
+- [After a restore from a plain folder broke off, the cluster answered from part of the links](folder-restore-that-broke-off-answers-from-part-of-the-links.md)
+- [After an outage of 33 s, `kafka` ended with 2 at every start](kafka-is-stuck-for-good-after-a-network-outage-of-33-seconds.md)
+- [Aging deleted new links once a slow clock was put right](aging-deletes-new-links-once-a-slow-first-clock-is-put-right.md)
+- [Aging deleted young links that were restored into a cluster with a fast clock](aging-deletes-young-restored-links-though-the-admins-clock-disagrees.md)
+- [An entity's panel showed old links under a new stamp](console-panel-mixes-old-and-new-answers.md)
+- [CEF dropped allowed traffic for letters in its name, and misread some keys](cef-misreads-names-and-keys.md)
+- [Changing a watch in a view that was being built lost its alerts](change-of-a-watch-in-a-building-view-loses-its-alerts.md)
+- [Draining a cluster with many shards killed the remaining nodes for good](draining-a-cluster-with-many-shards-kills-the-rest-for-good.md)
+- [Filebeat's modules gave wrong times and lost logons](filebeats-modules-get-wrong-times-and-lose-logons.md)
+- [Fluent Bit's Windows events got the time of shipping, and CEF's `dtz` was ignored](mappings-pass-over-a-time-whose-zone-the-record-states.md)
+- [Folders that were restored with `cp` passed for originals, and a hold was lost](folders-restored-with-cp-pass-for-originals-and-a-hold-is-lost.md)
+- [Inbound RDP and WinRM were saved from the server to the client](windows-turns-inbound-connections-round.md)
+- [Long watched suffixes and an alert storm killed the nodes at every start](long-watched-suffixes-and-alerts-kill-the-nodes-at-every-start.md)
+- [Mappings dropped a domain that was asked for over loopback](mappings-drop-a-domain-asked-for-over-loopback-and-no-alert-comes.md)
+- [Mappings kept a time of 1970, and the collector ignored `time`](mappings-and-the-collector-save-the-wrong-time.md)
+- [Mappings within their limits took every node's heap](mappings-within-their-limits-take-every-nodes-heap.md)
+- [Okta's sign-in through another provider gave no link](okta-skips-sign-ins-through-an-identity-provider.md)
+- [One Zeek log's header cost the rows of the others in its request](filebeats-zeek-rows-are-lost-beside-another-logs-header.md)
+- [One cut `{"records":[…]}` cost every later line of its file](one-cut-line-of-wrapped-records-loses-all-later-lines.md)
+- [One damaged manifest stopped the restore of every backup in its store](one-damaged-manifest-stops-the-restore-of-every-backup.md)
+- [One failed logon took a realm's short name](failed-logon-takes-a-realms-short-name.md)
+- [One hung folder stopped the backups to every store](one-hung-folder-stops-the-backups-to-every-store.md)
+- [One jump of the clock silenced the warning of an overdue backup](one-clock-jump-dates-all-later-backups-ahead-and-silences-the-overdue-alert.md)
+- [One start with a fast clock left a view empty for days](one-start-with-a-fast-clock-empties-a-view-for-days.md)
+- [One tab of the console undid another's change](console-undoes-another-tabs-change.md)
+- [Open pages showed and exported deleted links as fresh](console-pages-show-deleted-links-as-fresh.md)
+- [Python's `send` dropped times that were not called `time`](python-frame-with-a-timestamp-column-gets-the-time-of-arrival.md)
+- [Raising `max_alerts` during a check lost the alerts over the old limit](raising-max-alerts-during-a-check-loses-alerts-for-good.md)
+- [Sensors can fill a cluster during its restore, which then waits for room (open)](sensors-overfill-a-cluster-during-its-restore-and-it-never-answers.md)
+- [Several records in one event were read as one](lines-of-one-agent-event-are-read-as-one-record.md)
+- [The command `cut` deleted more links than it had asked about](cut-command-deletes-more-than-it-asked-about.md)
+- [The console called known names in everyday lists "not seen"](console-calls-names-in-everyday-lists-not-seen.md)
+- [The console dropped part of a filter, or of an exported path](console-drops-part-of-a-filter-or-a-path.md)
+- [The console's forms lost text, repeated changes and hid consequences](console-forms-lose-text-and-repeat-changes.md)
+- [The founders returned with empty disks, and founded a second cluster](zone-of-the-founders-returns-empty-and-founds-a-second-cluster.md)
+- [The scrub never read the counts of pairs](the-scrub-never-reads-the-pair-counts.md)
+- [The status said that all was spread while a zone was down](status-says-spread-while-a-zone-is-down.md)
+- [The upgrade dropped links that only a late node had](upgrade-drops-links-that-only-a-late-node-had.md)
+- [The web logs of Palo Alto and FortiGate gave no link to the domain](cef-misses-the-urls-of-common-firewalls.md)
+- [Two uploads that were damaged on the way failed a backup](two-uploads-damaged-on-the-way-fail-a-backup.md)
+- [`--expire-days` cut short a feed's own `valid_until`](expire-days-cuts-short-a-feeds-own-valid-until.md)
+- [`--follow` could not restart once a quiet log's last lines were rotated away](follow-cannot-restart-after-a-quiet-week.md)
+- [`--follow` skipped a rotation after the clock was set back](follow-skips-a-rotation-after-the-clock-was-set-back.md)
+- [`--follow` stopped after `copytruncate` had rotated an empty log](follow-stops-after-copytruncate-of-a-quiet-log.md)
+- [`--follow` stopped when Zeek took over three seconds to archive a log](follow-stops-when-zeek-takes-seconds-to-archive.md)
+- [`--resume-at FILE:LINE` ignored the header above that line](resume-at-a-line-ignores-the-files-header.md)
+- [`kafka` counted messages twice after a commit that the network held](kafka-counts-twice-after-a-commit-that-the-network-held.md)
+- [`kafka` did not warn of an added partition's expired messages](kafka-passes-over-an-added-partitions-expired-messages-in-silence.md)
+- [`kafka` did not warn when Kafka had lost the end of an open batch](kafka-loses-the-end-of-an-open-batch-in-silence.md)
+- [`kafka` lost the messages after a cut one](kafka-loses-the-messages-after-a-cut-one.md)
+- [`kafka` saved nothing while one partition with an open batch had no leader](kafka-stops-every-partition-while-one-has-no-leader.md)
+- [`lookup` called every name of a list in UTF-16 unknown](lookup-calls-every-name-of-a-utf16-file-unknown.md)
+- [`nodes add` of a drained node succeeds without its new address](nodes-add-of-a-drained-node-succeeds-without-its-new-address.md)
+- [`send` of a file that was truncated meanwhile saved half a name and exited with 0](send-of-a-file-that-is-truncated-meanwhile-invents-a-link.md)
+- [`send` of a table that was still being written saved half a name](send-of-a-table-that-is-still-being-written-saves-half-a-name.md)
+- [rsyslog dropped every batch that got 429 or 503](rsyslog-loses-every-batch-that-a-node-holds-back.md)

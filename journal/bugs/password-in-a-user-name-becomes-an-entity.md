@@ -14,4 +14,4 @@ Links that are already saved are not changed.
 **Still open, with no fix:** A password that is typed alone, or after a space, is a valid name: `Summer 2026` may be
 either, and the record is the same. Failed logons, which most such slips are, never give a link.
 
-**Test:** `PasswordInNameTest.whatFollowsAColonInAnNtlmNameIsNotSaved`. `ntlmNamesEndAtAColonInEcsAndOcsfTooAndOthersDoNot` covers what a first fix missed. The open case is now [a stated limit](../../docs/promises.md#what-no-system-can-tell-apart), which `aPasswordTypedAsTheNameIsAnAccountOnlyIfTheLogonSucceeded` checks.
+**Test:** `PasswordInNameTest.whatFollowsAColonInAnNtlmNameIsNotSaved`. `ntlmNamesEndAtAColonInEcsAndOcsfTooAndOthersDoNot` covers what a first fix missed. The open case is now [a stated limit](../../docs/promises.md#cases-that-look-alike), which `aPasswordTypedAsTheNameIsAnAccountOnlyIfTheLogonSucceeded` checks.
