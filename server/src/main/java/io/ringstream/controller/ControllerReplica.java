@@ -100,7 +100,7 @@ public final class ControllerReplica {
   private final WitnessCheck witnesses;
   private @Nullable ActiveController activeController;
   private volatile Supplier<List<String>> moreWarnings = List::of;
-  private volatile BooleanSupplier isUnreachable = () -> false;
+  private volatile BooleanSupplier isUnfit = () -> false;
 
   public ControllerReplica(
       NodeConfig config,
@@ -272,11 +272,9 @@ public final class ControllerReplica {
     moreWarnings = warnings;
   }
 
-  /**
-   * A leader that nobody can call hears no heartbeat, so it could not mark itself in the metadata.
-   */
-  public void resignWhile(BooleanSupplier unreachable) {
-    isUnreachable = unreachable;
+  /** A leader that nobody can call, or whose disk hangs, could not mark itself in the metadata. */
+  public void resignWhile(BooleanSupplier unfit) {
+    isUnfit = unfit;
   }
 
   /** Whether that policy must wait until an admin confirms the time. Only the leader can tell. */
@@ -340,7 +338,7 @@ public final class ControllerReplica {
   /** The members to which this one should hand the lead. Of two, the other could not call it. */
   private List<Integer> successors(ClusterMetadata metadata) {
     List<Integer> members = metadata.control().target();
-    if (isUnreachable.getAsBoolean() && members.size() >= ClusterMetadata.REPLICAS) {
+    if (isUnfit.getAsBoolean() && members.size() >= ClusterMetadata.REPLICAS) {
       return members.stream().filter(node -> node != config.id()).toList();
     }
     return metadata.isSlow(config.id())
