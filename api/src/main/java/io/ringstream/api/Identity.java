@@ -31,6 +31,15 @@ public record Identity(
     PERSON
   }
 
+  /** Throws the refusal if the tag lacks its prefix. */
+  public void requireMayGive(String tag) {
+    if (tagPrefix != null && !tag.startsWith(tagPrefix)) {
+      throw new Refusal(
+          Code.FORBIDDEN,
+          "%s may give only tags that begin with \"%s\".".formatted(describe(name), tagPrefix));
+    }
+  }
+
   public static Identity of(Token token) {
     return new Identity(token.name(), token.role(), token.limits().tagPrefix(), token.expiresAt());
   }

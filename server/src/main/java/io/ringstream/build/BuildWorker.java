@@ -163,8 +163,9 @@ public final class BuildWorker {
   }
 
   private boolean isShortOfRoom(long generation) {
-    return SPARE_ROOM_FACTOR * store.sentBytes(generation)
-        > ledger.availableBytes(OutputWriter.priorityOf(generation));
+    long sentBytes = store.sentBytes(generation);
+    return SPARE_ROOM_FACTOR * sentBytes
+        > ledger.availableBytes(OutputWriter.priorityOf(generation, sentBytes));
   }
 
   private TaskStatus status(RunTask request) {

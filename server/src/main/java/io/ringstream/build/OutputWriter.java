@@ -26,6 +26,7 @@ final class OutputWriter implements TaskOutput, AutoCloseable {
   // The reservation stays ahead of the writes, by more for a task that has written more.
   private static final long MIN_RESERVED_BYTES = 256 * 1024;
   private static final long MAX_RESERVED_BYTES = 32 << 20;
+  private static final long SMALL_VIEW_BYTES = 256 * 1024;
 
   private final TaskId id;
   private final Path folder;
@@ -80,7 +81,7 @@ final class OutputWriter implements TaskOutput, AutoCloseable {
     room.close();
     long bytes = Math.clamp(written / 4, MIN_RESERVED_BYTES, MAX_RESERVED_BYTES);
     Optional<DiskLedger.Reservation> granted =
-        ledger.tryReserve(priorityOf(id.generation()), bytes);
+        ledger.tryReserve(priorityOf(id.generation(), written), bytes);
     if (granted.isPresent()) {
       room = granted.get();
       reservedFromBytes = written;
@@ -89,10 +90,17 @@ final class OutputWriter implements TaskOutput, AutoCloseable {
     return granted.isPresent();
   }
 
-  static DiskLedger.Priority priorityOf(long generation) {
-    return ForestGeneration.isOfView(generation)
-        ? DiskLedger.Priority.VIEW
-        : DiskLedger.Priority.BUILD;
+  /**
+   * A cut waits for the build of a watched view, so a small one may go on where other views stop.
+   * It still leaves the reserve for the cut.
+   */
+  static DiskLedger.Priority priorityOf(long generation, long writtenBytes) {
+    if (!ForestGeneration.isOfView(generation)) {
+      return DiskLedger.Priority.BUILD;
+    }
+    return writtenBytes < SMALL_VIEW_BYTES
+        ? DiskLedger.Priority.BACKGROUND
+        : DiskLedger.Priority.VIEW;
   }
 
   long sentBytes() {

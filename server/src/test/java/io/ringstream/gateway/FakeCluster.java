@@ -94,6 +94,7 @@ public final class FakeCluster
   public volatile CompletableFuture<Void> definitionGate = completedFuture(null);
   public volatile boolean removed;
   public volatile boolean revoked;
+  public volatile Token.Limits tokenLimits = Token.Limits.NONE;
   public volatile long lastSaveTimeoutMillis;
 
   /** Runs on the parser's thread. */
@@ -569,6 +570,7 @@ public final class FakeCluster
   private Optional<Token> accepting(String sha256) {
     return SECRETS.keySet().stream()
         .map(FakeCluster::token)
+        .map(token -> token.withLimits(tokenLimits))
         .filter(token -> !revoked && token.accepts(sha256))
         .findFirst();
   }

@@ -53,17 +53,9 @@ public final class TagRights {
   }
 
   private static void requirePrefix(ClusterMetadata metadata, Author author, String tag) {
-    String prefix =
-        Optional.ofNullable(author.secretSha256())
-            .flatMap(metadata::bearerOf)
-            .map(token -> token.limits().tagPrefix())
-            .orElse("");
-    if (!tag.startsWith(prefix)) {
-      throw new Refusal(
-          Code.FORBIDDEN,
-          "%s may give only tags that begin with \"%s\"."
-              .formatted(Identity.describe(author.name()), prefix));
-    }
+    Optional.ofNullable(author.secretSha256())
+        .flatMap(metadata::bearerOf)
+        .ifPresent(token -> Identity.of(token).requireMayGive(tag));
   }
 
   /** A mute that is being lifted still counts, because that may fail. */
