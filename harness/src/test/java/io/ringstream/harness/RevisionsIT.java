@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import io.ringstream.api.Refusal;
+import io.ringstream.api.Watch;
 import io.ringstream.client.Ringstream;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.LocalCluster;
@@ -27,6 +28,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change that states a revision cannot undo a newer one, however late it arrives. */
 class RevisionsIT {
@@ -140,6 +142,19 @@ class RevisionsIT {
       assertThat(reply.body()).contains("If-Match");
     }
     assertThat(client.send(Request.get(path)).json().path("keep").asText()).isEqualTo("true");
+  }
+
+  @Test
+  @ExpectedToFail(value = "Only holds require If-Match", withExceptions = AssertionError.class)
+  void aLateRemovalWithoutARevisionLeavesANewerWatch() {
+    String path = "/v1/watches/late";
+    client.send(Request.put(path, Map.of("a", List.of("host:old")))).as(Watch.Saved.class);
+    Request late = Request.delete(path);
+    client.send(Request.put(path, Map.of("a", List.of("host:new")))).as(Watch.Saved.class);
+
+    client.send(late);
+
+    assertThat(client.send(Request.get(path)).status()).isEqualTo(200);
   }
 
   @Test
