@@ -7,6 +7,7 @@ import io.ringstream.platform.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 
 /**
  * Remembers that a log's files were copied, until its member has proved that it lacks nothing. The
@@ -14,8 +15,9 @@ import java.nio.file.Path;
  * SyncMark#isCopy} and {@link ProgressName}.
  *
  * @param lastTerm of the log's last entry when the copy was found
+ * @param wentBack the copy was written over a later state of the log, so it is no move
  */
-record CopiedLog(Path folder, long lastTerm) {
+record CopiedLog(Path folder, long lastTerm, boolean wentBack) {
   static final String FILE = "copied";
 
   private static final int MAGIC = 0x52534350; // RSCP
@@ -34,17 +36,24 @@ record CopiedLog(Path folder, long lastTerm) {
     Path file = folder.resolve(FILE);
     try {
       if (!isFresh(folder)) {
-        return new CopiedLog(folder, Longs.fromByteArray(ChecksummedFile.read(file, MAGIC)));
+        byte[] noted = ChecksummedFile.read(file, MAGIC);
+        return new CopiedLog(folder, Longs.fromByteArray(noted), noted.length > Long.BYTES);
       }
     } catch (CorruptFileException _) {
       // It is written again.
     }
-    ChecksummedFile.write(file, MAGIC, Longs.toByteArray(lastTerm));
-    return new CopiedLog(folder, lastTerm);
+    boolean wentBack = ProgressName.isAheadOfLog(folder);
+    // One more byte says so, and version 0.3.0 ignores it.
+    ChecksummedFile.write(
+        file, MAGIC, Arrays.copyOf(Longs.toByteArray(lastTerm), Long.BYTES + (wentBack ? 1 : 0)));
+    return new CopiedLog(folder, lastTerm, wentBack);
   }
 
   VoteCounter.Memory memory(LogEntryId last) {
-    return last.term() > lastTerm ? VoteCounter.Memory.COPIED_BUT_LED : VoteCounter.Memory.COPIED;
+    if (last.term() > lastTerm) {
+      return VoteCounter.Memory.COPIED_BUT_LED;
+    }
+    return wentBack ? VoteCounter.Memory.EMPTY : VoteCounter.Memory.COPIED;
   }
 
   void forget() {

@@ -40,14 +40,16 @@ final class ProgressName {
 
   /** Whether another state of a log, which is not open, has been copied over it. */
   static boolean isOverwritten(Path folder) throws IOException {
-    List<Long> indexes = indexesIn(folder);
-    if (indexes.size() != 1) {
-      return indexes.size() > 1;
-    }
+    return indexesIn(folder).size() > 1 || isAheadOfLog(folder);
+  }
+
+  /** Whether a log, which is not open, has lost entries that it had synced. */
+  static boolean isAheadOfLog(Path folder) throws IOException {
+    long reached = indexesIn(folder).stream().reduce(-1L, Math::max);
     try {
       // The mark may lag after a power cut, but it usually spares reading the log.
-      return indexes.getFirst() > SyncMark.read(folder).orElse(-1)
-          && indexes.getFirst() > LogRecovery.plan(folder, true).lastIndex();
+      return reached > SyncMark.read(folder).orElse(-1)
+          && reached > LogRecovery.plan(folder, true).lastIndex();
     } catch (CorruptFileException _) {
       return false; // Opening the log deals with damage.
     }

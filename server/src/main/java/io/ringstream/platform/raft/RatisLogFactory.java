@@ -242,6 +242,17 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
                 + " is incomplete. "
                 + LogRecovery.LAST_ENTRY_REMEDY);
       }
+      if (!trustDisk
+          && epoch.kind() == RecoveryEpoch.Kind.UNWITNESSED
+          && ProgressName.isAheadOfLog(own)) {
+        String problem =
+            "An older copy was written over the log in %s, and this node's newer files do not fit it. Unless other nodes have the latest state, empty the data folder and copy it again."
+                .formatted(folder);
+        if (members.size() == 1) {
+          throw new StartupException(problem);
+        }
+        LOG.warn("{}", problem);
+      }
       // A witness allows for any number of old disks.
       if (epoch.kind() == RecoveryEpoch.Kind.UNWITNESSED && CopiedLog.isIn(own)) {
         LOG.info("The log in {} is a copy, so its vote counts less until it has caught up", folder);

@@ -21,7 +21,9 @@ public final class VoteCounter {
     COPIED,
     /** The voter is a copy too, but has since got an entry from a later leader. */
     COPIED_BUT_LED,
-    /** The voter has restarted with an empty log. */
+    /**
+     * The voter has restarted with an empty log, or with one that is known to have lost entries.
+     */
     EMPTY,
     /** The voter has an empty log too, but a {@link FloorCheck} has let it vote. */
     EMPTY_BUT_WITNESSED

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.LoopRpc;
@@ -44,6 +45,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real members in one process, of which most have lost entries that they had committed. */
 @Timeout(120)
@@ -232,6 +234,35 @@ class LostDisksTest {
     termsAsked.set(0);
     await(() -> termsAsked.get() >= VOTES_IN_VAIN || confirms.getAsBoolean());
     assertThat(confirms.getAsBoolean()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aGroupWhoseFoldersWereAllOverwrittenWithOlderCopiesHasNotBeenMoved(int size)
+      throws Exception {
+    members = IntStream.range(0, size).boxed().toList();
+    found();
+    for (int node : members) {
+      copy(logOf(node), folder.resolve("older-" + node));
+    }
+    Thread.sleep(ProgressName.RENAME_EVERY_MILLIS);
+    append("second");
+    awaitText("first second");
+    stop();
+    for (int node : members) {
+      overwrite(folder.resolve("older-" + node), logOf(node));
+    }
+
+    // The second start finds the files that the first has written.
+    for (int start = 0; start < 2; start++) {
+      if (size == 1) {
+        assertThatThrownBy(() -> open(0, RecoveryEpoch.ONLY)).hasMessageContaining("older copy");
+      } else {
+        members.forEach(node -> open(node, RecoveryEpoch.ONLY));
+        assertNoLeader();
+        stop();
+      }
+    }
   }
 
   @Test
