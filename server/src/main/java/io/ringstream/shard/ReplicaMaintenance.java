@@ -7,7 +7,6 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.ShardPositions;
-import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.disk.DiskLedger.Priority;
 import io.ringstream.platform.loop.LoopRpc;
@@ -112,9 +111,7 @@ final class ReplicaMaintenance {
       return;
     }
     ClusterMetadata metadata = metadataCache.metadata();
-    if (metadata.featureLevel() >= FeatureLevels.SECOND) {
-      machine.startListingPurgedFiles();
-    }
+    machine.listPurgedFiles(metadata.featureLevel());
     List<Integer> others =
         metadata.placement(shard).holders().stream()
             .filter(node -> node != maintenance.self())

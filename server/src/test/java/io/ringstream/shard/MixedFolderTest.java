@@ -19,6 +19,8 @@ import io.ringstream.metadata.TestMetadata;
 import io.ringstream.migration.LocalMigrations;
 import io.ringstream.model.Chunks;
 import io.ringstream.model.search.SearchKeys;
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.disk.ChecksummedFile;
 import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.LoopRpc;
@@ -133,6 +135,28 @@ class MixedFolderTest {
       IntStream.range(0, 20).forEach(scrubber::step);
 
       assertThat(replica.files().keySet()).doesNotContainAnyElementsOf(counts.keySet());
+    }
+  }
+
+  @Test
+  void beforeAnUpgradeIsFinalizedOlderSegmentsAreNoticedAndTheRecordKeepsItsFormat()
+      throws IOException {
+    var mixed = new TreeMap<>(MOMENTS.get(1));
+    try (var replica = new Replica(MOMENTS.getLast())) {
+      replica.machine.listPurgedFiles(FeatureLevels.SECOND - 1);
+      replica.machine.notePurged(JOBS.size());
+      assertThat(
+              ChecksummedFile.read(
+                  replica.folder.resolve("purged"), ShardStateMachine.PURGED_MAGIC))
+          .hasSize(Long.BYTES);
+      try (var restarted = new Replica(replica.files())) {
+        assertThat(restarted.machine.purgedThrough()).isEqualTo(JOBS.size());
+      }
+      mixed.putAll(Maps.filterKeys(replica.files(), name -> name.contains("purged")));
+    }
+
+    try (var replica = new Replica(mixed)) {
+      assertThat(replica.machine.purgedThrough()).isZero();
     }
   }
 

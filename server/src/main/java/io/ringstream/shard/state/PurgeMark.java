@@ -1,7 +1,9 @@
 package io.ringstream.shard.state;
 
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.disk.ChecksummedFile;
 import io.ringstream.platform.disk.CorruptFileException;
+import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.shard.store.PurgedFiles;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -16,16 +18,26 @@ import java.util.HashSet;
  * jobs i64 | end i64 | last serial i64 | fingerprint i64*
  * </pre>
  *
- * Before the second feature level it has only the first field.
+ * Version 0.3.0 reads it only if it has just the first field. So before the second feature level,
+ * the whole of it is in a second file.
  */
 record PurgeMark(int through, PurgedFiles files) {
   static final PurgeMark NONE = new PurgeMark(0, PurgedFiles.NONE);
 
   private static final String FILE = "purged";
+  private static final String SECOND_FILE = "purged-files";
+
+  static PurgeMark readIn(Path replica) {
+    PurgeMark mark = read(replica.resolve(FILE));
+    if (mark.listsFiles() || Files.notExists(replica.resolve(SECOND_FILE))) {
+      return mark;
+    }
+    PurgeMark whole = read(replica.resolve(SECOND_FILE));
+    return new PurgeMark(Math.min(mark.through, whole.through), whole.files);
+  }
 
   /** A mark that is missing or damaged counts as none: purging is idempotent, so it is repeated. */
-  static PurgeMark readIn(Path replica) {
-    Path file = replica.resolve(FILE);
+  private static PurgeMark read(Path file) {
     try {
       return Files.exists(file)
           ? decode(
@@ -40,14 +52,24 @@ record PurgeMark(int through, PurgedFiles files) {
     return !files.equals(PurgedFiles.NONE);
   }
 
-  void saveIn(Path replica) {
+  void saveIn(Path replica, int featureLevel) {
+    if (listsFiles() && featureLevel < FeatureLevels.SECOND) {
+      write(replica.resolve(SECOND_FILE));
+      new PurgeMark(through, PurgedFiles.NONE).write(replica.resolve(FILE));
+    } else {
+      write(replica.resolve(FILE));
+      DurableFiles.deleteTree(replica.resolve(SECOND_FILE));
+    }
+  }
+
+  private void write(Path file) {
     int fields = listsFiles() ? 3 + files.fingerprints().size() : 1;
     ByteBuffer bytes = ByteBuffer.allocate(fields * Long.BYTES).putLong(through);
     if (listsFiles()) {
       bytes.putLong(files.end()).putLong(files.lastSerial());
       files.fingerprints().stream().sorted().forEach(bytes::putLong);
     }
-    ChecksummedFile.write(replica.resolve(FILE), ShardStateMachine.PURGED_MAGIC, bytes.array());
+    ChecksummedFile.write(file, ShardStateMachine.PURGED_MAGIC, bytes.array());
   }
 
   private static PurgeMark decode(ByteBuffer bytes) {

@@ -76,6 +76,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
   private volatile int purgedThrough;
   private long purgedEnd;
   private boolean listsPurgedFiles;
+  private int featureLevel;
   private int snapshotSpills;
 
   /**
@@ -175,10 +176,9 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     save(new PurgeMark(through, files));
   }
 
-  /**
-   * Makes the record of purges list the files from now on, which takes the second feature level.
-   */
-  public void startListingPurgedFiles() {
+  /** Makes the record of purges list the files from now on, in that level's format. */
+  public void listPurgedFiles(int level) {
+    featureLevel = level;
     if (!listsPurgedFiles) {
       listsPurgedFiles = true;
       if (purgedThrough > 0 && !PurgeMark.readIn(folder).listsFiles()) {
@@ -467,7 +467,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
   }
 
   private void save(PurgeMark mark) {
-    mark.saveIn(folder);
+    mark.saveIn(folder, featureLevel);
     purgedThrough = mark.through();
   }
 }
