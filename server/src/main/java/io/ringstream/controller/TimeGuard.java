@@ -44,8 +44,15 @@ final class TimeGuard {
   void observe(NextControllerState pendingState) {
     long now = calendar.millis();
     TimeTrust trust = pendingState.timeTrust();
-    if (calendar.isSettled() && Math.abs(now - trust.seenMillis()) >= RECORD_EVERY_MILLIS) {
-      moveTo(pendingState, lastSeen(trust), present(trust), false);
+    boolean isDue = Math.abs(now - trust.datedMillis()) >= RECORD_EVERY_MILLIS;
+    if (calendar.isSettled()) {
+      if (isDue || trust.disputedMillis() != 0) {
+        moveTo(pendingState, lastSeen(trust), present(trust), false);
+      }
+    } else if (isDue
+        && calendar.isCurrent()
+        && pendingState.metadata().featureLevel() >= FeatureLevels.SECOND) {
+      moveTo(pendingState, lastSeen(trust), trust.withDisputed(now), true);
     }
   }
 
@@ -79,7 +86,7 @@ final class TimeGuard {
   private static void moveTo(
       NextControllerState pendingState, TimeTrust before, TimeTrust next, boolean wasSeenToJump) {
     ClusterMetadata metadata = pendingState.metadata();
-    List<ClockJump> jumps = jumpsAt(metadata, before, next.seenMillis(), wasSeenToJump);
+    List<ClockJump> jumps = jumpsAt(metadata, before, next.datedMillis(), wasSeenToJump);
     if (!jumps.equals(metadata.clockJumps())) {
       pendingState.revise(metadata.withClockJumps(jumps));
     }
@@ -93,7 +100,7 @@ final class TimeGuard {
   private static List<ClockJump> jumpsAt(
       ClusterMetadata metadata, TimeTrust before, long nowMillis, boolean wasSeenToJump) {
     var jumps = new ClockJumps(metadata.clockJumps());
-    long fromMillis = before.seenMillis();
+    long fromMillis = before.datedMillis();
     if (fromMillis == 0
         || TimeTrust.agree(fromMillis, nowMillis)
         || metadata.featureLevel() < FeatureLevels.SECOND) {
@@ -107,14 +114,18 @@ final class TimeGuard {
     var jump =
         new ClockJump(
             fromMillis + TimeTrust.TOLERANCE.toMillis(), nowMillis, nowMillis - fromMillis);
-    return wasSeenToJump || before.level() != TimeTrust.Level.CONFIRMED
+    return wasSeenToJump
+            || before.disputedMillis() != 0
+            || before.level() != TimeTrust.Level.CONFIRMED
         ? jumps.with(jump).all()
         : jumps.all();
   }
 
   /** After an upgrade the controller has no earlier time, but this node may have one. */
   private TimeTrust lastSeen(TimeTrust trust) {
-    return trust.seenMillis() == 0 ? trust.at(calendar.lastRunMillis()) : trust;
+    return trust.seenMillis() == 0
+        ? trust.at(calendar.lastRunMillis()).withDisputed(trust.disputedMillis())
+        : trust;
   }
 
   /** Throws the refusal if that job is a cut by a time that is in doubt. */

@@ -199,6 +199,38 @@ class TimeGuardTest {
   }
 
   @Test
+  void theStepsOfATimeThatIsNotAgreedAreNoAgeEither() {
+    confirm(now);
+    jump(FIVE_DAYS);
+    long betweenMillis = now;
+    jump(2 * FIVE_DAYS);
+    confirm(now);
+
+    assertThat(jumpedMillis()).containsExactly(FIVE_DAYS, 2 * FIVE_DAYS);
+    assertThat(machine.state().metadata().clockJumps().getLast().afterMillis())
+        .isGreaterThan(betweenMillis);
+  }
+
+  @Test
+  void clocksThatHaveNeverAgreedLeaveAJumpWhenTheyArePutRight() {
+    commit(round -> round.trustTime(TimeTrust.OF_NEW_CLUSTER));
+    jump(0);
+    pass(FIVE_DAYS);
+
+    assertThat(jumpedMillis()).containsExactly(FIVE_DAYS);
+  }
+
+  @Test
+  void aJumpThatIsTakenBackLeavesNoTrace() {
+    confirm(now);
+    jump(FIVE_DAYS);
+    pass(-FIVE_DAYS);
+
+    assertThat(jumpedMillis()).isEmpty();
+    assertThat(waiting()).isEmpty();
+  }
+
+  @Test
   void aCutFromANodeThatHasYetToHearOfAJumpIsRefused() {
     now += FIVE_DAYS;
 
@@ -245,6 +277,12 @@ class TimeGuardTest {
 
   private List<String> waiting() {
     return guard.waitingPolicies(machine.state());
+  }
+
+  private void jump(long millis) {
+    now += millis;
+    clock.adopt(new ClusterTime(now, false, true));
+    commit(guard::observe);
   }
 
   private void pass(long millis) {

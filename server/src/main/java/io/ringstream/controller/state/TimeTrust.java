@@ -15,9 +15,14 @@ import java.time.Duration;
  * @param seenMillis a recent time of the cluster, or 0 before it has had one
  * @param doubtSinceMillis the last time before the first gap that nobody has confirmed, or 0 if
  *     none is known
+ * @param disputedMillis a recent time that has dated links although it was not agreed, or 0 if the
+ *     time has been agreed since
  */
 public record TimeTrust(
-    Level level, long seenMillis, @Since(FeatureLevels.SECOND) long doubtSinceMillis) {
+    Level level,
+    long seenMillis,
+    @Since(FeatureLevels.SECOND) long doubtSinceMillis,
+    @Since(FeatureLevels.SECOND) long disputedMillis) {
   public static final TimeTrust OF_NEW_CLUSTER = new TimeTrust(Level.UNCHECKED, 0);
 
   /** Releases before 0.3 did not record when the controller last ran. */
@@ -39,7 +44,7 @@ public record TimeTrust(
   }
 
   public TimeTrust(Level level, long seenMillis) {
-    this(level, seenMillis, 0);
+    this(level, seenMillis, 0, 0);
   }
 
   public static boolean agree(long oneMillis, long otherMillis) {
@@ -49,13 +54,24 @@ public record TimeTrust(
   /** What is known once the cluster's time reads {@code nowMillis}. */
   public TimeTrust at(long nowMillis) {
     boolean isSteady = seenMillis == 0 || agree(seenMillis, nowMillis);
-    return isSteady ? new TimeTrust(level, nowMillis, doubtSinceMillis) : interruptedAt(nowMillis);
+    return isSteady
+        ? new TimeTrust(level, nowMillis, doubtSinceMillis, 0)
+        : interruptedAt(nowMillis);
   }
 
   /** The same, if nothing vouches for that reading. */
   public TimeTrust interruptedAt(long nowMillis) {
     return new TimeTrust(
-        Level.INTERRUPTED, nowMillis, doubtSinceMillis == 0 ? seenMillis : doubtSinceMillis);
+        Level.INTERRUPTED, nowMillis, doubtSinceMillis == 0 ? seenMillis : doubtSinceMillis, 0);
+  }
+
+  public TimeTrust withDisputed(long nowMillis) {
+    return new TimeTrust(level, seenMillis, doubtSinceMillis, nowMillis);
+  }
+
+  /** A recent time by which links were dated, or 0. */
+  public long datedMillis() {
+    return disputedMillis == 0 ? seenMillis : disputedMillis;
   }
 
   /** Whether not even intervals are sure. Nothing may then be deleted or left out for its age. */
