@@ -110,6 +110,10 @@ final class Browser implements AutoCloseable {
     driver.get(address);
   }
 
+  void reload() {
+    driver.navigate().refresh();
+  }
+
   void inAnotherTab(Runnable work) {
     String first = driver.getWindowHandle();
     driver.switchTo().newWindow(WindowType.TAB);

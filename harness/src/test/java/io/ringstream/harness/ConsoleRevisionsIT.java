@@ -196,6 +196,32 @@ class ConsoleRevisionsIT extends ConsoleFixture {
   }
 
   @Test
+  void aLinkFillsAFormInAfreshThoughAReloadKeepsItsEdits() {
+    for (String page : List.of("#/orders?kind=tagging&where=false", "#/holds?keep=false")) {
+      open(page);
+      browser.type("textarea", END, " || true");
+      browser.reload();
+      assertThat(textOfForm()).isEqualTo("false || true");
+
+      open(page);
+
+      assertThat(textOfForm()).isEqualTo("false");
+    }
+    browser.run(
+        "for (const page of ['orders', 'holds']) delete sessionStorage['ringstream.draft.' + page]");
+  }
+
+  @Test
+  void theNetworksAndSuffixesOfAListAreWatchedToo() {
+    open("#/look?list=domain:bad.example%0A203.0.113.0/24%0A*.evil.example");
+
+    browser.click("#watch-these");
+    browser.await("h2", "New watch");
+
+    assertThat(textOfForm().toString().lines()).contains("203.0.113.0/24", "*.evil.example");
+  }
+
+  @Test
   void twoNamesOnOneLineAreBothWatched() {
     open("#/watches?id=pair&a=domain:a.example,domain:b.example");
     browser.click("#set-watch");

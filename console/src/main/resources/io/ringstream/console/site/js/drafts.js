@@ -2,14 +2,15 @@
 import { here } from "./address.js";
 
 /**
- * Puts the page's draft back into `form`, unless the address fills the form in with something else.
+ * Puts the page's draft back into `form`, unless a link has just filled the form in. A reload or
+ * Back returns to the history entry in which the draft was typed, and a link makes a new entry.
  * @param {HTMLFormElement} form
  */
 export function keepDraft(form) {
   const { view, terms } = here();
   const key = `ringstream.draft.${view}`;
   const given = Object.entries(terms).filter(([name]) => form.elements.namedItem(name));
-  const origin = JSON.stringify(given);
+  const origin = history.state?.draft ?? String(crypto.getRandomValues(new BigUint64Array(1)));
   /** @type {{origin: string, fields: [string, string][]} | null} */
   const draft = JSON.parse(sessionStorage.getItem(key) ?? "null");
   if (draft && (given.length === 0 || draft.origin === origin)) {
@@ -22,6 +23,7 @@ export function keepDraft(form) {
   }
   form.addEventListener("sent", () => sessionStorage.removeItem(key));
   form.addEventListener("input", () => {
+    if (!history.state) history.replaceState({ draft: origin }, "");
     try {
       sessionStorage.setItem(key, JSON.stringify({ origin, fields: [...new FormData(form)] }));
     } catch {

@@ -128,7 +128,7 @@ export function indicators(text, freshness) {
       row.group ? "known" : isPartial(row.indicator) ? "partly checked" : absent;
     return panel(
       `${number(seen)} of ${count(checked.length, "indicator")} known`,
-      el("span.stamp", {}, indicatorActions(rows, text, verdict, answer.view), stamp(answer)),
+      el("span.stamp", {}, indicatorActions(rows, patterns, text, verdict, answer.view), stamp(answer)),
       notChecked(patterns),
       sited.unsure.size > 0 &&
         note(
@@ -252,10 +252,11 @@ async function knownOf(entities) {
   return found?.entities.filter((it) => it.group) ?? [];
 }
 
-function indicatorActions(rows, text, verdict, view) {
+function indicatorActions(rows, patterns, text, verdict, view) {
   const cells = (row) => [row.indicator, row.entity, row.group ?? "", `${row.size}`, verdict(row)];
   const toWatch = (row) => (row.group ? row.entity : namesToWatch(row.indicator));
-  const names = [...new Set([...rows.flatMap(toWatch), ...wholeNamesIn(text)])].join("\n");
+  const ranges = patterns.map((it) => refang(it).toLowerCase());
+  const names = [...new Set([...rows.flatMap(toWatch), ...wholeNamesIn(text), ...ranges])].join("\n");
   return el(
     "span.actions",
     {},
