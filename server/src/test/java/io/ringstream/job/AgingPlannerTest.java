@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.collect.Lists;
+import io.ringstream.KnownBug;
 import io.ringstream.api.Link;
 import io.ringstream.api.Policy;
 import io.ringstream.metadata.ClockJumps;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Counts real links, plans a cut that keeps half with a retention of a week, and applies it. */
 class AgingPlannerTest {
@@ -179,6 +181,27 @@ class AgingPlannerTest {
     assertThat((double) stored.size() / saved).isCloseTo(0.5, within(0.05));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Spared links count towards their sender's cap",
+      withExceptions = KnownBug.class)
+  void aTagOnOldLinksDoesNotCostTheirSenderItsNewest() {
+    store(900, "tap", 30, 30);
+    stored.replaceAll(link -> link.withTags(List.of("kept")));
+    store(100, "tap", 20, 20);
+    store(1_000, "tap", 10, 10);
+
+    String drop =
+        planner()
+            .plan(census("!('kept' in tags)").senders())
+            .map(AgingPlanner.Cut::drop)
+            .orElse("false");
+    int newestDropped =
+        compile(drop).matches(Chunks.of(stored.subList(1_000, 2_000))).cardinality();
+
+    KnownBug.showsIn(() -> assertThat(newestDropped).isLessThan(500));
+  }
+
   private void store(int links, String sender, int daysOld, int daysSinceArrival) {
     for (int i = 0; i < links; i++) {
       add(sender, daysAgo(daysOld).minusSeconds(i + 1), daysAgo(daysSinceArrival));
@@ -218,10 +241,14 @@ class AgingPlannerTest {
     return bySender();
   }
 
-  /** Each chunk is counted apart, as if by another shard or in another turn. */
   private SenderCensus census() {
+    return census(planner().oldEnough());
+  }
+
+  /** Each chunk is counted apart, as if by another shard or in another turn. */
+  private SenderCensus census(String mayGo) {
     var census = new SenderCensus();
-    LinkPredicate isOld = compile(planner().oldEnough());
+    LinkPredicate isOld = compile(mayGo);
     int seed = 0;
     for (List<Link> some : Lists.partition(stored, Chunk.MAX_LINKS)) {
       Chunk chunk = Chunks.of(some);
