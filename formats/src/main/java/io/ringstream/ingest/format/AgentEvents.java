@@ -7,13 +7,16 @@ import com.google.common.hash.Hashing;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.ingest.format.field.BadRecordException;
+import io.ringstream.ingest.format.mapping.Mapping;
 import io.ringstream.ingest.format.mapping.RecordArrayStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /**
  * Reads each event of an agent's request by itself: opens its wrapper, finds its format, and parses
@@ -22,16 +25,23 @@ import java.util.function.Function;
 final class AgentEvents {
   private static final int MAX_STREAMS_WITH_HEADERS = 1000;
   private static final int MAX_WRAPPERS = 3;
+  private static final Pattern LONE_SURROGATE = Pattern.compile("\\p{Cs}");
 
   /**
    * What the protocol says about an event.
    *
    * @param named the format that the sender states
+   * @param fallback the format of an event that shows none
    * @param stream equal for the events of one file or connection
    * @param namesPipeline whether the sender expects an ingest pipeline to run
    * @param time for a record that has none, or empty
    */
-  record Source(Optional<BodyFormat> named, String stream, boolean namesPipeline, String time) {}
+  record Source(
+      Optional<BodyFormat> named,
+      Optional<BodyFormat> fallback,
+      String stream,
+      boolean namesPipeline,
+      String time) {}
 
   private record Table(HashCode stream, BodyFormat format) {}
 
@@ -65,14 +75,17 @@ final class AgentEvents {
       throws IOException, BadRecordException {
     String event = marked.startsWith("\ufeff") ? marked.substring(1) : marked;
     var object = new ShipperWrapper(event);
-    boolean isUnfinished = source.namesPipeline() || object.awaitsPipeline();
+    boolean isUnfinished = object.awaitsPipeline(source.namesPipeline());
     Optional<String> line = object.open(source.named(), isUnfinished);
     if (line.isPresent()) {
       if (wrappers == MAX_WRAPPERS) {
         throw new BadRecordException("a record may be wrapped " + MAX_WRAPPERS + " times");
       }
       String stream = source.stream() + "\n" + object.origin();
-      read(new Source(source.named(), stream, false, source.time()), line.get(), wrappers + 1);
+      read(
+          new Source(source.named(), source.fallback(), stream, false, source.time()),
+          line.get(),
+          wrappers + 1);
       return;
     }
     HashCode stream = Hashing.murmur3_128().hashUnencodedChars(source.stream());
@@ -81,6 +94,7 @@ final class AgentEvents {
             .named()
             .or(object::ownFormat)
             .or(() -> Optional.ofNullable(formatOfLastHeader.get(stream)))
+            .or(source::fallback)
             .orElseThrow(
                 () ->
                     new BadRecordException(
@@ -89,12 +103,24 @@ final class AgentEvents {
       throw new BadRecordException(
           "an ingest pipeline was to complete this document, and none runs here, so send the log's own lines without a module or pipeline");
     }
-    if (!UTF_8.newEncoder().canEncode(event)) {
-      throw new BadRecordException("the record is not valid UTF-8");
-    }
-    var bytes = new ByteArrayInputStream(event.getBytes(UTF_8));
+    var bytes = new ByteArrayInputStream(recordsIn(event, format).getBytes(UTF_8));
     readerOf(stream, format, event)
         .readAll(new RecordBuffer(RecordArrayStream.of(bytes, format.recordKeys()), buffer));
+  }
+
+  private static String recordsIn(String event, BodyFormat format) {
+    if (event.startsWith("{") || event.startsWith("[")) {
+      // UTF-8 cannot hold half a character. Escaped, it costs the record only if it is in a name.
+      return UTF_8.newEncoder().canEncode(event)
+          ? event
+          : LONE_SURROGATE
+              .matcher(event)
+              .replaceAll(it -> "\\\\u" + HexFormat.of().toHexDigits(it.group().charAt(0)));
+    }
+    boolean isOneOfCef =
+        format.mapping().filter(it -> it.input() == Mapping.Input.CEF).isPresent()
+            && event.indexOf("CEF:") == event.lastIndexOf("CEF:");
+    return isOneOfCef ? event.replace('\n', ' ') : event; // Its values may have line breaks.
   }
 
   private FormatReader readerOf(HashCode stream, BodyFormat format, String event) {

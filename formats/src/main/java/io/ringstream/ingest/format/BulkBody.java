@@ -99,7 +99,9 @@ public final class BulkBody extends AgentBody {
           String pipeline = action.path(name).path("pipeline").asText(defaultPipeline);
           boolean namesPipeline = !pipeline.isEmpty() && !pipeline.equals("_none");
           return new Action(
-              line.text(), name, new AgentEvents.Source(named(index), index, namesPipeline, ""));
+              line.text(),
+              name,
+              new AgentEvents.Source(named(index), Optional.empty(), index, namesPipeline, ""));
         }
       }
     } catch (JsonProcessingException broken) {

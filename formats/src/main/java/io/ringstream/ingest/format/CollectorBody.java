@@ -61,13 +61,11 @@ public final class CollectorBody extends AgentBody {
       throw new Refusal(Code.INVALID_LINK, event == null ? NO_EVENT : BLANK_EVENT);
     }
     Optional<BodyFormat> format = named(sourceType);
-    if (format.isEmpty() && !index.isEmpty()) {
-      format = named(index);
-    }
+    Optional<BodyFormat> fallback = format.isEmpty() && !index.isEmpty() ? named(index) : format;
     String stream = String.join("\n", sourceType, index, host, source);
     events.add(
         nextEvent(),
-        new AgentEvents.Source(format, stream, false, time),
+        new AgentEvents.Source(format, fallback, stream, false, time),
         CharMatcher.anyOf(" \r\n").trimFrom(event));
   }
 

@@ -35,8 +35,22 @@ final class FormatDetector {
 
   private static final Pattern ZEEK_HEADER =
       Pattern.compile("#(?:set_separator|empty_field|unset_field|open|types|close)\t");
+
+  /** A link's own keys, and those that shippers add to anything. */
   private static final Set<String> LINK_KEYS =
-      Set.of("src", "dst", "time", "sensor", "tags", "kind", "sender", "received");
+      Set.of(
+          "src",
+          "dst",
+          "time",
+          "sensor",
+          "tags",
+          "kind",
+          "sender",
+          "received",
+          "@timestamp",
+          "@version",
+          "host");
+
   private static final Set<String> FIREWALL_KEYS =
       Set.of("cefVersion", "deviceVendor", "act", "dpt");
 

@@ -69,7 +69,7 @@ final class ParsedBodyBuilder implements RecordFaults {
   private final String site;
   private int links;
   private int event;
-  private String eventTime = "";
+  private long eventMillis;
   private @Nullable RecordFaults itemizedFaults;
 
   ParsedBodyBuilder(ChunkBuilder builder, ParseOptions reading, LongConsumer onPacked) {
@@ -94,16 +94,20 @@ final class ParsedBodyBuilder implements RecordFaults {
   /** Faults from now on are reported with the number of an agent's event, in place of a line. */
   void beginEvent(int number, String time) {
     event = number;
-    eventTime = time;
+    try {
+      eventMillis = time.isEmpty() ? 0 : TimestampParser.ofLog(time);
+    } catch (BadRecordException _) {
+      eventMillis = 0; // The envelope's fault must not cost the record.
+    }
   }
 
   boolean hasEventTime() {
-    return !eventTime.isEmpty();
+    return eventMillis >= FIRST_LIKELY_MILLIS;
   }
 
   /** The time of a link that has none: that of the agent's event, or else of its arrival. */
-  long defaultTimeMillis() throws BadRecordException {
-    return hasEventTime() ? TimestampParser.ofLog(eventTime) : reading.nowMillis();
+  long defaultTimeMillis() {
+    return hasEventTime() ? eventMillis : reading.nowMillis();
   }
 
   RealmNames realms() {

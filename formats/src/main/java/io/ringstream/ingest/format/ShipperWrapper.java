@@ -95,12 +95,18 @@ final class ShipperWrapper {
 
   /** Every shipper adds {@code @timestamp}, so that alone does not make an event of ECS. */
   Optional<BodyFormat> ownFormat() {
-    return FormatDetector.ofEvent(text).filter(it -> it != BodyFormat.ECS || hasFieldsOfEcs());
+    return FormatDetector.ofEvent(text)
+        .filter(it -> it != BodyFormat.ECS || hasFieldsOfEcs() || hasSeveralObjects());
   }
 
-  /** Filebeat's modules leave times and outcomes to a pipeline, which sets event.ingested. */
-  boolean awaitsPipeline() {
-    return fields.has(AGENT, "filebeat") && fields.has(MODULE) && !fields.has(INGESTED);
+  /**
+   * Filebeat's modules leave times and outcomes to a pipeline, which sets event.ingested.
+   * Packetbeat and Auditbeat write whole events, which a pipeline only enriches.
+   */
+  boolean awaitsPipeline(boolean namesOne) {
+    return namesOne
+        ? !fields.has(AGENT, "packetbeat") && !fields.has(AGENT, "auditbeat")
+        : fields.has(AGENT, "filebeat") && fields.has(MODULE) && !fields.has(INGESTED);
   }
 
   /**
@@ -146,6 +152,10 @@ final class ShipperWrapper {
 
   private boolean isLink(BodyFormat format) {
     return format == BodyFormat.LINKS && fields.has(SRC);
+  }
+
+  private boolean hasSeveralObjects() {
+    return text.startsWith("[") || text.contains("\n{");
   }
 
   private boolean hasFieldsOfEcs() {

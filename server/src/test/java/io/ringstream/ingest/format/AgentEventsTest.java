@@ -135,6 +135,43 @@ class AgentEventsTest {
   }
 
   @Test
+  void anOddEnvelopeCostsNoRecord() {
+    String link = "'event':{'src':'host:10.0.0.1','dst':'host:10.0.0.2','note':'\\ud83d'}}";
+    ParsedBody body =
+        collect(
+            json(
+                "{'time':0,"
+                    + link
+                    + "{'time':'noon',"
+                    + link
+                    + "{'index':'zeek','event':"
+                    + EVE
+                    + "}"
+                    + "{'event':'"
+                    + CEF.replace("rt=", "msg=a\\nb rt=")
+                    + "'}"
+                    + "{'event':[{'@timestamp':1767225600,'source.ip':'10.0.0.1','destination.ip':'10.0.0.2'}]}"));
+
+    assertThat(pairs(body)).hasSize(5).containsOnly(PAIR);
+    assertThat(Bodies.links(body).getFirst().time()).isEqualTo(Bodies.NOW);
+  }
+
+  @Test
+  void packetbeatsPipelineAndAShippersStampCostNoRecord() {
+    String body =
+        json(
+            """
+            {'index':{}}
+            {'@timestamp':1767225600,'agent.type':'packetbeat','source.ip':'10.0.0.1','destination.ip':'10.0.0.2'}
+            {'index':{}}
+            {'@timestamp':1767225600,'src':'10.0.0.3','dst':'10.0.0.4'}
+            """);
+
+    assertThat(pairs(read(new BulkBody(BodyFormat::find, "", "geoip-info"), body.getBytes(UTF_8))))
+        .containsExactly(PAIR, "10.0.0.3 10.0.0.4");
+  }
+
+  @Test
   void cefRecordsWithNothingBetweenThemAreNotMixed() {
     assertThat(refusal(as(BodyFormat.CEF), CEF + " msg=ok" + CEF).detail()).contains("several");
     assertThat(pairs(read(as(BodyFormat.CEF), CEF + " msg=" + CEF.replace("=", "\\="))))

@@ -33,10 +33,12 @@ class VendorLayoutsTest {
           Traffic                | ad.Rule_,Name:Id=web                | host:10.0.0.2 tcp/443
           File                   | request="setup.exe"                 | host:10.0.0.2 tcp/443
           Web                    | request=/?to=http://other.example/  | host:10.0.0.2 tcp/443
-          Web                    | request="shop.example/cart"         | domain:shop.example http
+          Web                    | request=index.php/login             | host:10.0.0.2 tcp/443
+          File                   | request=/tmp/a.sh dhost=s.example   | host:10.0.0.2 tcp/443
+          url                    | request="shop.example/cart"         | domain:shop.example http
           Web                    | request="https://shop.example"      | domain:shop.example http
           Web                    | request=tcp://shop.example:443/     | domain:shop.example http
-          Web                    | request=/cart dhost=shop.example    | domain:shop.example http
+          Web                    | request=/ dhost=shop.example app=HTTP | domain:shop.example http
           """)
   void cefGivesTheLinkOfAllowedTraffic(String name, String more, String end) {
     assertThat(triples(cef(name, "rt=" + TIME + ENDS + more)))
@@ -44,15 +46,40 @@ class VendorLayoutsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Drop", "DENY_ALL", "Connection denied", "BlockUrl", "Quarantined"})
+  @ValueSource(
+      strings = {
+        "Drop",
+        "DENY_ALL",
+        "Connection denied",
+        "BlockUrl",
+        "DropPacket",
+        "ResetBoth",
+        "Denies",
+        "Refusing it",
+        "Quarantined"
+      })
   void cefsNameMaySayThatTrafficWasBlocked(String name) {
     assertThat(cef(name, "rt=" + TIME + ENDS).skipped()).isEqualTo(Map.of("blocked", 1L));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"start=0 rt=1767225600000", "dtz=Asia/Tokyo rt=Jan 01 2026 09:00:00"})
+  @ValueSource(
+      strings = {
+        "start=0 rt=1767225600000",
+        "dtz=Pacific Time start=Jan 01 2026 09:00:00 rt=1767225600000",
+        "dtz=Asia/Tokyo rt=Jan 01 2026 09:00:00"
+      })
   void cefGivesTheRecordsBestTime(String times) {
     assertThat(links(cef("Traffic", times + ENDS))).extracting(Link::time).containsExactly(TIME);
+  }
+
+  @Test
+  void aDistinguishedNameIsOneValue() {
+    assertThat(
+            links(
+                cef("Login", "rt=" + TIME + ENDS + "outcome=success duser=CN=Ann Smith,OU=Users")))
+        .extracting(Link::src)
+        .containsExactly("account:cn=ann smith,ou=users");
   }
 
   @Test

@@ -93,13 +93,19 @@ public final class CefLines {
       while (key > value && isOfKey(line.charAt(key - 1))) {
         key--;
       }
-      if (key < equals && (key == start || line.charAt(key - 1) == ' ')) {
+      if (isKey(line.substring(key, equals)) && (key == start || line.charAt(key - 1) == ' ')) {
         add(slot, line, value, key, into);
         slot = schema.slotOf(line.substring(key, equals));
         value = equals + 1;
       }
     }
     add(slot, line, value, line.length(), into);
+  }
+
+  /** Only ArcSight's own keys have commas or colons. "Smith,OU=" is part of a value. */
+  private static boolean isKey(String word) {
+    return word.startsWith("ad.")
+        || (!word.isEmpty() && word.indexOf(',') < 0 && word.indexOf(':') < 0);
   }
 
   private static boolean isOfKey(char next) {

@@ -5,8 +5,8 @@ let:
   action: first(r.act, r.FTNTFGTaction, r.FortinetFortiGateaction).lowerAscii()
   # Names such as "Drop" and "Connection denied", but not "Dropbox upload".
   nameBlocks: >-
-    r.name.matches("^(Block|Deny|Reject)[A-Z]|(?i)^(block|deny|drop|reject|reset|prevent|refuse|quarantine)(p?ed|d|ing|ion)?([^a-z]|$)|(^|[^a-z])(blocked|denied|dropped|rejected)")
-    && !r.name.lowerAscii().contains("not blocked")
+    r.name.matches("^(Block|Deny|Drop|Reject|Reset)[A-Z]|(?i)^(block|den[iy]|dropp?|reject|resett?|prevent|refus|quarantin)(e?[ds]?|ing|ion|al)([^a-z]|$)|(^|[^a-z])(blocked|denied|dropped|rejected)")
+    && !r.name.lowerAscii().contains("not blocked") && !r.name.startsWith("DropBox")
   # The first letters of actions such as blocked, block-url, deny, dropped and reset-both.
   blocked: >-
     action == "" ? nameBlocks
@@ -18,17 +18,18 @@ let:
   destination: first(address(r.dst), address(r.c6a3), host(r.dhost))
   url: 'r.request.startsWith("\"") ? r.request.split("\"")[1] : r.request'
   urlStart: url.split("/")[0].lowerAscii()
-  # A request may also be a path on dhost, or a URL without its scheme. Without a slash it is
-  # often a file's name, except in Palo Alto's URL log.
+  # A request may be a file's path, and index.php/login looks like a URL without its scheme.
+  # So those forms count only in logs that are known to be of the web.
+  isWeb: has(r.requestMethod) || r.app.lowerAscii() in ["http", "https"] || r.deviceVendor == "Fortinet"
+  omitsScheme: r.deviceEventClassId.lowerAscii() == "url" || r.name == "url" || r.deviceVendor == "Incapsula"
   site: >-
     url == "" ? ""
-    : urlStart == "" ? server(r.dhost)
+    : urlStart == "" ? (isWeb && r.dhost.contains(".") ? server(r.dhost) : "")
     : urlStart in ["http:", "https:", "ws:", "wss:", "tcp:", "ssl:"] ? server("http://" + url.split("/")[2])
-    : url.contains("/") && urlStart.contains(".") && !urlStart.contains("\\") && !urlStart.startsWith(".")
-      || r.deviceEventClassId.lowerAscii() == "url" || r.name == "url" ? server("http://" + urlStart)
+    : omitsScheme ? server("http://" + urlStart)
     : ""
   ownTime: first(r.start, r.rt, r.end)
-  zone: 'has(r.dtz) && ownTime.matches("^[A-Z][a-z]{2} [ 0-9:.]+$") ? " " + r.dtz : ""'
+  zone: 'has(r.dtz) && r.dtz.matches("^[A-Z+-][^ ]{0,40}$") && ownTime.matches("^[A-Z][a-z]{2} [ 0-9:.]+$") ? " " + r.dtz : ""'
 time: '[ownTime + zone, r.rt, r.end, first(r.FTNTFGTeventtime, r.FortinetFortiGateeventtime).substring(0, 10), r.syslogTime]'
 sensor: first(r.dvchost, r.dvc, r.deviceExternalId)
 rules:
