@@ -4,6 +4,7 @@ import io.ringstream.api.Freshness;
 import io.ringstream.harness.Clusters;
 import io.ringstream.harness.cluster.ClusterSpec;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -33,15 +34,19 @@ class DamageIT {
     }
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void damageThatNoScrubHasFoundIsNeverUsed(Damage damage) {
+  @Test
+  void damageThatNoScrubHasFoundIsNeverUsed() {
     try (var drill = Drill.underLoad(clusters, THREE_NODES, Drill::closeSegments)) {
-      int builder = drill.find(Role.BUILDER);
-      for (FileKind kind : FileKind.OF_LINKS_AND_FOREST) {
-        damage.strike(drill, builder, kind);
+      for (Damage damage : Damage.values()) {
+        if (damage.ordinal() > 0) {
+          drill.closeSegments();
+        }
+        int builder = drill.find(Role.BUILDER);
+        for (FileKind kind : FileKind.OF_LINKS_AND_FOREST) {
+          damage.strike(drill, builder, kind);
+        }
+        drill.recorder.audit(Freshness.FRESH);
       }
-      drill.recorder.audit(Freshness.FRESH);
       drill.finish();
     }
   }

@@ -74,6 +74,8 @@ class FailingDiskIT {
           List.of(
               "/current/log_inprogress",
               "/control/log/",
+              ".run",
+              ".stage",
               ".names",
               ".tree",
               "/data/plan",

@@ -112,14 +112,15 @@ class ForestDurabilityIT {
 
   @Test
   void anEraThatTakesLongToReplayIsNotThrownAway() {
-    try (var drill = new Drill(clusters, ClusterSpec.ofNodes(3), Traffic.WEEKS.of(75, 200_000))) {
+    try (var drill = new Drill(clusters, ClusterSpec.ofNodes(3), Traffic.WEEKS.of(75, 3_000_000))) {
       // These are too few for the era to end, so all are fed again.
-      drill.recorder.sendUpTo(0.9, Pace.of(50_000).withoutProbes());
-      drill.recorder.awaitSent(0.9);
+      drill.recorder.sendUpTo(0.06, Pace.of(50_000).withoutProbes());
+      drill.recorder.awaitSent(0.06);
       Status.Generation before = drill.serving();
       int builder = before.stages().getLast().host();
       drill.nodes.all().forEach(node -> drill.nodes.holdReadsOfLinks(node, true));
       drill.recorder.hireAnalysts(8);
+      drill.recorder.sendUpTo(1, Pace.of(15_000).withoutProbes());
 
       drill.nodes.kill(builder);
       drill.watch(
@@ -131,7 +132,6 @@ class ForestDurabilityIT {
 
       drill.nodes.all().forEach(node -> drill.nodes.holdReadsOfLinks(node, false));
       drill.recorder.audit(Freshness.FRESH);
-      drill.recorder.sendUpTo(1, Pace.of(15_000));
       drill.bringBack(builder);
       assertThat(drill.serving().id()).isEqualTo(before.id());
       assertThat(drill.nodes.logged(Drill.REBUILT_FROM_SHARDS)).isZero();

@@ -20,52 +20,109 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A ring that is fed less than the senders need, while the shards could take it all. */
 @Tag("long")
 class SlowRingIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
 
-  /** Its rounds and eras are small, and each takes several round trips. A save takes only two. */
-  private static final ClusterSpec SPEC = Ring.withTinyStages(5).withMemory("2g");
+  private static final int LINKS = 1_800_000;
 
-  private static final int LINKS = 1_060_000;
+  /** This share is sent before the network goes bad. */
+  private static final double OPENING = 0.47;
 
-  /** This share is sent before the network is slowed. */
-  private static final double OPENING = 0.1;
-
-  /** It leaves the ring about a third of {@link #FLOOD}. */
+  /** It leaves a ring with tiny stages about a third of {@link #FLOOD}. */
   private static final Duration DELAY = Duration.ofMillis(60);
+
+  /** Enough for the ring's messages, but only for a third of the links of {@link #FLOOD}. */
+  private static final long NARROW_BYTES_PER_SECOND = 600_000;
+
+  /** Too little even for the ring's messages. */
+  private static final long SATURATED_BYTES_PER_SECOND = 20_000;
 
   private static final Pace FLOOD = Pace.of(70_000).withoutProbes();
 
   /** The controller aims at 250,000. Left alone, the lag would pass 600,000. */
   private static final long MAX_LAG_LINKS = 400_000;
 
+  /** What a flood met while the network was bad. */
+  private record Flooding(Workload workload, History history, List<Status> seen, long sinceNanos) {}
+
+  /** Small rounds and eras each take several round trips. A save takes only two. */
   @Test
   void floodsAreThrottledLagStaysBoundedAndAQuietProducerGetsThrough() {
+    Flooding flooding = flood(Ring.withTinyStages(5), drill -> drill.network.degrade(DELAY, 0));
+
+    assertBoundedLag(flooding);
+    assertThat(flooding.seen().stream().anyMatch(Status::throttled))
+        .as("a status says so")
+        .isTrue();
+    assertThatFloodsBoreTheRefusals(flooding.history(), flooding.workload(), flooding.sinceNanos());
+  }
+
+  @Test
+  void lagStaysBoundedBehindANarrowConnection() {
+    assertBoundedLag(floodThrough(NARROW_BYTES_PER_SECOND));
+  }
+
+  /** The cluster may throttle the senders, or route round that connection. */
+  @Test
+  @ExpectedToFail(
+      value = "A saturated connection stops the ring, and nothing throttles the senders",
+      withExceptions = UnboundedLag.class)
+  void lagStaysBoundedBehindASaturatedConnection() {
+    assertBoundedLag(floodThrough(SATURATED_BYTES_PER_SECOND));
+  }
+
+  private static Flooding floodThrough(long bytesPerSecond) {
+    return flood(
+        ClusterSpec.ofNodes(5),
+        drill -> {
+          int head = drill.find(Role.HEAD);
+          int builder = drill.find(Role.BUILDER);
+          int other = builder == head ? drill.find(Role.HOME) : builder;
+          assertThat(other).isNotEqualTo(head);
+          drill.network.narrow((from, to) -> from == head && to == other, bytesPerSecond);
+        });
+  }
+
+  /** Sends the opening of a scan, and floods the cluster with the rest under the fault. */
+  private static Flooding flood(ClusterSpec spec, Consumer<Drill> fault) {
     var workload = new Floods(Traffic.SCAN.of(43, LINKS));
-    try (var drill = new Drill(clusters, SPEC, workload)) {
+    try (var drill = new Drill(clusters, spec.withMemory("2g"), workload)) {
       drill.recorder.hireAnalysts(4);
       drill.recorder.sendUpTo(OPENING, Pace.of(200_000).withoutProbes());
       drill.recorder.awaitSent(OPENING);
       drill.awaitHealthy();
 
-      drill.network.degrade(DELAY, 0);
-      long slowedNanos = System.nanoTime();
+      fault.accept(drill);
+      long sinceNanos = System.nanoTime();
       drill.recorder.sendUpTo(1, FLOOD);
       List<Status> seen = watchUntilAllIsSaved(drill, workload);
       drill.network.heal();
 
-      History history = Promises.assertKept(drill.recorder);
-      assertThat(seen.stream().mapToLong(Status::lagLinks).max().orElseThrow())
-          .as("the greatest lag")
-          .isLessThan(MAX_LAG_LINKS);
-      assertThat(seen.stream().anyMatch(Status::throttled)).as("a status says so").isTrue();
-      assertThatFloodsBoreTheRefusals(history, workload, slowedNanos);
+      return new Flooding(workload, Promises.assertKept(drill.recorder), seen, sinceNanos);
+    }
+  }
+
+  private static void assertBoundedLag(Flooding flooding) {
+    long lag = flooding.seen().stream().mapToLong(Status::lagLinks).max().orElseThrow();
+    if (lag >= MAX_LAG_LINKS) {
+      throw new UnboundedLag(lag);
+    }
+  }
+
+  /** A type of its own, so that a known bug cannot excuse any other failure. */
+  private static final class UnboundedLag extends AssertionError {
+    private static final long serialVersionUID = 1;
+
+    UnboundedLag(long links) {
+      super("The ring fell %,d links behind".formatted(links));
     }
   }
 
