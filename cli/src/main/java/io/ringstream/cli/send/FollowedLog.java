@@ -34,6 +34,10 @@ final class FollowedLog implements AutoCloseable {
   private final List<LogFile> files = new ArrayList<>();
   private Listing listing;
   private List<Listed> lastMatched = List.of();
+
+  /** Files that nothing may ever archive, so they are not awaited. */
+  private List<Path> besideAtStart = List.of();
+
   private long listedNanos = System.nanoTime();
   private Status status = new Status.Unmatched();
 
@@ -196,7 +200,9 @@ final class FollowedLog implements AutoCloseable {
 
   private void match() throws IOException {
     // Asked first, so that a file which has left its folder is in the listing below.
-    boolean isArchiving = awaitsArchiving();
+    List<Path> awaited = awaited();
+    boolean isArchiving =
+        !awaited.isEmpty() && System.nanoTime() - listedNanos < ARCHIVING_LIMIT.toNanos();
     if (!listing.isCurrent()) {
       listedNanos = System.nanoTime();
     }
@@ -206,7 +212,9 @@ final class FollowedLog implements AutoCloseable {
     var open = new ArrayList<>(files);
     try {
       var matcher = new FileMatcher(rotations, listing, lastMatched, open);
-      Status outcome = run(matcher);
+      List<Path> missing = awaited.isEmpty() ? awaited() : awaited;
+      Status outcome =
+          missing.isEmpty() ? run(matcher) : new Status.Lost(LostPlace.unknownNames(missing));
       if (listing.isCurrent()) {
         if (outcome instanceof Status.Matched) {
           adopt(matcher);
@@ -222,9 +230,13 @@ final class FollowedLog implements AutoCloseable {
   }
 
   /** Zeek renames its log at once, and a script moves it to the archive later. */
-  private boolean awaitsArchiving() {
-    return System.nanoTime() - listedNanos < ARCHIVING_LIMIT.toNanos()
-        && files.stream().anyMatch(rotations::awaitsArchiving);
+  private List<Path> awaited() {
+    List<Path> beside = rotations.unarchived().stream().map(Rotations.Listed::path).toList();
+    if (files.isEmpty()) {
+      besideAtStart = beside;
+    }
+    besideAtStart = besideAtStart.stream().filter(beside::contains).toList();
+    return beside.stream().filter(path -> !besideAtStart.contains(path)).toList();
   }
 
   private Status run(FileMatcher matcher) throws IOException {

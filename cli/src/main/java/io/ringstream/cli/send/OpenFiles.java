@@ -6,6 +6,7 @@ import static java.nio.file.attribute.PosixFilePermission.OWNER_WRITE;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 
@@ -14,7 +15,12 @@ final class OpenFiles {
   private OpenFiles() {}
 
   static boolean hasWriter(Path file) throws IOException {
-    Path real = file.toRealPath();
+    Path real;
+    try {
+      real = file.toRealPath();
+    } catch (NoSuchFileException deleted) {
+      return false;
+    }
     return ProcessHandle.allProcesses()
         .flatMap(
             process -> Stream.ofNullable(new File("/proc/" + process.pid() + "/fd").listFiles()))

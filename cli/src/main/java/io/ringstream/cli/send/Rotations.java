@@ -202,13 +202,15 @@ class Rotations {
         .toList();
   }
 
-  /**
-   * Whether that file has a usual name beside the log, and {@code --rotated} expects it elsewhere.
-   */
-  boolean awaitsArchiving(LogFile file) {
-    return glob != null
-        && filesIn(realLog.resolveSibling(""), usualNames()).stream()
-            .anyMatch(it -> file.hasInodeOf(it) && listing.stream().noneMatch(it::isSameFile));
+  /** The files with a usual name beside the log, if {@code --rotated} expects them elsewhere. */
+  List<Listed> unarchived() {
+    if (glob == null) {
+      return List.of();
+    }
+    PathMatcher archived = matcher(glob);
+    return filesIn(realLog.resolveSibling(""), usualNames()).stream()
+        .filter(it -> !archived.matches(it.path()) && listing.stream().noneMatch(it::isSameFile))
+        .toList();
   }
 
   /** There are none once {@code --rotated} has said which files are the log's. */

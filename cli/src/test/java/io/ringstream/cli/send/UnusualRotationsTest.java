@@ -33,6 +33,25 @@ class UnusualRotationsTest extends FollowedLogFixture {
   }
 
   @Test
+  void twoRotationsAreAwaitedOnTheirWayToTheArchive() throws IOException {
+    Path archive = Files.createDirectory(dir.resolve("old"));
+    nameRotations("old/log*");
+    write("a 1\n");
+    read();
+    Path first = rename("log-20260101");
+    write("b 2\n");
+    assertThat(read()).isEmpty();
+    Path second = rename("log-20260102");
+    write("c 3\n");
+    compress(Files.move(first, archive.resolve("log-20260101")));
+    assertThat(read()).isEmpty();
+
+    compress(Files.move(second, archive.resolve("log-20260102")));
+
+    assertThat(read()).containsExactly("b 2", "c 3");
+  }
+
+  @Test
   void aRotationIsAwaitedOnItsWayToTheArchive() throws IOException {
     Path archive = Files.createDirectory(dir.resolve("old"));
     nameRotations("old/log*");

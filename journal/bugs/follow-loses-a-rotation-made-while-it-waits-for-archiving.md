@@ -1,0 +1,13 @@
+# `send --follow` lost a rotation that was made while it waited for archiving
+
+**Found by:** an independent test of the fix that made it wait.
+
+**How it showed:** Zeek's log was rotated twice before the first file reached the archive. The second file was never sent, and nothing said so. Version 0.3.0 stopped with an error there.
+
+**Cause:** The command waited only for the file that it had open. When that arrived, it went on with the newest log, and later took the second file for an old one.
+
+**Fix:** It goes on only when every rotation that has appeared beside the log since its start has been archived. After ten minutes it stops, and names those files.
+
+**Test:** `UnusualRotationsTest.twoRotationsAreAwaitedOnTheirWayToTheArchive`.
+
+**What remains:** By reading, a rotation that already lies beside the log when the command starts is still passed over, as in 0.3.0.
