@@ -232,7 +232,7 @@ final class Host implements ReplicatedLog.Factory {
     }
   }
 
-  private long syncMicros() {
+  long syncMicros() {
     return slowness == SlowNode.Cause.DISK ? 450 * MILLI : 0;
   }
 

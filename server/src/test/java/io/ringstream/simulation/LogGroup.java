@@ -243,8 +243,12 @@ final class LogGroup {
     long sentIn = term;
     int end = log.size();
     int committedThen = committed;
+    long delayMicros = network.delayMicros() + follower.latenessMicros();
+    if (follower.isAwake() && network.carries(leader.node(), follower.node())) {
+      follower.beginAppend(leader.node(), delayMicros);
+    }
     world.after(
-        network.delayMicros() + follower.latenessMicros(),
+        delayMicros,
         () -> {
           boolean arrives =
               term == sentIn

@@ -326,6 +326,13 @@ final class LogMember<R> implements ReplicatedLog<R> {
     bePatient();
   }
 
+  /** As in Ratis, a follower's timeout does not run out while it waits for its own disk. */
+  void beginAppend(int sender, long micros) {
+    if (sender == leader && host.syncMicros() > 0) {
+      patientUntilMicros = Math.max(patientUntilMicros, world.nowMicros() + micros + 1);
+    }
+  }
+
   void follow(int newLeader, int committed) {
     if (leader == node()) {
       stepDown();
