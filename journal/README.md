@@ -166,6 +166,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 
 | Decision | Stands | Evidence |
 |---|---|---|
+| [The fault tests get back most of what they had lost](changed-tests-0.3.1.md) | Yes | Tests |
 | [How a page of the console learns that its answers are out of date](console-versions.md) | Yes | Tests |
 | [What the fixes of 0.3.1 cost](cost-of-0.3.1.md) | Yes | Before and after |
 | [Founding takes a file that the node deletes](founding-once.md) | Yes | Tests |

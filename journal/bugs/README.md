@@ -487,8 +487,10 @@ The README lists [those that are still open](../../README.md#known-issues). [The
 
 ## Found in 0.3.0, and in its fixes
 
+- ["Tag these links" opened an abandoned cut](tag-these-links-opens-an-abandoned-cut.md)
 - ["Try again" ran another cut than the one on the screen](console-try-again-runs-another-cut.md)
 - ["Try again" undid a newer change](console-try-again-undoes-a-newer-change.md)
+- ["Watch these" left out networks and suffixes](watch-these-leaves-out-networks-and-suffixes.md)
 - [A CEF line inside JSON was read together with the JSON](cef-inside-a-shippers-json-is-read-with-the-json.md)
 - [A CSV export loaded with an extra apostrophe after a tab or a line break](csv-export-loads-with-an-apostrophe-after-a-tab-or-line-break.md)
 - [A `Refusal` in a worker hung Python's pool](python-refusal-in-a-worker-process-hangs-the-pool.md)
@@ -498,6 +500,7 @@ The README lists [those that are still open](../../README.md#known-issues). [The
 - [A backup that was deleted while its folder was unmounted stayed in the store](deleting-a-backup-while-its-folder-is-unmounted-deletes-nothing.md)
 - [A backup took an error inside a 200 for a saved file](backup-takes-an-error-in-a-200-reply-for-a-saved-file.md)
 - [A batch that was saved before an upgrade is called unsaved after it](batch-saved-before-the-upgrade-is-called-unsaved-after-it.md)
+- [A cluster that was restored with `cp` skipped the next cut's purge](cluster-restored-with-cp-skips-the-next-cuts-purge.md)
 - [A controller whose log output blocked stopped the cluster for good](blocked-log-output-of-the-controller-stops-the-cluster-for-good.md)
 - [A copy through the command held a watch without its view, and its restore lost the later watches](folder-backup-keeps-a-watch-without-its-view-and-loses-later-watches.md)
 - [A cut hid a match in a view that was being built](cut-hides-a-match-in-a-building-view-and-audits-nothing.md)
@@ -516,6 +519,7 @@ The README lists [those that are still open](../../README.md#known-issues). [The
 - [A hold with two meanings came back from a backup with one](upgraded-hold-comes-back-narrower.md)
 - [A hung disk of the active controller stopped all ingest](hung-disk-of-the-active-controller-stops-all-ingest.md)
 - [A hunter hid and deleted links by tagging them](hunters-tag-lets-a-mute-hide-links-and-a-policy-delete-them.md)
+- [A hunter's tag steers aging onto other links (open)](hunters-tag-steers-aging-onto-other-links.md)
 - [A hunter's view made aging delete half of all links](a-hunters-view-makes-aging-delete-links.md)
 - [A jump of the clock made watches pass over a name that had not expired](clock-jump-makes-a-watch-pass-over-an-unexpired-name-for-good.md)
 - [A large lookup was answered, but never logged](large-lookup-is-answered-but-never-in-the-question-log.md)
@@ -542,9 +546,11 @@ The README lists [those that are still open](../../README.md#known-issues). [The
 - [A running `kafka` ended when a topic was created again some seconds after its deletion](kafka-ends-when-a-topic-is-created-again-while-it-runs.md)
 - [A shared short realm and an unstated site join strangers](short-realm-and-unstated-site-join-strangers-though-the-records-differ.md)
 - [A short jump of the clock deleted a policy's earlier backups](short-clock-jump-deletes-a-policys-earlier-backups.md)
+- [A slow clock that was put right in two steps made a cut delete new links](clock-put-right-in-two-steps-makes-a-cut-delete-new-links.md)
 - [A small zone took a replica of every shard, and its node died at every start](a-small-zone-takes-every-shard-and-its-node-dies-at-every-start.md)
 - [A store that gives 404 to a delete stopped all deleting](store-that-gives-404-to-a-delete-stops-all-deleting.md)
 - [A stray line of JSON cost all of Zeek's rows after it](stray-json-costs-zeeks-rows.md)
+- [A tiny watched view blocked every cut on a nearly full disk](tiny-watched-view-blocks-every-cut-on-a-full-disk.md)
 - [A translated direction cost the computer its links](windows-loses-the-computer-when-the-direction-is-translated.md)
 - [A view that was late for a job swallowed a second alert](late-view-swallows-a-second-alert-and-audits-nothing.md)
 - [A watch accepted networks and suffixes that can never match](watch-accepts-networks-and-suffixes-that-can-never-match.md)
@@ -557,6 +563,7 @@ The README lists [those that are still open](../../README.md#known-issues). [The
 - [Aging deleted new links once a slow clock was put right](aging-deletes-new-links-once-a-slow-first-clock-is-put-right.md)
 - [Aging deleted young links that were restored into a cluster with a fast clock](aging-deletes-young-restored-links-though-the-admins-clock-disagrees.md)
 - [An entity's panel showed old links under a new stamp](console-panel-mixes-old-and-new-answers.md)
+- [Before an upgrade was finalized, a restored folder brought dropped names back](unfinalized-node-restored-with-cp-answers-with-cut-links.md)
 - [CEF dropped allowed traffic for letters in its name, and misread some keys](cef-misreads-names-and-keys.md)
 - [Changing a watch in a view that was being built lost its alerts](change-of-a-watch-in-a-building-view-loses-its-alerts.md)
 - [Draining a cluster with many shards killed the remaining nodes for good](draining-a-cluster-with-many-shards-kills-the-rest-for-good.md)
@@ -582,6 +589,8 @@ The README lists [those that are still open](../../README.md#known-issues). [The
 - [Raising `max_alerts` during a check lost the alerts over the old limit](raising-max-alerts-during-a-check-loses-alerts-for-good.md)
 - [Sensors can fill a cluster during its restore, which then waits for room (open)](sensors-overfill-a-cluster-during-its-restore-and-it-never-answers.md)
 - [Several records in one event were read as one](lines-of-one-agent-event-are-read-as-one-record.md)
+- [Slow first clocks that differed left no jump, so aging deleted new links](slow-first-clocks-that-differ-leave-no-jump-and-aging-deletes-new-links.md)
+- [Stricter reading of agents' events dropped some that 0.3.0 saved](agent-event-regressions.md)
 - [The command `cut` deleted more links than it had asked about](cut-command-deletes-more-than-it-asked-about.md)
 - [The console called known names in everyday lists "not seen"](console-calls-names-in-everyday-lists-not-seen.md)
 - [The console dropped part of a filter, or of an exported path](console-drops-part-of-a-filter-or-a-path.md)
@@ -591,6 +600,7 @@ The README lists [those that are still open](../../README.md#known-issues). [The
 - [The status said that all was spread while a zone was down](status-says-spread-while-a-zone-is-down.md)
 - [The upgrade dropped links that only a late node had](upgrade-drops-links-that-only-a-late-node-had.md)
 - [The web logs of Palo Alto and FortiGate gave no link to the domain](cef-misses-the-urls-of-common-firewalls.md)
+- [The wider CEF rules misread records that 0.3.0 read rightly](cef-regressions.md)
 - [Two uploads that were damaged on the way failed a backup](two-uploads-damaged-on-the-way-fail-a-backup.md)
 - [`--expire-days` cut short a feed's own `valid_until`](expire-days-cuts-short-a-feeds-own-valid-until.md)
 - [`--follow` could not restart once a quiet log's last lines were rotated away](follow-cannot-restart-after-a-quiet-week.md)
@@ -605,6 +615,8 @@ The README lists [those that are still open](../../README.md#known-issues). [The
 - [`kafka` saved nothing while one partition with an open batch had no leader](kafka-stops-every-partition-while-one-has-no-leader.md)
 - [`lookup` called every name of a list in UTF-16 unknown](lookup-calls-every-name-of-a-utf16-file-unknown.md)
 - [`nodes add` of a drained node succeeds without its new address](nodes-add-of-a-drained-node-succeeds-without-its-new-address.md)
+- [`send --follow` lost a rotation that was made while it waited for archiving](follow-loses-a-rotation-made-while-it-waits-for-archiving.md)
+- [`send` left out the last row of a finished temporary file](send-drops-the-last-line-of-a-finished-temporary-file.md)
 - [`send` of a file that was truncated meanwhile saved half a name and exited with 0](send-of-a-file-that-is-truncated-meanwhile-invents-a-link.md)
 - [`send` of a table that was still being written saved half a name](send-of-a-table-that-is-still-being-written-saves-half-a-name.md)
 - [rsyslog dropped every batch that got 429 or 503](rsyslog-loses-every-batch-that-a-node-holds-back.md)
