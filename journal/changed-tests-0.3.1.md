@@ -27,3 +27,4 @@ So it no longer notices that an event has become rarer.
 
 `SlowNodeTest.nothingMovesIfEveryDiskIsSlow` saw an election. The simulated follower let its timeout of 500 to 1,000 ms run on while it waited 450 ms for its own disk.
 A follower of Ratis does not stand for election during an append (`FollowerState`), and now the simulated one does not either. The test itself is unchanged.
+An independent review confirmed that in Ratis 3.3.0. It also found the model a little kinder than real nodes, whose timeout runs during the network's delay and the sync of the log's folder.

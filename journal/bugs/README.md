@@ -518,6 +518,7 @@ The README lists [those that are still open](../../README.md#known-issues). [The
 - [A folder that was restored with `cp` brought a cut's links back](folder-restored-with-cp-brings-cut-links-back.md)
 - [A hold with two meanings came back from a backup with one](upgraded-hold-comes-back-narrower.md)
 - [A hung disk of the active controller stopped all ingest](hung-disk-of-the-active-controller-stops-all-ingest.md)
+- [A hung sync of the controller's log stops all ingest](hung-sync-of-the-controllers-log-stops-all-ingest.md)
 - [A hunter hid and deleted links by tagging them](hunters-tag-lets-a-mute-hide-links-and-a-policy-delete-them.md)
 - [A hunter's tag steers aging onto other links (open)](hunters-tag-steers-aging-onto-other-links.md)
 - [A hunter's view made aging delete half of all links](a-hunters-view-makes-aging-delete-links.md)

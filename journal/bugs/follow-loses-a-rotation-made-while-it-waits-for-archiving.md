@@ -6,8 +6,9 @@
 
 **Cause:** The command waited only for the file that it had open. When that arrived, it went on with the newest log, and later took the second file for an old one.
 
-**Fix:** It goes on only when every rotation that has appeared beside the log since its start has been archived. After ten minutes it stops, and names those files.
+**Fix:** It goes on only when every rotation that has appeared beside the log, and that it has not had open, has been archived. After ten minutes it stops, and names those files.
+A first version also waited for the file that it had read. The same test showed that this stalled behind an archiver that copies, and leaves the original.
 
-**Test:** `UnusualRotationsTest.twoRotationsAreAwaitedOnTheirWayToTheArchive`.
+**Test:** `UnusualRotationsTest.twoRotationsAreAwaitedOnTheirWayToTheArchive` and `anOriginalThatTheArchiverLeavesBehindStopsNothing`.
 
-**What remains:** By reading, a rotation that already lies beside the log when the command starts is still passed over, as in 0.3.0.
+**What remains:** A rotation that already lies beside the log when the command starts is still passed over, as in 0.3.0. `aRestartBetweenTwoArchivingsLosesNothing` shows it, and is expected to fail.

@@ -6,9 +6,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +39,7 @@ final class FollowedLog implements AutoCloseable {
   private List<Listed> lastMatched = List.of();
 
   /** Files that nothing may ever archive, so they are not awaited. */
-  private List<Path> besideAtStart = List.of();
+  private final Set<Path> leftBeside = new HashSet<>();
 
   private long listedNanos = System.nanoTime();
   private Status status = new Status.Unmatched();
@@ -200,7 +203,7 @@ final class FollowedLog implements AutoCloseable {
 
   private void match() throws IOException {
     // Asked first, so that a file which has left its folder is in the listing below.
-    List<Path> awaited = awaited();
+    List<Listed> awaited = awaited();
     boolean isArchiving =
         !awaited.isEmpty() && System.nanoTime() - listedNanos < ARCHIVING_LIMIT.toNanos();
     if (!listing.isCurrent()) {
@@ -212,12 +215,19 @@ final class FollowedLog implements AutoCloseable {
     var open = new ArrayList<>(files);
     try {
       var matcher = new FileMatcher(rotations, listing, lastMatched, open);
-      List<Path> missing = awaited.isEmpty() ? awaited() : awaited;
+      List<Listed> beside = Stream.concat(awaited.stream(), awaited().stream()).toList();
+      List<Path> missing =
+          beside.stream()
+              .filter(it -> files.stream().noneMatch(file -> file.hasInodeOf(it)))
+              .map(Listed::path)
+              .distinct()
+              .toList();
       Status outcome =
           missing.isEmpty() ? run(matcher) : new Status.Lost(LostPlace.unknownNames(missing));
       if (listing.isCurrent()) {
         if (outcome instanceof Status.Matched) {
           adopt(matcher);
+          beside.forEach(it -> leftBeside.add(it.path()));
         }
         status = outcome instanceof Status.Matched || isLastTry ? outcome : status;
       }
@@ -230,13 +240,14 @@ final class FollowedLog implements AutoCloseable {
   }
 
   /** Zeek renames its log at once, and a script moves it to the archive later. */
-  private List<Path> awaited() {
-    List<Path> beside = rotations.unarchived().stream().map(Rotations.Listed::path).toList();
+  private List<Listed> awaited() {
+    List<Listed> beside = rotations.unarchived();
+    List<Path> paths = beside.stream().map(Listed::path).toList();
     if (files.isEmpty()) {
-      besideAtStart = beside;
+      leftBeside.addAll(paths);
     }
-    besideAtStart = besideAtStart.stream().filter(beside::contains).toList();
-    return beside.stream().filter(path -> !besideAtStart.contains(path)).toList();
+    leftBeside.retainAll(Set.copyOf(paths));
+    return beside.stream().filter(it -> !leftBeside.contains(it.path())).toList();
   }
 
   private Status run(FileMatcher matcher) throws IOException {

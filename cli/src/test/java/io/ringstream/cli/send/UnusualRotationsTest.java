@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rotations that are empty or slow, or whose times go backwards. */
 class UnusualRotationsTest extends FollowedLogFixture {
@@ -49,6 +51,44 @@ class UnusualRotationsTest extends FollowedLogFixture {
     compress(Files.move(second, archive.resolve("log-20260102")));
 
     assertThat(read()).containsExactly("b 2", "c 3");
+  }
+
+  @Test
+  void anOriginalThatTheArchiverLeavesBehindStopsNothing() throws IOException {
+    Path archive = Files.createDirectory(dir.resolve("old"));
+    nameRotations("old/log*");
+    write("a 0\n");
+    read();
+    for (int day = 1; day <= 2; day++) {
+      Path original = rename("log-2026010" + day);
+      write("a " + day + "\n");
+      compress(Files.copy(original, archive.resolve(original.getFileName())));
+
+      assertThat(read()).containsExactly("a " + day);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A rotation that lies beside the log at a restart is passed over",
+      withExceptions = AssertionError.class)
+  void aRestartBetweenTwoArchivingsLosesNothing() throws IOException {
+    Path archive = Files.createDirectory(dir.resolve("old"));
+    nameRotations("old/log*");
+    write("a 1\n");
+    read();
+    Path first = rename("log-20260101");
+    write("b 2\n");
+    Path second = rename("log-20260102");
+    write("c 3\n");
+    compress(Files.move(first, archive.resolve("log-20260101")));
+    restart();
+    var lines = new ArrayList<>(read());
+
+    compress(Files.move(second, archive.resolve("log-20260102")));
+    lines.addAll(read());
+
+    assertThat(lines).containsExactly("b 2", "c 3");
   }
 
   @Test
