@@ -7,6 +7,7 @@ import io.ringstream.metadata.ClockJumps;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.predicate.compile.PredicateCompiler;
 import io.ringstream.shard.protocol.SenderLinks;
+import io.ringstream.shard.protocol.SenderLinks.LinkAge;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -15,14 +16,17 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
  * Works out what an aging policy should cut. It finds the cap on each sender's links that would
  * leave the share {@code keep}, and trims the senders that are above it. What one of them cannot
- * give up is never taken from another. The cap comes from exact counts; a sample only places the
- * cut within a sender that is above it. The planner has no side effects.
+ * give up is never taken from another, and after a flood only its senders are trimmed. The cap
+ * comes from exact counts; a sample only places the cut within a sender that is above it. The
+ * planner has no side effects.
  *
  * @param earlier the policy's last cuts
  * @param linksSaved all links that were ever saved
@@ -62,14 +66,22 @@ record AgingPlanner(
 
   /** The predicate of the links that are past the retention. */
   String oldEnough() {
-    // A link's arrival is rounded down to the second, so the limit is too.
-    Instant limit =
-        jumps
-            .reachingBackTo(now.minusSeconds(aging.minAgeSeconds()))
-            .truncatedTo(ChronoUnit.SECONDS);
     return aging.minAgeSeconds() == 0
         ? "true"
-        : "time < timestamp(\"%s\") && received < timestamp(\"%1$s\")".formatted(limit);
+        : "time < timestamp(\"%s\") && received < timestamp(\"%1$s\")"
+            .formatted(retentionStart(now));
+  }
+
+  private Predicate<LinkAge> isPastRetention() {
+    long limit = aging.minAgeSeconds() == 0 ? Long.MAX_VALUE : retentionStart(now).toEpochMilli();
+    return age -> age.timeMillis() < limit && age.receivedMillis() < limit;
+  }
+
+  /** A link's arrival is rounded down to the second, so this is too. */
+  private Instant retentionStart(Instant at) {
+    return jumps
+        .reachingBackTo(at.minusSeconds(aging.minAgeSeconds()))
+        .truncatedTo(ChronoUnit.SECONDS);
   }
 
   static String unspared(Policy.Aging aging) {
@@ -106,14 +118,34 @@ record AgingPlanner(
                     .reversed()
                     .thenComparing(SenderLinks::sender))
             .toList();
-    List<SenderTrim> trims =
+    var period = new ArrivalPeriod(senders, intactSinceMillis());
+    SortedSet<String> floods = period.floods();
+    List<SenderLinks> liable =
         largestFirst.stream()
-            .flatMap(sender -> SenderTrim.of(sender, sender.links() - cap).stream())
+            .filter(sender -> floods.isEmpty() || floods.contains(sender.sender()))
             .toList();
+    var trims = new ArrayList<SenderTrim>();
+    for (SenderLinks sender : liable) {
+      // A sender makes room only for its own links, however long another's flood goes on.
+      long surplus = Math.min(sender.links() - cap, period.linksOf(sender));
+      SenderTrim.of(sender, surplus, isPastRetention()).ifPresent(trims::add);
+    }
     if (sum(trims) < MIN_YIELD * (1 - aging.keep()) * links) {
-      throw tooLittleToDrop(sum(trims), links, largestFirst.getFirst(), cap);
+      throw tooLittleToDrop(sum(trims), links, liable.getFirst(), cap, !floods.isEmpty());
     }
     return Optional.of(cutOf(trims, links));
+  }
+
+  /** No cut before those with the present aim has dropped a link that arrived since then. */
+  private long intactSinceMillis() {
+    List<JobRecord.Done> recent = cutsWithoutGrowthSince();
+    return earlier.stream()
+        .filter(cut -> cut.state() instanceof JobRecord.Done done && !recent.contains(done))
+        .mapToLong(
+            cut -> retentionStart(Instant.ofEpochMilli(cut.spec().atMillis())).toEpochMilli())
+        .filter(millis -> millis <= now.toEpochMilli())
+        .max()
+        .orElse(Long.MIN_VALUE);
   }
 
   /** The number of links to which every sender must be limited for {@code toKeep} to be left. */
@@ -171,10 +203,11 @@ record AgingPlanner(
     return trims.stream().mapToLong(SenderTrim::links).sum();
   }
 
-  private Refusal tooLittleToDrop(long droppable, long links, SenderLinks largest, long cap) {
+  private Refusal tooLittleToDrop(
+      long droppable, long links, SenderLinks largest, long cap, boolean isFlood) {
     String reason;
     if (largest.links() <= cap) {
-      reason = "which is within its share of what the last cut was to leave";
+      reason = "which is within its share of what is to stay";
     } else if (largest.droppable() > largest.links() - cap) {
       reason = "and too many of its oldest have the same time and arrived in the same second";
     } else {
@@ -189,9 +222,12 @@ record AgingPlanner(
         Code.CONFLICT,
         String.format(
             Locale.ROOT,
-            "A disk is too full, but only about %,d of %,d links may go. The largest sender, %s, has %,d links, %s. Cut links by hand, add space, or change the policy.",
+            "A disk is too full, but only about %,d of %,d links may go. %s, %s, has %,d links, %s. Cut links by hand, add space, or change the policy.",
             droppable,
             links,
+            isFlood
+                ? "Other senders lose nothing for what may be a flood. Its largest sender"
+                : "The largest sender",
             quoted(largest.sender()),
             largest.links(),
             reason));

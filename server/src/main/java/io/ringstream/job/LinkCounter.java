@@ -12,6 +12,7 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.model.CursorSigner;
 import io.ringstream.model.NameHasher;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.Futures;
@@ -216,7 +217,9 @@ final class LinkCounter {
                         question.formula(),
                         question.held().orElse(null),
                         TURN_MILLIS,
-                        question.sampleEvery()))
+                        question.sampleEvery(),
+                        question.sampleEvery() > 0
+                            && metadataCache.metadata().featureLevel() >= FeatureLevels.SECOND))
             .map(request -> askReplicas(request).exceptionallyCompose(_ -> askAgain(request)))
             .toList());
   }

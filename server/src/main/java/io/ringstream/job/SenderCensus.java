@@ -21,15 +21,18 @@ final class SenderCensus {
   void add(SenderLinks more) {
     SenderLinks known =
         senders.computeIfAbsent(
-            more.sender(), name -> new SenderLinks(name, 0, 0, new ArrayList<>()));
+            more.sender(),
+            name -> new SenderLinks(name, 0, 0, new ArrayList<>(), new ArrayList<>()));
     known.sample().addAll(more.sample());
+    known.arrivals().addAll(more.arrivals());
     senders.put(
         more.sender(),
         new SenderLinks(
             more.sender(),
             known.links() + more.links(),
             known.droppable() + more.droppable(),
-            known.sample()));
+            known.sample(),
+            known.arrivals()));
   }
 
   List<SenderLinks> senders() {

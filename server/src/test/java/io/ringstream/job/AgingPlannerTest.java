@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.collect.Lists;
-import io.ringstream.KnownBug;
 import io.ringstream.api.Link;
 import io.ringstream.api.Policy;
 import io.ringstream.metadata.ClockJumps;
 import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.model.Chunk;
 import io.ringstream.model.Chunks;
@@ -33,7 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Counts real links, plans a cut that keeps half with a retention of a week, and applies it. */
 class AgingPlannerTest {
@@ -43,6 +42,7 @@ class AgingPlannerTest {
 
   private final List<JobRecord> cuts = new ArrayList<>();
   private List<Link> stored = new ArrayList<>();
+  private Instant now = NOW;
   private long saved;
   private long sampleEvery = 1;
 
@@ -78,20 +78,85 @@ class AgingPlannerTest {
   @Test
   void whatOneTokenCannotGiveUpIsNotTakenFromAnotherByTheNextCutEither() {
     store(5_000, "office", 20, 20);
-    store(5_000, "flood", 0, 0);
+    store(5_000, "young", 0, 20);
 
-    assertThat(age()).isEqualTo(Map.of("office", 2_500L, "flood", 5_000L));
+    assertThat(age()).isEqualTo(Map.of("office", 2_500L, "young", 5_000L));
+
     assertThat(planner().mayFollow()).isTrue();
     assertThatThrownBy(this::age).hasMessageContaining("only about 0 of 7,500 links may go");
   }
 
   @Test
-  void aTokenThatIsLargerThanAFloodIsTrimmedToAnEqualShareAndNoFurther() {
+  void aTokenThatIsLargerThanAFloodLosesNothingForIt() {
     IntStream.range(8, 48).forEach(day -> store(100, "office", day, day));
     IntStream.range(8, 28).forEach(day -> store(100, "flood", day, day));
 
-    assertThat(age()).isEqualTo(Map.of("office", 1_500L, "flood", 1_500L));
+    assertThat(age()).isEqualTo(Map.of("office", 4_000L, "flood", 1_500L));
+    assertThatThrownBy(this::age).hasMessageContainingAll("may be a flood", "\"flood\"");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 5000", "1, 1200", "4, 500"})
+  void aFloodWithinTheRetentionCostsNobodyALink(int tokens, int each) {
+    IntStream.range(0, 50).forEach(day -> store(100, "office", day, day));
+    IntStream.range(0, tokens).forEach(token -> store(each, "flood-" + token, 3, 3));
+
+    assertThatThrownBy(this::age).hasMessageContainingAll("may be a flood", "\"flood-0\"");
+  }
+
+  @Test
+  void aFewHugeLinksAreAFloodToo() {
+    store(100, "flood", 0, 0);
+    stored.replaceAll(
+        link -> link.withTags(List.of("x".repeat(128), "y".repeat(128), "z".repeat(128))));
+    IntStream.range(0, 50).forEach(day -> store(100, "office", day, day));
+
+    assertThatThrownBy(this::age).hasMessageContainingAll("may be a flood", "\"flood\"");
+  }
+
+  @Test
+  void aFloodOnTheBusiestTokenCostsTheNextOneNothing() {
+    IntStream.range(0, 50).forEach(day -> store(60, "office", day, day));
+    IntStream.range(0, 50).forEach(day -> store(130, "datacenter", day, day));
+    store(2_500, "datacenter", 1, 1);
+
+    assertThat(age()).containsEntry("office", 3_000L).containsEntry("datacenter", 3_410L);
     assertThat(planner().mayFollow()).isFalse();
+  }
+
+  @Test
+  void aFloodThatOutlastsACutAndTheRetentionStillCostsOthersNothing() {
+    IntStream.range(20, 60).forEach(day -> store(100, "office", day, day));
+    store(2_000, "flood", 10, 10);
+    age();
+    now = NOW.plus(Duration.ofDays(20));
+    store(2_000, "flood", 10, 10);
+
+    assertThat(age()).containsEntry("office", 4_000L);
+  }
+
+  @Test
+  void aTokenThatTakesAnothersPlaceIsNoFlood() {
+    IntStream.range(20, 60).forEach(day -> store(100, "old", day, day));
+    IntStream.range(0, 20).forEach(day -> store(100, "new", day, day));
+
+    assertThat(age()).isEqualTo(Map.of("old", 1_500L, "new", 1_500L));
+  }
+
+  @Test
+  void steadyTrafficAndANewSiteNeverStopIt() {
+    for (int day = 0; day < 400; day++) {
+      now = now.plus(Duration.ofDays(1));
+      store(5, "branch", 0, 0);
+      store(30, "office", 0, 0);
+      store(day % 7 < 5 ? 65 : 30, "datacenter", 0, 0);
+      store(day < 150 ? 0 : 30, "new-site", 0, 0);
+      if (stored.size() >= 6_000) {
+        age();
+        assertThat(stored.size()).isBetween(3_000, 3_300);
+      }
+    }
+    assertThat(cuts).hasSizeGreaterThan(10);
   }
 
   @Test
@@ -182,9 +247,6 @@ class AgingPlannerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Spared links count towards their sender's cap",
-      withExceptions = KnownBug.class)
   void aTagOnOldLinksDoesNotCostTheirSenderItsNewest() {
     store(900, "tap", 30, 30);
     stored.replaceAll(link -> link.withTags(List.of("kept")));
@@ -199,7 +261,7 @@ class AgingPlannerTest {
     int newestDropped =
         compile(drop).matches(Chunks.of(stored.subList(1_000, 2_000))).cardinality();
 
-    KnownBug.showsIn(() -> assertThat(newestDropped).isLessThan(500));
+    assertThat(newestDropped).isZero();
   }
 
   private void store(int links, String sender, int daysOld, int daysSinceArrival) {
@@ -213,12 +275,12 @@ class AgingPlannerTest {
     saved++;
   }
 
-  private static Instant daysAgo(int days) {
-    return NOW.minus(Duration.ofDays(days)).minusSeconds(1);
+  private Instant daysAgo(int days) {
+    return now.minus(Duration.ofDays(days)).minusSeconds(1);
   }
 
   private AgingPlanner planner() {
-    return new AgingPlanner(POLICY, NOW, ClockJumps.NONE, cuts, saved);
+    return new AgingPlanner(POLICY, now, ClockJumps.NONE, cuts, saved);
   }
 
   /** Runs one cut, and returns how many links each sender has left. */
@@ -235,9 +297,17 @@ class AgingPlannerTest {
     stored = kept;
     int number = cuts.size() + 1;
     var done = new JobRecord.Done(number, dropped, kept.size(), true);
-    cuts.add(
-        new JobRecord(
-            number, TestMetadata.failedAging(number, 0).spec(), number, new long[] {saved}, done));
+    JobSpec like = TestMetadata.failedAging(number, 0).spec();
+    var spec =
+        new JobSpec(
+            like.kind(),
+            like.id(),
+            cut.drop(),
+            like.formula(),
+            null,
+            like.by(),
+            now.toEpochMilli());
+    cuts.add(new JobRecord(number, spec, number, new long[] {saved}, done));
     return bySender();
   }
 
@@ -254,7 +324,7 @@ class AgingPlannerTest {
       Chunk chunk = Chunks.of(some);
       var rows = new BitSet();
       rows.set(0, chunk.size());
-      var counter = new SenderCounter(sampleEvery, seed++);
+      var counter = new SenderCounter(sampleEvery, true, seed++);
       counter.count(chunk, rows, isOld.matches(chunk));
       counter.result().forEach(census::add);
     }

@@ -305,7 +305,7 @@ class PolicyRunnerTest {
     var found =
         new CountedMatches(
             new MatchTally(0, 100, positionsRead, positionsRead, 0, 0),
-            List.of(new SenderLinks(sender, times.length, times.length, ages)));
+            List.of(new SenderLinks(sender, times.length, times.length, ages, List.of())));
     peers.reply(ReadFinalWatermark.class, _ -> true, new ReadResponse(9, new long[] {100}, 1));
     loop.runFor(0);
     peers.reply(CountMatches.class, _ -> true, found);

@@ -7,6 +7,8 @@ import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.model.Batch;
 import io.ringstream.model.PackedChunk;
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
 import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.platform.rpc.ErrorResponse;
 import io.ringstream.platform.rpc.RpcRequest;
@@ -211,7 +213,8 @@ public final class ShardMessages {
       Formula formula,
       @Nullable Formula held,
       long budgetMillis,
-      long sampleEvery)
+      long sampleEvery,
+      @Since(FeatureLevels.SECOND) boolean withArrivals)
       implements RpcRequest<CountedMatches> {
     public boolean countsBySender() {
       return sampleEvery > 0;

@@ -24,7 +24,10 @@ final class MatchCounter {
     this.holds = request.held() == null ? null : LinkPredicate.of(request.held());
     this.earlier = request.earlier();
     long seed = Objects.hash(request.shard(), earlier.positionsRead(), request.watermark());
-    this.senders = request.countsBySender() ? new SenderCounter(request.sampleEvery(), seed) : null;
+    this.senders =
+        request.countsBySender()
+            ? new SenderCounter(request.sampleEvery(), request.withArrivals(), seed)
+            : null;
   }
 
   List<LinkPredicate> predicates() {

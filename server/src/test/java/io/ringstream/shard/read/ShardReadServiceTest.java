@@ -43,7 +43,8 @@ class ShardReadServiceTest {
   private static final long WATERMARK = 5;
   private static final Formula ALL = new Formula.Constant(true);
   private static final CountMatches DRY_RUN =
-      new CountMatches(0, MatchTally.EMPTY.extendedTo(LINKS), WATERMARK, 1, ALL, null, 1_000, 0);
+      new CountMatches(
+          0, MatchTally.EMPTY.extendedTo(LINKS), WATERMARK, 1, ALL, null, 1_000, 0, false);
 
   private final ManualEventLoop scan = new ManualEventLoop();
   private final ManualRpc peers = new ManualRpc();
@@ -102,7 +103,8 @@ class ShardReadServiceTest {
     for (long end : new long[] {50_001, LINKS + 90_000}) {
       tally = tally.extendedTo(end);
       while (!tally.isComplete()) {
-        CountedMatches turn = answer(new CountMatches(0, tally, WATERMARK, 1, ALL, null, 0, 1));
+        CountedMatches turn =
+            answer(new CountMatches(0, tally, WATERMARK, 1, ALL, null, 0, 1, true));
         assertThat(turn.senders().getFirst().links()).isLessThanOrEqualTo(4_096);
         turn.senders().getFirst().sample().forEach(age -> times.add(age.timeMillis()));
         tally = turn.tally();

@@ -1,0 +1,43 @@
+# After a flood, aging trims only its senders
+
+- **Decision:** aging looks at who filled the disks. If some tokens crowded out the others, only those are trimmed, and if they cannot pay, aging refuses.
+- **Stands:** yes.
+- **Evidence:** the planner, run on real links. The rival designs were only reasoned about.
+- **Repeat it:** `bin/mvn test -pl server -am -Dtest=AgingPlannerTest -Dsurefire.failIfNoSpecifiedTests=false`.
+
+## The problem
+
+[The cap on each sender](aging-by-sender.md) protects only tokens that are small. With 4,000 real links and a flood of 2,000, the real token lost 2,500.
+With 5,000 old links and a young flood of 5,000, it lost 2,500 and the flood nothing.
+
+Version 0.2.1 also looked for floods, and that was deleted because it erred in both directions. The difference now is that the finding can only take a token out of the cut.
+Every cut is a part of the one that 0.3.0 would order, so a wrong guess costs no link.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| Trim only the largest sender | The real token is often the largest. |
+| Each token loses its share of the newest links | A flood that has ended is never trimmed, and the others pay for it later. |
+| Compare each token with its own usual rate | An import followed by a flood makes both tokens suspects, and so does a desk that grows everywhere at once. |
+| Spare others only until a disk refuses links | A flood need only go on for a little longer. |
+| **Compare the tokens' shares in each tenth of the arrivals with the first tenth** | Chosen. Shares do not change when all traffic grows, or after an outage. |
+
+## Wrong guesses
+
+**The whole store is no fair record of traffic.** Aging leaves busy tokens fewer days than quiet ones, so every busy token looks like a newcomer. The period therefore begins one retention before the last cut.
+
+**A flood that outlasts that period becomes the first tenth itself.** So a token also never loses more links than it sent in the period. Under steady traffic that bound is not reached: in 400 simulated days, every cut left 50 to 55% of the links.
+
+**A stretch's length says little about its pace.** The first version missed every sudden flood, because the stretch began with days of ordinary traffic. The pace is now the shortest time in which half of the stretch arrived. It is needed because a token that replaces another takes its whole share.
+
+## Cost
+
+Aging refuses more often: after a large import, or when a new site doubles the traffic, the operator must cut by hand, or the disks fill and senders wait.
+The count draws a second sample of about 65,536 links. It is a new field, so the fix begins when an upgrade is finalized.
+
+## What is still weak
+
+- A burst of under about a tenth of the store, or one that does not double the traffic, counts as ordinary. It makes the next cut come sooner. Some such bound is unavoidable, since one link can cross the threshold.
+- Sizes are counted before compression.
+- Links that arrived in the same second have no order.
