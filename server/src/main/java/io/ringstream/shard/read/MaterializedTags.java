@@ -54,7 +54,9 @@ public final class MaterializedTags {
 
   /** The stored form of those links, once that tagging has added its tag to {@code rows}. */
   public static Chunk add(Chunk stored, BitSet rows, int number, String tag) {
-    return stored.withTagsOf(rows, tags -> with(tags, number, tag));
+    // All sets share one string: a purge may add hundreds of tags to thousands of sets at once.
+    String entry = entry(number, tag);
+    return stored.withTagsOf(rows, tags -> with(tags, number, entry));
   }
 
   /** The stored form of those links, without what those jobs have added to {@code rows}. */
@@ -130,7 +132,7 @@ public final class MaterializedTags {
     return entry.substring(entry.indexOf(' ') + 1);
   }
 
-  private static List<String> with(List<String> tags, int number, String tag) {
+  private static List<String> with(List<String> tags, int number, String entry) {
     var all = new ArrayList<>(tags);
     if (!all.contains(SEPARATOR)) {
       all.add(SEPARATOR);
@@ -139,7 +141,7 @@ public final class MaterializedTags {
     while (!all.get(at - 1).equals(SEPARATOR) && number(all.get(at - 1)) > number) {
       at--;
     }
-    all.add(at, entry(number, tag));
+    all.add(at, entry);
     return List.copyOf(all);
   }
 
