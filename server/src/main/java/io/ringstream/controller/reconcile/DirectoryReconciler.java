@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -40,9 +41,11 @@ public final class DirectoryReconciler {
 
   private final NodeLiveness liveness;
   private final long replaceAfterMillis;
+  private final BaseCopyWaits baseCopies;
 
   public DirectoryReconciler(NodeLiveness liveness, Duration replaceAfter) {
     this.liveness = liveness;
+    this.baseCopies = new BaseCopyWaits(liveness);
     this.replaceAfterMillis = replaceAfter.toMillis();
   }
 
@@ -184,7 +187,7 @@ public final class DirectoryReconciler {
     boolean isProvisional = generation.directory().layout().isProvisional(retired);
     boolean ringMayGrow =
         !isProvisional && generation.ring().stages().size() < generation.maxStages(metadata);
-    List<Integer> replicas = generation.directory().replicas(partition);
+    List<Integer> replicas = awaitedReplicas(metadata, generation, partition);
     int slowest = Integer.MAX_VALUE;
     int fastest = retired;
     int secondFastest = retired;
@@ -210,6 +213,24 @@ public final class DirectoryReconciler {
     }
     boolean needsTwo = isProvisional ? copying > 1 : ringMayGrow && replicas.size() > 1;
     return Math.min(slowest, needsTwo ? secondFastest : fastest);
+  }
+
+  /** All of them, except those that make no progress with a base that two others have. */
+  private List<Integer> awaitedReplicas(
+      ClusterMetadata metadata, ForestGeneration generation, int partition) {
+    List<Integer> replicas = generation.directory().replicas(partition);
+    Predicate<Integer> hasBase =
+        node ->
+            liveness
+                .partition(node, generation.id(), partition)
+                .filter(replica -> replica.stagesOf(generation) > 0)
+                .isPresent();
+    if (!generation.directory().awaitsBase() || replicas.stream().filter(hasBase).count() < 2) {
+      return replicas;
+    }
+    return replicas.stream()
+        .filter(hasBase.or(node -> !baseCopies.hasStalled(metadata, generation.id(), node)))
+        .toList();
   }
 
   /**

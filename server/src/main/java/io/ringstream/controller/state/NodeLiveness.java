@@ -400,7 +400,7 @@ public final class NodeLiveness {
   }
 
   /** A clock that does not advance while this leader is stalled. */
-  private long listeningMillis() {
+  public long listeningMillis() {
     long now = clock.getAsLong();
     return (now <= lastTickMillis ? now : Math.min(now, lastTickMillis + MAX_TICK_MILLIS))
         - stalledMillis;

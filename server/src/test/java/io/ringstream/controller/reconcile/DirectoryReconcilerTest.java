@@ -181,9 +181,6 @@ class DirectoryReconcilerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A base waits for every replica that is up",
-      withExceptions = KnownBug.class)
   void aBaseWithTwoCopiesDoesNotWaitForEverForAThird() {
     var totals = new ForestTotals(1, 2, 2, 1, 2, List.of(0L, 1L));
     directory =
@@ -194,7 +191,7 @@ class DirectoryReconcilerTest {
       reconcile();
     }
 
-    KnownBug.showsIn(() -> assertThat(directory.awaitsBase()).isFalse());
+    assertThat(directory.awaitsBase()).isFalse();
   }
 
   private DirectoryAssignment reconcile() {
