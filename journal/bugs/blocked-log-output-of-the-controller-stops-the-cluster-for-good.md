@@ -6,8 +6,8 @@
 
 **Cause:** The main loop blocked in a log line. The watchdog fired, but `FatalExit` logged before it halted, and blocked too.
 
-**Fix:** `FatalExit` halts after ten seconds, whether or not its message is out.
+**Fix:** Only a thread of its own writes the log (`LogOutput`), so the node works on, and the status names it. `FatalExit` halts whether or not its message is out. See [the design notes](../sick-nodes.md).
 
-**Test:** `FatalExitTest`.
+**Test:** `LogOutputTest`, `FatalExitTest` and `SickNodeIT`.
 
-**Cost:** The cluster still waits for the watchdog's minute.
+**Cost:** While the output is blocked, lines beyond 1 MiB are dropped. The log later says how many.

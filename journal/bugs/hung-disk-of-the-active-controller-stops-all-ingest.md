@@ -6,8 +6,8 @@
 
 **Cause:** A controller handed over only once the metadata called it slow, and it could not commit that without its disk.
 
-**Fix:** It also hands over while its own probe's sync has lasted 15 s.
+**Fix:** A node with a call to its disk that is overdue [withdraws from the cluster](../sick-nodes.md). A first fix only had the controller hand over once the probe's sync had lasted 15 s, which left that node's shards waiting for over a minute.
 
-**Test:** `LatencyProbesTest.aDiskCountsAsHungWhileOneSyncTakesVeryLong` covers the probe. The handover was checked only with the script that found the bug.
+**Test:** `SickNodeIT` and `HealthWatchdogTest`.
 
-**Cost:** A shard that this node leads still waits until the watchdog stops the node, a minute later.
+**Cost:** Ingest waits for about 12 s. Each read, write and sync adds one entry to a concurrent set, and removes it.

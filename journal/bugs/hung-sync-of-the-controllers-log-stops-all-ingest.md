@@ -1,11 +1,13 @@
-# A hung sync of the controller's log stops all ingest
+# A hung sync of only the controller's log stopped all ingest
 
-**Found by:** an independent test of [the fix for a hung disk](hung-disk-of-the-active-controller-stops-all-ingest.md).
+**Found by:** an independent test of the first fix for hung disks.
 
-**How it showed:** Only the syncs under `control/log/` hung on the active controller. No batch was saved in 102 s. That node kept the lead, and the status said `whole`.
+**How it showed:** No batch was saved in 102 s, and the status said that the cluster was whole.
 
-**Cause:** By reading, the node times only the syncs of a separate file.
+**Cause:** Only the sync of the probe's file was timed, and that one worked.
 
-**Fix:** None has been tried yet. The log's own syncs need to be timed.
+**Fix:** Every read, write and sync of a Raft log is timed, through the timers that Ratis starts for its metrics. A node with one that is overdue [withdraws from the cluster](../sick-nodes.md).
 
-**Test:** None yet.
+**Test:** `SickNodeIT`.
+
+**Cost:** Ingest waits for up to 15 s.

@@ -1,12 +1,15 @@
 /*
  * Preloaded into the nodes of the fault tests, so that the product needs no switches for them. It
- * acts only in a process whose working folder is named node-N, and there it does seven things:
+ * acts only in a process whose working folder is named node-N, and there it does these things:
  *
  *  - A connection to port P goes to port P + 20 * (N + 1) instead, where Network.java listens.
  *  - The next sync of a file whose path contains the target of the symbolic link "fail-sync" fails,
  *    and removes that link. A second try would succeed, as it does on Linux with the data gone.
  *  - While a file named "slow-sync" exists, every sync takes 450 ms longer.
  *  - While a file named "hold-reads" exists, every read of the stored links waits.
+ *  - While a file named "HUNG_WRITES", "HUNG_READS" or "FAILING_READS" exists, that happens to all
+ *    of the data folder. With "HUNG_CONTROLLER_LOG" only the syncs of that log's entries wait, and
+ *    with "BLOCKED_LOG" the writes to standard error. These need SABOTEUR_SICKNESS to be set.
  *  - The first node whose next call, as "write PATH" or "sync PATH", matches the target of the
  *    symbolic link "../stop-at" moves that link to "stopped", and stops as if by SIGSTOP.
  *  - Writes and syncs are noted in the file "writes", from which PowerLoss.java undoes the former:
@@ -37,6 +40,7 @@
 #define PORTS_PER_NODE 20
 #define SLOW_SYNC_MICROS 450000
 #define HELD_READ_MICROS 100000
+#define DATA_FILES "*/node-*/data*"
 #define REAL(name) \
   static __typeof__(name) *real; \
   if (!real) real = dlsym(RTLD_NEXT, #name)
@@ -49,12 +53,14 @@
 static int node = -1;
 static int ledger = -1;
 static int names = -1;
+static int may_sicken;
 static pthread_mutex_t naming = PTHREAD_MUTEX_INITIALIZER;
 
 __attribute__((constructor)) static void find_node(void) {
   char folder[PATH_MAX];
   if (getcwd(folder, sizeof folder) && sscanf(strrchr(folder, '/'), "/node-%d", &node) == 1) {
     ledger = open("writes", O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
+    may_sicken = getenv("SABOTEUR_SICKNESS") != NULL;
     if (getenv("SABOTEUR_NAMES")) {
       mkdir("kept", 0700);
       names = open("names", O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
@@ -89,8 +95,24 @@ static void stop_if_wanted(const char *call, int fd) {
   if (matches(pattern, call, fd) && rename("../stop-at", "stopped") == 0) raise(SIGSTOP);
 }
 
+static int has(const char *sickness, const char *files, int fd) {
+  return may_sicken && access(sickness, F_OK) == 0 && matches(files, "", fd);
+}
+
+static void wait_while(const char *sickness, const char *files, int fd) {
+  while (has(sickness, files, fd)) usleep(HELD_READ_MICROS);
+}
+
+static int read_fails(int fd) {
+  wait_while("HUNG_READS", DATA_FILES, fd);
+  if (!has("FAILING_READS", DATA_FILES, fd)) return 0;
+  errno = EIO;
+  return 1;
+}
+
 ssize_t pread64(int fd, void *bytes, size_t length, off64_t offset) {
   REAL(pread64);
+  if (read_fails(fd)) return -1;
   while (node >= 0 && access("hold-reads", F_OK) == 0 && matches("read */links/*", "read", fd)) {
     usleep(HELD_READ_MICROS);
   }
@@ -100,7 +122,9 @@ ssize_t pread64(int fd, void *bytes, size_t length, off64_t offset) {
 /* An offset of -1 stands for the file's own position. */
 static void note_write(int fd, off_t offset, size_t length) {
   struct stat file;
+  if (fd == STDERR_FILENO) wait_while("BLOCKED_LOG", "*", fd);
   if (node < 0 || fd <= STDERR_FILENO || fstat(fd, &file) || !S_ISREG(file.st_mode)) return;
+  wait_while("HUNG_WRITES", DATA_FILES, fd);
   stop_if_wanted("write", fd);
   if (offset < 0) offset = fcntl(fd, F_GETFL) & O_APPEND ? file.st_size : lseek(fd, 0, SEEK_CUR);
   NOTE("W %lu %ld %ld %zu\n", file.st_ino, file.st_size, offset, length);
@@ -202,6 +226,8 @@ static int sync_with(int (*real)(int), int fd) {
     errno = EIO;
     return -1;
   }
+  wait_while("HUNG_WRITES", DATA_FILES, fd);
+  wait_while("HUNG_CONTROLLER_LOG", "*/control/log/*/log_inprogress*", fd);
   stop_if_wanted("sync", fd);
   NOTE("B %lu %d\n", file.st_ino, gettid());
   char *listed = names >= 0 && S_ISDIR(file.st_mode) ? list_names(fd, file.st_ino) : NULL;

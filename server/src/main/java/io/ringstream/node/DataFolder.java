@@ -6,13 +6,16 @@ import io.ringstream.platform.config.MemoryBudget;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.config.StartupException;
 import io.ringstream.platform.disk.CorruptFileException;
+import io.ringstream.platform.disk.DiskCalls;
 import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.disk.DiskLedger.Priority;
 import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.disk.FileIo;
 import io.ringstream.platform.disk.FolderSize;
 import io.ringstream.platform.disk.NewerFormatException;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.FatalExit;
+import io.ringstream.platform.os.PageCache;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -58,6 +61,7 @@ final class DataFolder {
   private final long bytesAtFullStart;
 
   private volatile NodeReport.Disk disk = UNMEASURED;
+  private volatile boolean isUnreadable;
 
   DataFolder(NodeConfig config, EventLoop maintenance) {
     this(config, config.data().toFile(), maintenance);
@@ -128,18 +132,43 @@ final class DataFolder {
     return ledger;
   }
 
-  /** Overwrites one byte of a file that holds no data, and syncs it. Blocks. */
+  /**
+   * Overwrites one byte of a file that holds no data, syncs it, and reads it from the disk. Blocks.
+   */
   void syncProbe() {
     Path file = config.data().resolve("probe");
-    try (var probe = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      probe.write(ByteBuffer.allocate(1));
+    try (var _ = DiskCalls.begin();
+        var probe =
+            FileChannel.open(
+                file,
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.READ)) {
+      FileIo.write(probe, ByteBuffer.allocate(1));
       try {
-        probe.force(true);
+        FileIo.sync(probe, true);
       } catch (IOException failure) {
         throw FatalExit.because("the disk failed a sync", failure);
       }
+      PageCache.evict(file);
+      readBack(probe);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Whether the probe's last read failed. Its byte was just written, so that is no bad sector. */
+  boolean isUnreadable() {
+    return isUnreadable;
+  }
+
+  private void readBack(FileChannel probe) throws IOException {
+    try {
+      FileIo.read(probe, 0, ByteBuffer.allocate(1));
+      isUnreadable = false;
+    } catch (IOException failure) {
+      isUnreadable = true;
+      throw failure;
     }
   }
 

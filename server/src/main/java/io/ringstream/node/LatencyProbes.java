@@ -85,9 +85,14 @@ public final class LatencyProbes {
 
   /** Any thread may call. */
   Delays delays() {
+    return delays(0);
+  }
+
+  /** The same, given that some other call has waited so long for the disk. */
+  Delays delays(int overdueMillis) {
     return new Delays(
         cpu.value,
-        disk.value,
+        Math.max(disk.value, Math.min(overdueMillis, MAX_DELAY_MILLIS)),
         inbound.isUnreachable() ? SlowNode.UNREACHABLE_MILLIS : network.value);
   }
 

@@ -8,6 +8,7 @@ import io.ringstream.forest.ForestMemoryLimits;
 import io.ringstream.forest.Stage;
 import io.ringstream.gateway.Gateway;
 import io.ringstream.gateway.audit.QuestionLog;
+import io.ringstream.node.health.HealthWatchdog;
 import io.ringstream.platform.config.ConfigFile;
 import io.ringstream.platform.config.MemoryBudget;
 import io.ringstream.platform.config.NodeConfig;
@@ -17,6 +18,7 @@ import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.EventLoopWatchdog;
 import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.loop.FatalExit;
+import io.ringstream.platform.loop.LogOutput;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ThreadEventLoop;
 import io.ringstream.platform.metrics.Metric;
@@ -52,6 +54,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    LogOutput output = LogOutput.install();
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, failure) -> {
           if (failure instanceof VirtualMachineError) {
@@ -62,24 +65,24 @@ public final class Main {
         });
     try {
       for (String file : args) {
-        start(ConfigFile.read(Path.of(file)));
+        start(ConfigFile.read(Path.of(file)), output);
       }
     } catch (StartupException failure) {
       System.err.println(failure.getMessage());
+      LogOutput.drain();
       System.exit(2);
     } catch (RuntimeException | LinkageError failure) {
       throw FatalExit.because("the node could not start", failure);
     }
   }
 
-  private static void start(NodeConfig config) {
+  private static void start(NodeConfig config, LogOutput output) {
     Runnable restoreCompiler = CompilerPriority.lower();
     ThreadPriorities.takeLongerTurns();
     requireZstd();
     TlsContexts tls = TlsContexts.of(config);
     EventLoops loops = ThreadEventLoop.forNode(config.cores().count());
     var watchdog = new ThreadEventLoop("watchdog");
-    EventLoopWatchdog.watch(loops.main(), watchdog);
     loops.besidesMain().forEach(loop -> EventLoopWatchdog.watchForSpinning(loop, watchdog));
     EventLoopWatchdog.watchForDeadlocks(watchdog);
     var folder = new DataFolder(config, loops.maintenance());
@@ -95,6 +98,9 @@ public final class Main {
                 lost -> peers.counters().add(Metric.UNLOGGED_QUESTIONS_TOTAL, lost));
     var logs =
         new RatisLogFactory(new LoopRpc(peers, loops.main()), config.trustDisk(), folder.ledger());
+    var health =
+        new HealthWatchdog(new WatchedProcess(folder, peers, logs, output, tls), peers, watchdog);
+    EventLoopWatchdog.watch(loops.main(), watchdog, health::isInCharge);
     var clock = new ClusterClock(InstantSource.system(), loops.main()::nowMillis);
     loops
         .maintenance()
@@ -116,6 +122,7 @@ public final class Main {
             forestLimits(config),
             DedupSettings.standard(loops.main()::nowMillis));
     var node = new Node(config, world);
+    node.watchWith(health);
     afterStart(node, watchdog, MAX_START_MILLIS, restoreCompiler);
     Gateway gateway = Gateway.start(config, tls, node, peers.counters(), questions);
     EventLoopWatchdog.watchForSpinning(gateway.eventLoop(), watchdog);
@@ -129,6 +136,7 @@ public final class Main {
     if (questions != null) {
       questions.close();
     }
+    LogOutput.drain();
   }
 
   /** The time limit holds even if the node's main loop is stuck. */

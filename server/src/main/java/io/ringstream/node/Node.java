@@ -45,6 +45,7 @@ import io.ringstream.metadata.MetadataCache;
 import io.ringstream.migration.ClusterMigration;
 import io.ringstream.migration.LocalMigrations;
 import io.ringstream.model.Label;
+import io.ringstream.node.health.HealthWatchdog;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.EventLoops;
@@ -115,6 +116,7 @@ public final class Node implements ClusterApi {
   private final RestoreService restores;
   private final LatencyProbes probes;
   private final PlannedStop plannedStop;
+  private volatile Optional<HealthWatchdog> health = Optional.empty();
   private String lastAdvice = "";
 
   /** What had been purged when this node last had no file of an ended generation. */
@@ -250,6 +252,7 @@ public final class Node implements ClusterApi {
     replicaHandle.reportWarnings(
         () ->
             Stream.of(
+                    health.map(HealthWatchdog::warnings).orElse(List.of()),
                     migration.warnings(),
                     policies.warnings(),
                     backupHealth().map(BackupHealth::warnings).orElse(List.of()))
@@ -306,6 +309,12 @@ public final class Node implements ClusterApi {
   private Optional<BackupHealth> backupHealth() {
     return Optional.ofNullable(metadataCache.latest())
         .map(it -> new BackupHealth(it, clock.millis()));
+  }
+
+  /** Starts that watchdog. A simulated node has none, since none of its threads can hang. */
+  void watchWith(HealthWatchdog watchdog) {
+    health = Optional.of(watchdog);
+    watchdog.start(metadataCache::latest);
   }
 
   /** Has other nodes take over this one's work. The process should end when this completes. */
@@ -443,7 +452,9 @@ public final class Node implements ClusterApi {
   @Override
   public boolean isSlow() {
     ClusterMetadata metadata = metadataCache.latest();
-    return controller.isStopping() || (metadata != null && metadata.isSlow(config.id()));
+    return controller.isStopping()
+        || health.filter(HealthWatchdog::hasWithdrawn).isPresent()
+        || (metadata != null && metadata.isSlow(config.id()));
   }
 
   @Override
@@ -524,6 +535,6 @@ public final class Node implements ClusterApi {
         replicas,
         ring.nodeReport(),
         directory.report(),
-        probes.delays());
+        probes.delays(health.map(HealthWatchdog::overdueMillis).orElse(0)));
   }
 }

@@ -18,6 +18,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -100,6 +102,19 @@ class PeerTrustTest {
     start("ours", "127.0.0.2");
 
     assertThat(reachesTheFirst(start("ours", HOST))).isFalse();
+  }
+
+  @Test
+  void aNodeThatRunsIntoItsCertificatesLastSixtyDaysWarns() throws Exception {
+    TlsContexts tls =
+        requireNonNull(TlsContexts.of(certify(HOST, "ours", Authority.newKeys()).config()));
+    Instant now = Instant.now();
+
+    assertThat(tls.expiryWarning(3, now.plus(Duration.ofDays(700)))).isEmpty();
+    assertThat(tls.expiryWarning(3, now.plus(Duration.ofDays(710))).orElseThrow())
+        .startsWith("The certificate of node 3 expires at");
+    assertThat(tls.expiryWarning(3, now.plus(Duration.ofDays(770))).orElseThrow())
+        .startsWith("The certificate of node 3 expired at");
   }
 
   private static boolean reachesTheFirst(TcpRpc caller) throws Exception {

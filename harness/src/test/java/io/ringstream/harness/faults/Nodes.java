@@ -179,6 +179,28 @@ final class Nodes {
     note("node " + node + (hold ? " must wait to read links" : " reads links again"));
   }
 
+  void sicken(int node, Sickness sickness) {
+    Io.run(() -> Files.createFile(folder(node).resolve(sickness.name())));
+    note("node " + node + " has " + sickness);
+  }
+
+  void cure(int node, Sickness sickness) {
+    Io.run(() -> Files.delete(folder(node).resolve(sickness.name())));
+    note("node " + node + " no longer has " + sickness);
+  }
+
+  void allowStop(int node, boolean allowed) {
+    if (allowed) {
+      mayStop.add(node);
+    } else {
+      mayStop.remove(node);
+    }
+  }
+
+  boolean hasStopped(int node) {
+    return cluster.crashed().contains(node);
+  }
+
   /** Has the first node pause just before a call like "sync *.run", or like "write *.journal". */
   void pauseNextAt(String call) {
     Io.run(() -> Files.createSymbolicLink(cluster.dir().resolve("stop-at"), Path.of(call)));

@@ -3,6 +3,7 @@ package io.ringstream.backup.store;
 import com.google.common.base.Throwables;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.ringstream.platform.disk.DiskCalls;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,7 +38,7 @@ final class TimeLimitedFolders {
       throw silent(root);
     }
     var task = new FutureTask<>(access);
-    Thread.ofPlatform().daemon().name("backup-folder").start(task);
+    Thread.ofPlatform().daemon().name("backup-folder").start(() -> DiskCalls.onAnotherDisk(task));
     try {
       return task.get(limit.toMillis(), TimeUnit.MILLISECONDS);
     } catch (TimeoutException _) {

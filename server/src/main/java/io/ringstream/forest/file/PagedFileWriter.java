@@ -70,7 +70,7 @@ public final class PagedFileWriter implements AutoCloseable {
       writtenBytes += length;
       unsyncedBytes += length;
       if (durability == Durability.SYNCED && unsyncedBytes >= SYNC_EVERY_BYTES) {
-        channel.force(false);
+        FileIo.sync(channel, false);
         unsyncedBytes = 0;
       }
     } catch (IOException failure) {
@@ -83,7 +83,7 @@ public final class PagedFileWriter implements AutoCloseable {
   public void commit() {
     try {
       if (durability == Durability.SYNCED) {
-        channel.force(false);
+        FileIo.sync(channel, false);
       }
       channel.close();
       Files.move(

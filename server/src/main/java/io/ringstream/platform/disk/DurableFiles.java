@@ -51,7 +51,7 @@ public final class DurableFiles {
         var out = new BufferedOutputStream(FileIo.streamTo(channel));
         content.writeTo(out);
         out.flush();
-        channel.force(true);
+        FileIo.sync(channel, true);
       }
       Files.move(temporary, file, ATOMIC_MOVE, REPLACE_EXISTING);
     } catch (IOException e) {
@@ -77,7 +77,7 @@ public final class DurableFiles {
   /** Makes a file or a directory durable that was written by other means. */
   public static void sync(Path path) {
     try (var channel = FileChannel.open(path, READ)) {
-      channel.force(true);
+      FileIo.sync(channel, true);
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot sync " + path, e);
     }
@@ -86,7 +86,7 @@ public final class DurableFiles {
   /** Makes the creations, renamings and deletions in a directory durable. */
   public static void syncDirectory(Path directory) {
     try (var channel = FileChannel.open(directory, READ)) {
-      channel.force(true);
+      FileIo.sync(channel, true);
     } catch (IOException e) {
       // A file system in memory cannot open a directory, and has nothing to sync.
       boolean inMemory = directory.getFileSystem() != FileSystems.getDefault();

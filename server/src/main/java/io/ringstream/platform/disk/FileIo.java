@@ -11,7 +11,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads and writes whole buffers. It works in slices, because the JDK copies each one through a
- * direct buffer of the same size, which the calling thread then keeps.
+ * direct buffer of the same size, which the calling thread then keeps. Each call is timed in {@link
+ * DiskCalls}.
  */
 public final class FileIo {
   private static final Logger LOG = LoggerFactory.getLogger(FileIo.class);
@@ -22,8 +23,17 @@ public final class FileIo {
   /** Writes all that remains in {@code bytes} at the channel's position. */
   public static void write(FileChannel channel, ByteBuffer bytes) throws IOException {
     while (bytes.hasRemaining()) {
-      int written = channel.write(nextSlice(bytes));
-      bytes.position(bytes.position() + written);
+      try (var _ = DiskCalls.begin()) {
+        int written = channel.write(nextSlice(bytes));
+        bytes.position(bytes.position() + written);
+      }
+    }
+  }
+
+  /** Like {@link FileChannel#force}. */
+  public static void sync(FileChannel channel, boolean metadataToo) throws IOException {
+    try (var _ = DiskCalls.beginSyncOf(channel.size())) {
+      channel.force(metadataToo);
     }
   }
 
@@ -45,7 +55,10 @@ public final class FileIo {
   /** Fills what remains of {@code into} from {@code offset} on. False if the file ends first. */
   public static boolean read(FileChannel channel, long offset, ByteBuffer into) throws IOException {
     for (long at = offset; into.hasRemaining(); ) {
-      int read = channel.read(nextSlice(into), at);
+      int read;
+      try (var _ = DiskCalls.begin()) {
+        read = channel.read(nextSlice(into), at);
+      }
       if (read < 0) {
         return false;
       }

@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -27,13 +28,13 @@ public final class EventLoopWatchdog {
 
   private EventLoopWatchdog() {}
 
-  /** {@code own} must be a loop that does nothing else. */
-  public static void watch(EventLoop watched, EventLoop own) {
+  /** {@code own} must be a loop that never waits. Time does not count while {@code isExcused}. */
+  public static void watch(EventLoop watched, EventLoop own, BooleanSupplier isExcused) {
     var unanswered = new AtomicInteger();
     own.every(
         TICK_MILLIS,
         () -> {
-          if (unanswered.incrementAndGet() > MAX_TICKS) {
+          if (!isExcused.getAsBoolean() && unanswered.incrementAndGet() > MAX_TICKS) {
             throw new IllegalStateException("the main loop has not run for a minute");
           }
           watched.execute(() -> unanswered.set(0));

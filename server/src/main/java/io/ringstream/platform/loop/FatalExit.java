@@ -39,7 +39,7 @@ public final class FatalExit {
     return new AssertionError(sentence);
   }
 
-  /** The log's output may be blocked, and that may be the very reason for stopping. */
+  /** The report may block or fail, and must not keep the process alive. */
   private static void halt(int status, Runnable report) {
     try {
       Thread.ofPlatform()
@@ -52,6 +52,7 @@ public final class FatalExit {
               });
     } finally {
       report.run();
+      LogOutput.drain();
       Runtime.getRuntime().halt(status);
     }
   }

@@ -56,10 +56,8 @@ final class GroupReconfigurer {
     return busy;
   }
 
-  /**
-   * Takes the next step towards the wanted members. Only the leader may call it, from one thread.
-   */
-  void reconfigure(
+  /** Takes the next step towards the wanted members. Only the leader may call it. */
+  synchronized void reconfigure(
       Set<Integer> members, List<Integer> wanted, boolean firstIsReady, long nowMillis) {
     if (busy) {
       return;
@@ -81,7 +79,7 @@ final class GroupReconfigurer {
   }
 
   /** Transfers leadership to the next of those members, if there is one and an attempt is due. */
-  void leave(List<Integer> successors, long nowMillis) {
+  synchronized void leave(List<Integer> successors, long nowMillis) {
     if (!busy && !successors.isEmpty() && nowMillis - lastHandOverMillis >= LEAVE_EVERY_MILLIS) {
       handOver(successors.get((int) (calls % successors.size())), nowMillis);
     }

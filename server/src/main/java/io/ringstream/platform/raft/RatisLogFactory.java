@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -47,6 +48,7 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
   private final boolean trustDisk;
   private final LogReservations room;
   private final Map<Integer, RatisLog<?>> logs = new ConcurrentHashMap<>();
+  private final Set<Integer> handingOver = ConcurrentHashMap.newKeySet();
 
   // Ratis blocks while it syncs. Threads are bounded: a peer has one call a group under way.
   private final Executor blocking =
@@ -129,6 +131,22 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
       }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
+    }
+  }
+
+  /**
+   * Like {@link ReplicatedLog#handOver}, if that group's log is open. Any thread may call, and it
+   * never waits: a stuck thread may hold the log's locks.
+   */
+  public void handOver(int group, List<Integer> successors) {
+    if (handingOver.add(group)) {
+      run(
+              group,
+              log -> {
+                log.handOver(successors);
+                return group;
+              })
+          .whenComplete((_, _) -> handingOver.remove(group));
     }
   }
 

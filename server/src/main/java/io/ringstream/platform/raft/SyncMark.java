@@ -2,6 +2,7 @@ package io.ringstream.platform.raft;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.ringstream.platform.disk.DiskCalls;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.disk.FileIo;
 import io.ringstream.platform.loop.FatalExit;
@@ -125,7 +126,7 @@ final class SyncMark {
     if (closed) {
       return;
     }
-    try {
+    try (var _ = DiskCalls.begin()) {
       file.seek(0);
       file.write(encode(through));
       if (durably) {

@@ -13,6 +13,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -87,6 +89,10 @@ public final class TcpRpc implements Rpc, AutoCloseable {
   private volatile LongSupplier clusterId = () -> NO_CLUSTER;
   private volatile FeatureLevels levels = FeatureLevels.SUPPORTED;
   private volatile Consumer<List<Integer>> outnumbered = _ -> {};
+  private final ChannelGroup channels = new DefaultChannelGroup(network);
+
+  /** The name of the only kind of request that may cross the wire, or null if all may. */
+  private @Nullable String onlyAllowed;
 
   private record OwnCall(CompletableFuture<?> reply, long deadlineNanos) {}
 
@@ -197,6 +203,30 @@ public final class TcpRpc implements Rpc, AutoCloseable {
         });
   }
 
+  /**
+   * Breaks all connections, and then declines every request to or from another node, except of that
+   * kind. To the others that looks like a process that has ended.
+   */
+  public void allowOnly(Class<?> requests) {
+    network.execute(
+        () -> {
+          onlyAllowed = RequestEnvelope.nameOf(requests);
+          channels.close();
+        });
+  }
+
+  public void allowAll() {
+    network.execute(() -> onlyAllowed = null);
+  }
+
+  private boolean isBarred(String request) {
+    return onlyAllowed != null && !onlyAllowed.equals(request);
+  }
+
+  private <R> CompletableFuture<R> barred() {
+    return failedFuture(RpcException.declined("node " + self + " has withdrawn"));
+  }
+
   @Override
   public void close() {
     network.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
@@ -235,6 +265,9 @@ public final class TcpRpc implements Rpc, AutoCloseable {
   }
 
   private CompletableFuture<?> handle(String name, EncodedMessage body) {
+    if (isBarred(name)) {
+      return barred();
+    }
     Handler<?> handler = handlers.get(name);
     return handler == null ? notServed(name) : handler.handle(body.decode(handler.type()));
   }
@@ -244,6 +277,9 @@ public final class TcpRpc implements Rpc, AutoCloseable {
   }
 
   private CompletableFuture<EncodedMessage> post(RequestEnvelope envelope) {
+    if (isBarred(envelope.name())) {
+      return barred();
+    }
     NodeAddress member = members.get(envelope.to());
     if (member == null) {
       return failedFuture(RpcException.declined("node " + envelope.to() + " is unknown"));
@@ -370,6 +406,7 @@ public final class TcpRpc implements Rpc, AutoCloseable {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
+        channels.add(channel);
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         channel.config().setWriteBufferWaterMark(SOCKET_QUEUE);

@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLEngine;
@@ -64,8 +65,11 @@ public final class TlsContexts {
   private final SslContext toClients;
   private final SslContext toCallingPeers;
   private final SslContext toCalledPeers;
+  private final Instant expiry;
 
-  private TlsContexts(SecurityConfig.Pem pem, SslProvider provider) throws SSLException {
+  private TlsContexts(SecurityConfig.Pem pem, SslProvider provider, Instant expiry)
+      throws SSLException {
+    this.expiry = expiry;
     File certificate = pem.certificate().toFile();
     File key = pem.key().toFile();
     File authority = pem.authority().toFile();
@@ -106,12 +110,21 @@ public final class TlsContexts {
     try {
       List<X509Certificate> chain = readChain(pem.certificate());
       requireCurrent(pem.certificate(), chain.getFirst());
-      return new TlsContexts(pem, providerFor(chain));
+      return new TlsContexts(pem, providerFor(chain), chain.getFirst().getNotAfter().toInstant());
     } catch (IOException | CertificateException | IllegalArgumentException unusable) {
       throw new StartupException(
           "Cannot use the files for TLS (%s): check tls-certificate, tls-key and tls-ca."
               .formatted(unusable.getMessage()));
     }
+  }
+
+  /** Open connections outlive a certificate, so nothing else shows that it is running out. */
+  public Optional<String> expiryWarning(int node, Instant now) {
+    return expiry.isBefore(now.plus(WARN_BEFORE_EXPIRY))
+        ? Optional.of(
+            "The certificate of node %d %s at %s, and no new connection works after that: renew it with \"ringstream init --renew\", and restart that node."
+                .formatted(node, expiry.isBefore(now) ? "expired" : "expires", expiry))
+        : Optional.empty();
   }
 
   /** Each of these puts TLS at the front of the channel's pipeline. */

@@ -121,7 +121,7 @@ final class IndexRunWriter implements AutoCloseable {
 
   static void sync(FileChannel channel) {
     try {
-      channel.force(true);
+      FileIo.sync(channel, true);
     } catch (IOException failure) {
       // The indexer tries again after any other failure, but a failed sync stops the node.
       throw new UncheckedIOException("Cannot sync a run of the index", failure);

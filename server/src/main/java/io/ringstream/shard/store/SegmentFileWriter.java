@@ -114,7 +114,7 @@ final class SegmentFileWriter implements AutoCloseable {
     SegmentFile.Footer footer = SegmentFile.Footer.of(contents, committed.index(), hasSide);
     writeEnding(footer);
     try {
-      channel.force(true);
+      FileIo.sync(channel, true);
       channel.close();
     } catch (IOException e) {
       throw failure(e);

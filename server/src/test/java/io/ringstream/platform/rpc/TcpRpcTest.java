@@ -102,6 +102,37 @@ class TcpRpcTest {
     assertThat(other.get(1, TimeUnit.MINUTES).number()).isZero();
   }
 
+  record Allowed() implements RpcRequest<RpcRequest.Done> {}
+
+  @Test
+  void aNodeThatHasWithdrawnEndsItsCallsAndDeclinesAllButOneKind() throws Exception {
+    var arrived = new CompletableFuture<Boolean>();
+    TcpRpc server = start("ours");
+    server.serve(Allowed.class, _ -> completedFuture(RpcRequest.Done.DONE));
+    server.serve(
+        Echo.class,
+        echo -> arrived.complete(true) ? new CompletableFuture<>() : completedFuture(echo));
+    TcpRpc caller = start("ours");
+    caller.serve(Echo.class, CompletableFuture::completedFuture);
+    server.meet(members);
+    CompletableFuture<Echo> stuck = caller.call(0, echo(0), FOR_EVER_MILLIS);
+    arrived.get(1, TimeUnit.MINUTES);
+
+    server.allowOnly(Allowed.class);
+
+    assertThat(kindOf(stuck)).isEqualTo(RpcException.Kind.UNKNOWN);
+    assertThat(kindOf(caller.call(0, echo(1), FOR_EVER_MILLIS)))
+        .isEqualTo(RpcException.Kind.DECLINED);
+    assertThat(kindOf(server.call(1, echo(2), FOR_EVER_MILLIS)))
+        .isEqualTo(RpcException.Kind.DECLINED);
+    caller.call(0, new Allowed(), FOR_EVER_MILLIS).get(1, TimeUnit.MINUTES);
+
+    server.allowAll();
+
+    assertThat(server.call(1, echo(3), FOR_EVER_MILLIS).get().number()).isEqualTo(3);
+    assertThat(caller.call(0, echo(4), FOR_EVER_MILLIS).get().number()).isEqualTo(4);
+  }
+
   @Test
   void aRequestWithoutAReplyIsInDoubtWhenTimeRunsOut() {
     TcpRpc server = start("ours");

@@ -1,0 +1,188 @@
+package io.ringstream.node.health;
+
+import com.google.common.collect.EvictingQueue;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ReplicaPlacement;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.rpc.Rpc;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has a node whose disk hangs, or fails its reads, <em>withdraw</em>: it stops talking to the
+ * others, who then take over all its roles as from a node that is down. That needs no help from the
+ * threads that are stuck, and is as safe as a network partition. The node comes back if its disk
+ * does, and stops if that has not happened within a minute.
+ *
+ * <p>It withdraws only while the others can do without it, and while their disks are much quicker.
+ * So a stall that all share changes nothing. Time is counted in ticks, so a pause counts as none.
+ */
+public final class HealthWatchdog {
+  static final int OVERDUE_SECONDS = 8;
+
+  /** A stall is remembered for this long, so that a disk that crawls does not come and go. */
+  static final int MEMORY_SECONDS = 10;
+
+  static final int STOP_AFTER_SECONDS = 60;
+
+  private static final Logger LOG = LoggerFactory.getLogger(HealthWatchdog.class);
+  private static final long TICK_MILLIS = 1_000;
+
+  /** The replies are then in when the call becomes overdue. */
+  private static final int ASK_AFTER_SECONDS = OVERDUE_SECONDS - 1;
+
+  /** Another node is well if this one's stall is so many times its own. */
+  private static final int RATIO = 4;
+
+  /** What the watchdog sees of its node, and does to it. None of it may block. */
+  public interface Host {
+    /** Called once a second: for how many seconds the disk has kept a call waiting, or failed. */
+    int diskStallSeconds();
+
+    /** Called once a second: sentences for the status, about faults that stop no work. */
+    List<String> warnings();
+
+    /** Ends all calls between this node and the others, and allows only those of that kind. */
+    void withdraw(Class<?> exceptRequests);
+
+    void rejoin();
+
+    /** Does nothing unless this node leads that group. */
+    void handOver(int group, List<Integer> successors);
+
+    void stop(String why);
+  }
+
+  private final Host host;
+  private final EventLoop loop;
+  private final int self;
+  private final HealthExchange exchange;
+  private final Queue<Integer> recentStalls = EvictingQueue.create(MEMORY_SECONDS);
+  private int hopelessSeconds;
+  private volatile int overdueSeconds;
+  private volatile boolean withdrawn;
+  private volatile boolean isStallShared;
+
+  public HealthWatchdog(Host host, Rpc peers, EventLoop loop) {
+    this.host = host;
+    this.loop = loop;
+    this.self = peers.self();
+    this.exchange = new HealthExchange(peers, loop);
+  }
+
+  public void start(Supplier<@Nullable ClusterMetadata> metadata) {
+    loop.every(TICK_MILLIS, () -> tick(metadata.get()));
+  }
+
+  /** Any thread may call this, and the next three. */
+  public boolean hasWithdrawn() {
+    return withdrawn;
+  }
+
+  /** Whether the disk may be why the main loop hangs, and this watchdog decides what follows. */
+  public boolean isInCharge() {
+    return withdrawn || isStallShared;
+  }
+
+  /** How long a call that is overdue has taken, or 0 if none is. */
+  public int overdueMillis() {
+    return Math.clamp(overdueSeconds * TICK_MILLIS, 0, Integer.MAX_VALUE);
+  }
+
+  /** What the nodes have lately reported about themselves. */
+  public List<String> warnings() {
+    return exchange.warnings();
+  }
+
+  private void tick(@Nullable ClusterMetadata metadata) {
+    int stall = host.diskStallSeconds();
+    recentStalls.add(stall);
+    int longest = Collections.max(recentStalls);
+    exchange.noteOwnStall(longest);
+    overdueSeconds = stall >= OVERDUE_SECONDS ? stall : 0;
+    var warnings = new ArrayList<>(host.warnings());
+    if (metadata == null) {
+      return;
+    }
+    judge(metadata, longest);
+    if (withdrawn) {
+      warnings.add(
+          "Node %d has withdrawn from the cluster, because its disk hangs or fails its reads: check that disk. The node comes back by itself if the disk works again within a minute, and otherwise stops."
+              .formatted(self));
+    } else if (overdueSeconds > 0) {
+      warnings.add(
+          "The disk of node %d has hung or failed its reads for %d s: check that disk. The node stays in the cluster, because too few of the others are well."
+              .formatted(self, stall));
+    }
+    if (withdrawn || stall >= ASK_AFTER_SECONDS) {
+      exchange.report(metadata, metadata.memberIds(), warnings);
+    } else if (!warnings.isEmpty()) {
+      exchange.report(metadata, metadata.control().holders(), warnings);
+    }
+  }
+
+  private void judge(ClusterMetadata metadata, int longestStall) {
+    Map<Integer, Integer> stalls = exchange.stallsOfOthers();
+    List<Integer> well =
+        stalls.entrySet().stream()
+            .filter(its -> its.getValue() < OVERDUE_SECONDS)
+            .filter(its -> RATIO * its.getValue() <= longestStall)
+            .map(Map.Entry::getKey)
+            .toList();
+    boolean isOverdue = overdueSeconds > 0;
+    boolean isSick = isOverdue || (withdrawn && longestStall >= OVERDUE_SECONDS);
+    isStallShared = isOverdue && (well.size() < stalls.size() || metadata.members().size() == 1);
+    setWithdrawn(isSick && canRun(metadata, well), longestStall);
+    if (isOverdue && !withdrawn) {
+      for (int group : metadata.groups()) {
+        ReplicaPlacement placement = metadata.placement(group);
+        if (placement.holders().contains(self) && canRun(placement, well)) {
+          host.handOver(group, placement.target().stream().filter(well::contains).toList());
+        }
+      }
+    }
+    hopelessSeconds = withdrawn && isOverdue ? hopelessSeconds + 1 : 0;
+    if (hopelessSeconds > STOP_AFTER_SECONDS) {
+      host.stop("its disk has hung or failed for over a minute, while those of the others work");
+    }
+  }
+
+  private void setWithdrawn(boolean wanted, int stallSeconds) {
+    if (wanted && !withdrawn) {
+      host.withdraw(HealthExchange.HealthReport.class);
+      LOG.warn(
+          "This node withdraws from the cluster, because its disk has hung or failed its reads for {} s",
+          stallSeconds);
+    } else if (!wanted && withdrawn) {
+      host.rejoin();
+      LOG.info(
+          "This node rejoins the cluster, because {}",
+          stallSeconds < OVERDUE_SECONDS ? "its disk works again" : "too few others are well");
+    }
+    withdrawn = wanted;
+  }
+
+  /** Whether those nodes are most of the cluster, and most of every group that this node is in. */
+  private boolean canRun(ClusterMetadata metadata, List<Integer> nodes) {
+    return areMostOf(metadata.memberIds(), nodes)
+        && metadata.groups().stream()
+            .map(metadata::placement)
+            .filter(placement -> placement.holders().contains(self))
+            .allMatch(placement -> canRun(placement, nodes));
+  }
+
+  private static boolean canRun(ReplicaPlacement placement, List<Integer> nodes) {
+    return areMostOf(placement.members(), nodes) && areMostOf(placement.target(), nodes);
+  }
+
+  private static boolean areMostOf(List<Integer> members, List<Integer> nodes) {
+    return 2 * members.stream().filter(nodes::contains).count() > members.size();
+  }
+}
