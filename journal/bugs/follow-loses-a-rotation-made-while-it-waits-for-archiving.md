@@ -11,4 +11,4 @@ A first version also waited for the file that it had read. The same test showed 
 
 **Test:** `UnusualRotationsTest.twoRotationsAreAwaitedOnTheirWayToTheArchive` and `anOriginalThatTheArchiverLeavesBehindStopsNothing`.
 
-**What remains:** A rotation that already lies beside the log when the command starts is still passed over, as in 0.3.0. `aRestartBetweenTwoArchivingsLosesNothing` shows it, and is expected to fail.
+**What remained:** [A restart between two archivings](follow-restarted-between-two-archivings-loses-the-second.md).

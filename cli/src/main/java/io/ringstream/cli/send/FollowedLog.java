@@ -88,8 +88,7 @@ final class FollowedLog implements AutoCloseable {
         listing.rotations().stream().mapToLong(Listed::modifiedMillis).max().orElse(-1);
     long logMillis = listing.log().map(Listed::modifiedMillis).orElse(0L);
     long unclaimedMillis = Math.min(unclaimed.ignorePresent(), logMillis);
-    saved = List.of(Place.atStart(Math.max(newestMillis + 1, unclaimedMillis)));
-    resumePoint = point;
+    goOnFrom(List.of(Place.atStart(Math.max(newestMillis + 1, unclaimedMillis))), point);
   }
 
   void resume(List<Place> places, @Nullable ResumePoint point) {
@@ -97,8 +96,21 @@ final class FollowedLog implements AutoCloseable {
       onWarning.accept(
           "nothing had been sent from it when the last run ended. If it has since been rotated to a name that is not known, or its rotations have been deleted, their lines are missing.");
     }
+    goOnFrom(places, point);
+  }
+
+  private void goOnFrom(List<Place> places, @Nullable ResumePoint point) {
     saved = places;
     resumePoint = point;
+    long sinceMillis =
+        point == null ? places.getLast().sinceMillis() : point.file().toFile().lastModified();
+    for (Listed file : rotations.unarchived()) {
+      boolean isOld =
+          file.modifiedMillis() < sinceMillis || (point == null && unclaimed.ignores(file));
+      if (isOld || unclaimed.isSent(file, places)) {
+        leftBeside.add(file.path());
+      }
+    }
   }
 
   /** Notes growth, truncations and rotations. */
@@ -219,8 +231,9 @@ final class FollowedLog implements AutoCloseable {
       List<Path> missing =
           beside.stream()
               .filter(it -> files.stream().noneMatch(file -> file.hasInodeOf(it)))
-              .map(Listed::path)
               .distinct()
+              .filter(it -> !unclaimed.hasCopyIn(listing.rotations(), it))
+              .map(Listed::path)
               .toList();
       Status outcome =
           missing.isEmpty() ? run(matcher) : new Status.Lost(LostPlace.unknownNames(missing));
@@ -243,9 +256,6 @@ final class FollowedLog implements AutoCloseable {
   private List<Listed> awaited() {
     List<Listed> beside = rotations.unarchived();
     List<Path> paths = beside.stream().map(Listed::path).toList();
-    if (files.isEmpty()) {
-      leftBeside.addAll(paths);
-    }
     leftBeside.retainAll(Set.copyOf(paths));
     return beside.stream().filter(it -> !leftBeside.contains(it.path())).toList();
   }

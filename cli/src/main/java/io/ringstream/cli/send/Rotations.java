@@ -158,7 +158,7 @@ class Rotations {
       if (!(isCompressed && paths.contains(plain)) && Files.isRegularFile(path)) {
         String name = nameBelow(root, path);
         try {
-          if (!path.toRealPath().equals(realLog)) {
+          if (!isLog(path)) {
             (DATED.matcher(name).find() ? dated : numbered)
                 .put(sortKey(name) + " " + path, describe(path, isCompressed));
           }
@@ -169,6 +169,15 @@ class Rotations {
     }
     listing = Stream.concat(numbered.values().stream(), dated.values().stream()).toList();
     return listing;
+  }
+
+  /** The log may be a symbolic or a hard link to its newest dated file. */
+  private boolean isLog(Path file) throws IOException {
+    try {
+      return Files.isSameFile(file, realLog);
+    } catch (NoSuchFileException amidRotation) {
+      return false;
+    }
   }
 
   private Path root() {

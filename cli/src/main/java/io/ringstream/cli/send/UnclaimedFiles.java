@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Finds files that may be missed rotations, though only {@code --rotated} can say so. They are
@@ -20,17 +21,41 @@ final class UnclaimedFiles {
 
   /** Ignores the files that are there now, and returns a time after their last change. */
   long ignorePresent() {
-    atFirstStart = list(false);
+    atFirstStart = Stream.concat(list(false).stream(), rotations.unarchived().stream()).toList();
     return atFirstStart.stream().mapToLong(it -> it.modifiedMillis() + 1).max().orElse(0);
+  }
+
+  boolean ignores(Listed file) {
+    return atFirstStart.contains(file);
+  }
+
+  /** Whether all of its lines were sent up to one of these places. */
+  boolean isSent(Listed file, List<Place> places) {
+    return places.stream().anyMatch(place -> endsAt(file, place));
+  }
+
+  boolean hasCopyIn(List<Listed> archive, Listed file) {
+    // A copy is no older than its original, but compression may keep only whole seconds.
+    long sinceMillis = file.modifiedMillis() / 1000 * 1000;
+    return archive.stream().anyMatch(it -> it.modifiedMillis() >= sinceMillis && isCopy(it, file));
+  }
+
+  private boolean isCopy(Listed copyName, Listed originalName) {
+    try (LogFile copy = rotations.open(copyName);
+        LogFile original = rotations.open(originalName)) {
+      return original.isPrefixOf(copy) && copy.isPrefixOf(original);
+    } catch (IOException unreadable) {
+      return false;
+    }
   }
 
   /** Those that may have had the log's name since the last of these places, and are not open. */
   List<Path> after(List<Place> places, List<LogFile> open) {
     Place last = places.getLast();
     return list(last.hasSentAny()).stream()
-        .filter(it -> it.modifiedMillis() >= last.sinceMillis() && !atFirstStart.contains(it))
+        .filter(it -> it.modifiedMillis() >= last.sinceMillis() && !ignores(it))
         .filter(it -> open.stream().noneMatch(file -> file.hasInodeOf(it)))
-        .filter(it -> places.stream().noneMatch(place -> endsAt(it, place)))
+        .filter(it -> !isSent(it, places))
         .map(Listed::path)
         .toList();
   }

@@ -12,7 +12,6 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rotations that are empty or slow, or whose times go backwards. */
 class UnusualRotationsTest extends FollowedLogFixture {
@@ -69,9 +68,6 @@ class UnusualRotationsTest extends FollowedLogFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A rotation that lies beside the log at a restart is passed over",
-      withExceptions = AssertionError.class)
   void aRestartBetweenTwoArchivingsLosesNothing() throws IOException {
     Path archive = Files.createDirectory(dir.resolve("old"));
     nameRotations("old/log*");
@@ -178,6 +174,46 @@ class UnusualRotationsTest extends FollowedLogFixture {
           Files.move(dir.resolve("log." + number + end), dir.resolve("log." + (number + 1) + end));
         }
       }
+    }
+  }
+
+  @Test
+  void aRestartAwaitsNoOriginalThatIsArchivedOrOlderThanTheFirstStart() throws IOException {
+    Path archive = Files.createDirectory(dir.resolve("old"));
+    append("log-20251231", "never archived\n");
+    nameRotations("old/log*");
+    write("a 0\n");
+    read();
+    for (int day = 1; day <= 2; day++) {
+      Path original = rename("log-2026010" + day);
+      compress(Files.copy(original, archive.resolve(original.getFileName())));
+      write("a " + day + "\n");
+    }
+    restart();
+
+    assertThat(read()).containsExactly("a 1", "a 2");
+  }
+
+  @Test
+  void aLogThatIsAHardLinkToItsNewestDatedFileIsResumed() throws IOException {
+    Files.createLink(dir.resolve("log-20260101"), path);
+    write("a 1\n");
+    assertThat(read()).containsExactly("a 1");
+    for (int day = 2; day <= 4; day++) {
+      restart();
+      write("b " + day + "\n");
+      assertThat(read()).containsExactly("b " + day);
+      write("c " + day + "\n");
+      Path next = Files.createFile(dir.resolve("log-2026010" + day));
+      log.poll();
+      Files.delete(path);
+      if (day == 3) {
+        log.poll();
+      }
+      Files.createLink(path, next);
+      write("d " + day + "\n");
+
+      assertThat(read()).containsExactly("c " + day, "d " + day);
     }
   }
 }
