@@ -22,6 +22,9 @@ final class CsvFormat {
       "No column has a known title for times, so the links were saved with the time of their arrival. To name the column, "
           + Columns.advice("time=TITLE, or to time=- if there is none.");
 
+  private static final String ROW_OR_CELL =
+      "this line may be a row, or part of a quoted cell: if a quote is a cell's own text, double it and put the cell in quotes";
+
   private final ParsedBodyBuilder packer;
   private final RowToLink rows;
   private final CsvTable table;
@@ -78,12 +81,26 @@ final class CsvFormat {
     if (waiting.isEmpty()) {
       return;
     }
-    read(linesOfRecord == 1 ? waiting.getFirst() : joined(waiting.subList(0, linesOfRecord)));
+    if (linesOfRecord == 1) {
+      read(waiting.getFirst());
+    } else {
+      readAsOne(waiting.subList(0, linesOfRecord));
+    }
     for (int at = linesOfRecord; at < waiting.size(); at++) {
       read(waiting.get(at));
     }
     waiting.clear();
     linesOfRecord = 1;
+  }
+
+  private void readAsOne(List<Line> lines) {
+    TableLayout layout = table.layout();
+    if (layout.fitsWithoutQuoting(lines.getFirst().text())
+        && layout.fitsWithoutQuoting(lines.getLast().text())) {
+      lines.forEach(line -> packer.unreadable(line.number(), ROW_OR_CELL));
+    } else {
+      read(joined(lines));
+    }
   }
 
   private static Line joined(List<Line> lines) {

@@ -26,7 +26,7 @@ final class MappedFormat {
   private final Scope scope;
   private final DeviceTimeParser times;
   private final String notOfFormat;
-  private final boolean allowsMoreColumns;
+  private final boolean isFlowLog;
 
   MappedFormat(BodyFormat format, ParsedBodyBuilder packer, ParseOptions reading) {
     this.mapping = format.mapping().orElseThrow();
@@ -35,8 +35,7 @@ final class MappedFormat {
     this.scope = mapping.newScope();
     this.times = new DeviceTimeParser(reading.declared().timeZone(), reading.nowMillis());
     this.notOfFormat = "the record lacks what the mapping " + format + " requires";
-    // A flow log's further columns may hold the true ends of a flow through a gateway.
-    this.allowsMoreColumns = format != BodyFormat.VPCFLOW;
+    this.isFlowLog = format == BodyFormat.VPCFLOW;
   }
 
   FormatReader reader(JsonObjectParser objects) {
@@ -44,7 +43,7 @@ final class MappedFormat {
       case JSON ->
           piece -> new JsonRecordSplitter(piece, packer, objects).readAll(this::readObject);
       case WORDS -> {
-        var rows = new WordRows(mapping, allowsMoreColumns);
+        var rows = new WordRows(mapping, isFlowLog);
         yield ofText(
             objects,
             line -> {

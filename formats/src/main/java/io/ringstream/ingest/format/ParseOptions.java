@@ -93,6 +93,10 @@ public record ParseOptions(
   }
 
   public ParseOptions with(Declarations stated) {
+    return with(stated, nowMillis);
+  }
+
+  private ParseOptions with(Declarations stated, long atMillis) {
     return new ParseOptions(
         format,
         skipErrors,
@@ -100,12 +104,16 @@ public record ParseOptions(
         sensor,
         tags,
         extras,
-        nowMillis,
+        atMillis,
         sender,
         limits,
         stated,
         isFromAdmin,
         naming);
+  }
+
+  public ParseOptions at(long millis) {
+    return with(declared, millis);
   }
 
   private static void requireFits(String what, String text, int maxBytes) {

@@ -116,7 +116,7 @@ final class RowToLink {
 
   private void link(TableLayout layout, Cells row, List<String> tags) throws BadRecordException {
     String time = layout.text(row, Field.TIME).strip();
-    long timeMillis = layout.has(Field.TIME) ? CellText.timeMillis(time) : nowMillis;
+    long timeMillis = layout.has(Field.TIME) ? CellText.timeMillis(time, nowMillis) : nowMillis;
     if (timeMillis < FIRST_LIKELY_MILLIS) {
       timeMillis = laterTime(layout, row).orElse(timeMillis);
     }
@@ -162,7 +162,7 @@ final class RowToLink {
   }
 
   /** The first likely time under another known title. An unknown title could mean an expiry. */
-  private static OptionalLong laterTime(TableLayout layout, Cells row) throws BadRecordException {
+  private OptionalLong laterTime(TableLayout layout, Cells row) throws BadRecordException {
     for (int column : layout.spareTimeColumns()) {
       OptionalLong millis = likelyTime(row.texts().get(column));
       if (millis.isPresent()) {
@@ -183,9 +183,9 @@ final class RowToLink {
     return OptionalLong.empty();
   }
 
-  private static OptionalLong likelyTime(String cell) {
+  private OptionalLong likelyTime(String cell) {
     try {
-      long millis = CellText.timeMillis(cell.strip());
+      long millis = CellText.timeMillis(cell.strip(), nowMillis);
       return millis < FIRST_LIKELY_MILLIS ? OptionalLong.empty() : OptionalLong.of(millis);
     } catch (BadRecordException _) {
       return OptionalLong.empty();

@@ -94,9 +94,10 @@ class CsvFormatTest {
       assertThat(refusal(as(BodyFormat.CSV), "src,dst,time\na,b," + time + "\n"))
           .hasMessageContaining("RFC 3339");
     }
-    assertThat(
-            csv("src,dst,time\na,b,1767225600\nc,d,1767225600000\ne,f,20269999\ng,h,2026010112\n"))
-        .hasSize(4);
+    String counts =
+        "src,dst,time\na,b,1767225600\nc,d,1767225600000\ne,f,20269999\ng,h,2026010112\n";
+    assertThat(csv(counts)).containsExactly("a b", "c d", "e f");
+    assertThat(pairs(read(as(BodyFormat.CSV).at(2_026_010_112_000L), counts))).hasSize(4);
   }
 
   @Test

@@ -50,6 +50,7 @@ class VendorLayoutsTest {
       strings = {
         "Drop",
         "DENY_ALL",
+        "DROPALL",
         "Connection denied",
         "BlockUrl",
         "DropPacket",
@@ -68,6 +69,7 @@ class VendorLayoutsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "start=Jan 01 2026 02:00:00 CEST rt=1777777777000",
         "start=0 rt=1767225600000",
         "dtz=Pacific Time start=Jan 01 2026 09:00:00 rt=1767225600000",
         "dtz=Asia/Tokyo rt=Jan 01 2026 09:00:00"
@@ -158,6 +160,86 @@ class VendorLayoutsTest {
         .extracting(Link::tags)
         .containsExactly(List.of(), List.of("[x]", "[y]"));
     assertThat(body.skipped()).isEqualTo(Map.of("unreadable", 2L));
+  }
+
+  @Test
+  void winterTimeIsTheSecondOfTheHoursThatRepeat() {
+    assertThat(links(cef("Traffic", "rt=Oct 26 2025 02:30:00 CET" + ENDS)).getFirst().time())
+        .isEqualTo("2025-10-26T01:30:00Z");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2 1 eni-1 10.0.0.1 5000 10.0.0.2 22 6 9 900 1767225600 1767225660 ACCEPT OK",
+        "2 1 eni-1 10.0.0.1 10.0.0.2 6 5000 443 9 900 1767225600 1767225660 ACCEPT OK",
+        "2 1 eni-1 10.0.0.1 10.0.0.2 5000 22 6 1767225600 1767225660 9 900 ACCEPT OK",
+        "2 eni-1 1 10.0.0.1 10.0.0.2 5000 22 6 9 900 1767225600 1767225660 ACCEPT OK",
+        "3 1 vpc-1 10.0.0.1 10.0.0.2 5000 22 6 9 900 1767225600 1767225660 ACCEPT OK"
+      })
+  void aFlowRowWithOtherColumnsNeedsItsHeader(String row) {
+    assertThat(refusal(as(BodyFormat.VPCFLOW), row)).hasMessageContaining("send its header");
+  }
+
+  @Test
+  void aFlowHeaderMayHaveFewOfTheDefaultColumns() {
+    String log = "pkt-srcaddr pkt-dstaddr start\n10.0.0.1 10.0.0.2 1767225600\n";
+
+    assertThat(Bodies.pairs(read(as(BodyFormat.VPCFLOW), log)))
+        .containsExactly("host:10.0.0.1 host:10.0.0.2");
+  }
+
+  @Test
+  void aUserOfEntraWithoutANameIsNotTheApplication() {
+    String event =
+        "{'createdDateTime':1767225600,'Status':{'ErrorCode':0},'ipAddress':'192.0.2.1','userPrincipalName':'','userId':'u-1','servicePrincipalId':'app-1'}";
+
+    assertThat(triples(read(as(BodyFormat.ENTRA), json(event))))
+        .containsExactly("account:u-1 host:192.0.2.1 logon");
+  }
+
+  @Test
+  void cloudTrailLinksAnAddressOnlyIfItIsTheCallers() {
+    assertThat(triples(cloudTrail("'arn':'arn:a','invokedBy':'athena.amazonaws.com'", "")))
+        .isEmpty();
+    assertThat(triples(cloudTrail("'arn':'arn:a','invokedBy':'signin.amazonaws.com'", "")))
+        .containsExactly("account:arn:a host:192.0.2.1 api-call");
+    assertThat(triples(cloudTrail("'onBehalfOf':{'userId':'u','identityStoreArn':'arn:s'}", "")))
+        .containsExactly("account:arn:s/u host:192.0.2.1 api-call");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "InvalidToken, failed_logon",
+    "UnrecognizedClientException, failed_logon",
+    "NotAuthorizedException, blocked",
+    "AllAccessDisabled, blocked"
+  })
+  void cloudTrailSkipsCallsThatWereRefused(String error, String reason) {
+    assertThat(cloudTrail("'arn':'arn:a'", error).skipped()).isEqualTo(Map.of(reason, 1L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2026010109", "260101090000"})
+  void aDateWithoutSeparatorsIsNoCountSince1970(String time) {
+    assertThat(refusal(as(BodyFormat.CSV), "src,dst,time\na,b," + time))
+        .hasMessageContaining("a date or a count");
+  }
+
+  @Test
+  void rowsBetweenTwoQuotesOfATableWithTabsAreReported() {
+    String table = "src\tdst\tnote\na\tb\t'odd\nc\td\tx\ne\tf\t27'\ng\th\t'two\nlines'\n";
+
+    ParsedBody body = read(as(BodyFormat.CSV), json(table));
+
+    assertThat(Bodies.pairs(body)).containsExactly("g h");
+    assertThat(body.skipped()).isEqualTo(Map.of("unreadable", 3L));
+  }
+
+  private static ParsedBody cloudTrail(String identity, String error) {
+    String event =
+        "{'eventName':'GetObject','eventTime':1767225600,'sourceIPAddress':'192.0.2.1','userIdentity':{%s},'errorCode':'%s'}";
+    return read(as(BodyFormat.CLOUDTRAIL), json(event.formatted(identity, error)));
   }
 
   private static ParsedBody cef(String name, String extension) {

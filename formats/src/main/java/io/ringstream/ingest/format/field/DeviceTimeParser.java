@@ -6,7 +6,10 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,14 @@ public record DeviceTimeParser(@Nullable ZoneId statedZone, long nowMillis) {
   private static final CharMatcher OF_FRACTION = CharMatcher.anyOf(".0123456789");
   private static final int LOCAL_CHARS = "2026-01-01 00:00:00".length();
   private static final int FIRST_COLON = "2026-01-01 00".length();
+
+  /** Unlike CDT or BST, each of these means one offset. */
+  private static final Map<String, String> SUMMER_ZONES =
+      Map.of("WEST", "+01", "CEST", "+02", "EEST", "+03", "EDT", "-04", "MDT", "-06", "PDT", "-07");
+
+  /** In the hour that repeats in autumn, these mean the second one. */
+  private static final Set<String> WINTER_ZONES =
+      Set.of("WET", "CET", "EET", "EST", "CST", "MST", "PST");
 
   /** Returns the first time whose zone is known. One from an unset clock counts only if all are. */
   public long firstOf(List<String> times) throws BadRecordException {
@@ -58,7 +69,7 @@ public record DeviceTimeParser(@Nullable ZoneId statedZone, long nowMillis) {
             && time.charAt(FIRST_COLON) == ':'
             && OF_FRACTION.matchesAllOf(time.substring(LOCAL_CHARS));
     if (isLocal) {
-      return inZone(time, statedZone);
+      return inZone(time, null);
     }
     return TimestampParser.ofLog(time.replace(" +", "+").replace(" -", "-"));
   }
@@ -68,8 +79,7 @@ public record DeviceTimeParser(@Nullable ZoneId statedZone, long nowMillis) {
     int day = Integer.parseInt(parts.group(2));
     int year = parts.group(3) == null ? latestYearOf(month, day) : Integer.parseInt(parts.group(3));
     try {
-      return inZone(
-          LocalDate.of(year, month, day) + "T" + parts.group(4), zoneNamed(parts.group(5)));
+      return inZone(LocalDate.of(year, month, day) + "T" + parts.group(4), parts.group(5));
     } catch (DateTimeException e) {
       throw new BadRecordException("time has a date that does not exist");
     }
@@ -88,18 +98,20 @@ public record DeviceTimeParser(@Nullable ZoneId statedZone, long nowMillis) {
   /** An abbreviation such as CST means several zones, so the JDK knows none by it. */
   private @Nullable ZoneId zoneNamed(@Nullable String name) {
     try {
-      return name == null ? statedZone : ZoneId.of(name);
+      return name == null ? statedZone : ZoneId.of(name, SUMMER_ZONES);
     } catch (DateTimeException unknown) {
       return statedZone;
     }
   }
 
-  private static @Nullable Long inZone(String local, @Nullable ZoneId zone)
-      throws BadRecordException {
+  private @Nullable Long inZone(String local, @Nullable String zoneName) throws BadRecordException {
+    ZoneId zone = zoneNamed(zoneName);
     if (zone == null) {
       return null;
     }
     Instant asIfUtc = Instant.ofEpochMilli(TimestampParser.rfc3339(local + "Z"));
-    return asIfUtc.atZone(ZoneOffset.UTC).withZoneSameLocal(zone).toInstant().toEpochMilli();
+    ZonedDateTime time = asIfUtc.atZone(ZoneOffset.UTC).withZoneSameLocal(zone);
+    boolean isWinter = zoneName != null && WINTER_ZONES.contains(zoneName);
+    return (isWinter ? time.withLaterOffsetAtOverlap() : time).toInstant().toEpochMilli();
   }
 }

@@ -6,6 +6,7 @@ import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.field.MissingValues;
 import io.ringstream.ingest.format.field.TimestampParser;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -13,6 +14,7 @@ import java.util.regex.Pattern;
 public final class CellText {
   public static final String BARE_RETURN = "a line must end with LF or CRLF, and not with CR alone";
 
+  private static final String DATE_OR_COUNT = "time may be a date or a count since 1970";
   private static final int SHOWN_CHARACTERS = 60;
   private static final int DIGITS_OF_SECONDS = 10;
 
@@ -31,10 +33,21 @@ public final class CellText {
               + "|\\d\\d?[- ]\\p{L}{3,9}[- ]\\d{4}|\\p{L}{3,9} \\d\\d?, \\d{4})([T ,].*)?"
               + "|(.{0,30} )?\\d\\d?:\\d\\d:\\d\\d([. Z+].*)?|1\\d{9}(\\d{3}){0,3}(\\.\\d+)?");
 
+  private static final String MONTH_AND_DAY = "(0[1-9]|1[0-2])(0[1-9]|[12]\\d|3[01])";
+  private static final String HOUR = "([01]\\d|2[0-3])";
+
   /** As counts these would lie before 1977, or after 2570. Ten digits are seconds of our time. */
   private static final Pattern DATE_WITHOUT_SEPARATORS =
-      Pattern.compile(
-          "(19|20)\\d\\d(0[1-9]|1[0-2])(0[1-9]|[12]\\d|3[01])(\\d{4}|\\d{6}(\\.\\d+)?)?");
+      Pattern.compile("(19|20)\\d\\d" + MONTH_AND_DAY + "(\\d{4}|\\d{6}(\\.\\d+)?)?");
+
+  /** As milliseconds these would lie between 1973 and 1982. */
+  private static final Pattern DATE_WITH_SHORT_YEAR =
+      Pattern.compile("[123]\\d" + MONTH_AND_DAY + HOUR + "([0-5]\\d){2}");
+
+  /** As seconds these lie in 2033 and 2034, so they are doubted only while that is the future. */
+  private static final Pattern DATE_AND_HOUR = Pattern.compile("20[0-3]\\d" + MONTH_AND_DAY + HOUR);
+
+  private static final long MAX_AHEAD_MILLIS = Duration.ofDays(2).toMillis();
 
   private CellText() {}
 
@@ -67,9 +80,12 @@ public final class CellText {
         && LIKE_A_TIME.matcher(text.strip()).matches();
   }
 
-  public static long timeMillis(String text) throws BadRecordException {
+  public static long timeMillis(String text, long nowMillis) throws BadRecordException {
     Long seconds = text.length() == DIGITS_OF_SECONDS ? Longs.tryParse(text) : null;
     if (seconds != null) {
+      if (1000 * seconds > nowMillis + MAX_AHEAD_MILLIS && DATE_AND_HOUR.matcher(text).matches()) {
+        throw badTime(DATE_OR_COUNT, text);
+      }
       return 1000 * seconds; // The usual form needs no decimal arithmetic.
     }
     if (text.isEmpty() || meansNoValue(text)) {
@@ -77,9 +93,11 @@ public final class CellText {
           "time is missing, as its cell is %s: fill it in, or send such rows without a column of times"
               .formatted(shown(text)));
     }
-    if ((text.startsWith("19") || text.startsWith("20"))
-        && DATE_WITHOUT_SEPARATORS.matcher(text).matches()) {
-      throw badTime("time may be a date or a count since 1970", text);
+    if (((text.startsWith("19") || text.startsWith("20"))
+            && DATE_WITHOUT_SEPARATORS.matcher(text).matches())
+        || (text.length() == "yymmddhhmmss".length()
+            && DATE_WITH_SHORT_YEAR.matcher(text).matches())) {
+      throw badTime(DATE_OR_COUNT, text);
     }
     long millis;
     try {

@@ -1,5 +1,6 @@
 package io.ringstream.ingest.format.table;
 
+import com.google.common.base.CharMatcher;
 import io.ringstream.ingest.format.field.BadRecordException;
 import java.util.Arrays;
 import java.util.List;
@@ -73,6 +74,11 @@ public final class TableLayout {
 
   public boolean fits(Cells row) {
     return row.texts().size() == titles.size();
+  }
+
+  /** Tables with tabs often have no quoting, so that a quote there is a cell's own text. */
+  public boolean fitsWithoutQuoting(String line) {
+    return separator.character == '\t' && CharMatcher.is('\t').countIn(line) + 1 == titles.size();
   }
 
   public boolean has(Field field) {

@@ -5,7 +5,7 @@ let:
   action: first(r.act, r.FTNTFGTaction, r.FortinetFortiGateaction).lowerAscii()
   # Names such as "Drop" and "Connection denied", but not "Dropbox upload".
   nameBlocks: >-
-    r.name.matches("^([Bb]lock|[Dd]eny|[Dd]rop|[Rr]eject|[Rr]eset|[Pp]revent|[Rr]efused?|[Qq]uarantined?)[A-Z]|(?i)^(block|den[iy]|dropp?|reject|resett?|prevent|refus|quarantin)(e?[ds]?|ing|ion|al)([^a-z]|$)|(^|[^a-z])(blocked|denied|dropped|rejected)")
+    r.name.matches("^([Bb]lock|[Dd]eny|[Dd]rop|[Rr]eject|[Rr]eset|[Pp]revent|[Rr]efused?|[Qq]uarantined?)[A-Z]|(?i)^(block|den[iy]|dropp?|reject|resett?|prevent|refus|quarantin)(e?[ds]?|ing|ion|all?)([^a-z]|$)|(^|[^a-z])(blocked|denied|dropped|rejected)")
     && !r.name.lowerAscii().contains("not blocked") && !r.name.startsWith("DropBox")
   # The first letters of actions such as blocked, block-url, deny, dropped and reset-both.
   blocked: >-

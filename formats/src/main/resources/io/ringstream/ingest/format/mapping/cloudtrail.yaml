@@ -5,9 +5,11 @@ let:
   # A user's name alone is the same in many AWS accounts, unless an identity provider gave it.
   caller: >-
     account(first(r.userIdentity.arn,
+      has(r.userIdentity.onBehalfOf.identityStoreArn) && has(r.userIdentity.onBehalfOf.userId)
+        ? r.userIdentity.onBehalfOf.identityStoreArn + "/" + r.userIdentity.onBehalfOf.userId : "",
       r.userIdentity.type == "SAMLUser" && r.userIdentity.userName.contains("@") ? r.userIdentity.userName : ""))
-  # AWS's own services have a name here, which gives no link.
-  client: address(r.sourceIPAddress)
+  # A service's address would join all who use the service. The console passes its user's on.
+  client: 'r.userIdentity.invokedBy in ["", "signin.amazonaws.com"] ? address(r.sourceIPAddress) : ""'
   signIn: r.eventName == "ConsoleLogin"
   assumesRole: r.eventName.startsWith("AssumeRole")
 require: has(r.eventName)
@@ -26,8 +28,8 @@ rules:
 
   # The other steps of a sign-in, such as CheckMfa, come before the password is checked.
   - when: r.eventSource != "signin.amazonaws.com"
-    blocked: r.errorCode.contains("Denied") || r.errorCode.contains("Unauthorized") || r.errorCode.contains("Forbidden")
-    failed: has(r.errorCode) && r.errorCode.matches("AuthFailure|ExpiredToken|InvalidClientToken|InvalidAccessKey|Signature")
+    blocked: has(r.errorCode) && r.errorCode.matches("Denied|Unauthorized|NotAuthorized|Forbidden|AllAccessDisabled")
+    failed: has(r.errorCode) && r.errorCode.matches("AuthFailure|ExpiredToken|InvalidClientToken|^InvalidToken$|UnrecognizedClient|InvalidAccessKey|Signature")
     skip: no_address
     links:
       - src: caller

@@ -8,10 +8,13 @@ require: created != ""
 time: created
 rules:
   - when: category.contains("SignIn") || category == ""
-    failed: first(r.status.errorCode, r.resultType, r.ResultType) != "0"
+    failed: first(r.status.errorCode, r.Status.errorCode, r.Status.ErrorCode, r.resultType, r.ResultType) != "0"
     skip: no_address
     links:
       # Two applications may have the same name, so a service principal goes by its id.
-      - src: account(first(r.userPrincipalName, r.UserPrincipalName, r.servicePrincipalId, r.ServicePrincipalId))
+      # A user's sign-in has that id too, which must not stand in for a missing name.
+      - src: >-
+          has(r.userPrincipalName) || has(r.UserPrincipalName) ? account(first(r.userPrincipalName, r.UserPrincipalName))
+          : first(account(first(r.userId, r.UserId)), account(first(r.servicePrincipalId, r.ServicePrincipalId)))
         dst: address(first(r.ipAddress, r.IPAddress, r.callerIpAddress))
         kind: '"logon"'
