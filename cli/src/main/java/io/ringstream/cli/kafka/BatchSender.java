@@ -7,6 +7,7 @@ import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
 import io.ringstream.cli.kafka.MessageValidator.Sorted;
 import io.ringstream.cli.send.Retries;
+import io.ringstream.cli.terminal.Failure;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -77,6 +78,7 @@ final class BatchSender {
     try {
       Receipt receipt = cluster.apply(intent, body);
       totals.saved(receipt);
+      requireAllRead(receipt);
       return true;
     } catch (Refusal refusal) {
       if (refusal.code().isTemporary()) {
@@ -93,6 +95,15 @@ final class BatchSender {
         return true;
       }
       throw refusal;
+    }
+  }
+
+  /** The batch stays open, so the next run finds its dead letters by the rules of that time. */
+  private static void requireAllRead(Receipt receipt) {
+    if (!receipt.problems().isEmpty()) {
+      throw new Failure(
+          "The cluster could not read a message that this command could: %s. If the mapping has changed, start the command again. If not, use the command of the cluster's version."
+              .formatted(receipt.problems().getFirst().detail()));
     }
   }
 }

@@ -19,6 +19,7 @@ import io.ringstream.ingest.format.table.CsvTable;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -36,6 +37,7 @@ final class MessageValidator {
 
   private final BodyParser reader = new BodyParser();
   private final ParseOptions reading;
+  private final InstantSource clock;
   private final CsvTable table;
 
   record DeadLetter(Message message, String reason) {}
@@ -44,12 +46,17 @@ final class MessageValidator {
   record Sorted(int count, List<Message> readable, byte[] body, List<DeadLetter> deadLetters) {}
 
   MessageValidator(ParseOptions reading) {
+    this(reading, InstantSource.system());
+  }
+
+  MessageValidator(ParseOptions reading, InstantSource clock) {
     Columns columns = reading.declared().columns();
     if (reading.format() == BodyFormat.CSV && columns.listed().isEmpty()) {
       throw new Failure(
           "Messages in CSV have no header, so list their columns in order, as in --columns src,dst,time.");
     }
     this.reading = reading;
+    this.clock = clock;
     this.table = new CsvTable(columns);
     // Options that no body could satisfy must stop the command, and not make every message dead.
     reader.read(InputStream.nullInputStream(), null, reading, _ -> {});
@@ -107,7 +114,8 @@ final class MessageValidator {
             limits,
             reading.declared(),
             false,
-            reading.naming()));
+            reading.naming()),
+        clock);
   }
 
   private void bisect(List<Message> messages, List<Message> readable, List<DeadLetter> dead) {
@@ -156,7 +164,9 @@ final class MessageValidator {
       return Optional.of("A message may have 16 MiB.");
     }
     try {
-      ParsedBody parsed = reader.read(new ByteArrayInputStream(body), null, reading, _ -> {});
+      // The year of a syslog date, and so whether February 29 exists, depends on today.
+      ParseOptions now = reading.at(clock.millis());
+      ParsedBody parsed = reader.read(new ByteArrayInputStream(body), null, now, _ -> {});
       if (parsed.links() > maxLinks) {
         return Optional.of("They give too many links.");
       }

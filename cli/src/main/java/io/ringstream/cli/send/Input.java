@@ -157,17 +157,21 @@ record Input(Path path, boolean named) {
     };
   }
 
-  /** Links to folders are left out, as Zeek's "current" would have some logs sent twice. */
+  /** Such links are left out, as Zeek's "current" would have some logs sent twice. */
+  boolean isLinkInFolder() {
+    return !named && Files.isSymbolicLink(path);
+  }
+
   private static void addFolder(Path folder, List<Input> inputs) throws IOException {
     try (var entries = Files.list(folder)) {
       for (Path entry : entries.sorted().toList()) {
-        if (Files.isHidden(entry) || Files.isSymbolicLink(entry)) {
+        if (Files.isHidden(entry)) {
           continue;
         }
-        if (Files.isDirectory(entry)) {
-          addFolder(entry, inputs);
-        } else if (Files.isRegularFile(entry)) {
+        if (Files.isSymbolicLink(entry) || Files.isRegularFile(entry)) {
           inputs.add(new Input(entry, false));
+        } else if (Files.isDirectory(entry)) {
+          addFolder(entry, inputs);
         }
       }
     }

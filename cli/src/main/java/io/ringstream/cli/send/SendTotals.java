@@ -96,9 +96,9 @@ final class SendTotals {
     inputs.recognised(input, format);
   }
 
-  synchronized void leftOut(Input input) {
+  synchronized void leftOut(Input input, String advice) {
     inputs.leftOutAFile();
-    notes.accept("Left out " + input.name() + ": to send it, name it or its --format.");
+    notes.accept("Left out " + input.name() + ": " + advice);
   }
 
   /** Notes that the excerpt is about to be sent, unless sending has stopped. */

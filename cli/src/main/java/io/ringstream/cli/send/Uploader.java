@@ -1,5 +1,6 @@
 package io.ringstream.cli.send;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -32,6 +33,11 @@ final class Uploader implements AutoCloseable {
   static final String UNRECOGNISED =
       "its format was not recognised, so name it with --format. An edge list needs that if its first line could be a title; put # before any line that is one.";
 
+  /** Read as text, an archive would lose the first line of each of its files. */
+  private static final String TAR_ADVICE = "it is a tar archive, so unpack it and send its files.";
+
+  private static final String TAR_MAGIC = "\0ustar";
+  private static final int TAR_MAGIC_OFFSET = 256;
   private static final int EXCERPT_BYTES = 512 << 10;
   private static final int READ_BYTES = 64 << 10;
   private static final Duration SIGNAL_DELAY = Duration.ofSeconds(1);
@@ -65,6 +71,10 @@ final class Uploader implements AutoCloseable {
   }
 
   void send(Input input) {
+    if (input.isLinkInFolder()) {
+      totals.leftOut(input, "it is a symbolic link, so name it to send it.");
+      return;
+    }
     try (InputStream in = input.open()) {
       byte[] head = readHead(in);
       Optional<BodyFormat> format = formatOf(input, head);
@@ -193,10 +203,17 @@ final class Uploader implements AutoCloseable {
     if (isBlank(head) && head.length < READ_BYTES) {
       return Optional.empty();
     }
+    if (new String(head, ISO_8859_1).startsWith(TAR_MAGIC, TAR_MAGIC_OFFSET)) {
+      if (input.named()) {
+        throw new Failure(TAR_ADVICE);
+      }
+      totals.leftOut(input, TAR_ADVICE);
+      return Optional.empty();
+    }
     // Prose can pass for these two, and a README must not end up in the graph.
     boolean isGuess = givenFormat == null && format.filter(PLAIN_TEXT::contains).isPresent();
     if (!input.named() && (format.isEmpty() || isGuess)) {
-      totals.leftOut(input);
+      totals.leftOut(input, "to send it, name it or its --format.");
       return Optional.empty();
     }
     requireNoUtf16(head);

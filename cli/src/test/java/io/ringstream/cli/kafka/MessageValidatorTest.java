@@ -8,6 +8,8 @@ import io.ringstream.cli.DamagedLog.Line;
 import io.ringstream.cli.kafka.MessageValidator.Sorted;
 import io.ringstream.ingest.format.BodyFormat;
 import io.ringstream.ingest.format.ParseOptions;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -56,5 +58,16 @@ class MessageValidatorTest {
     return texts
         .map(it -> new Message(new ConsumerRecord<>("t", 0, 0, null, it.getBytes(UTF_8))))
         .toList();
+  }
+
+  @Test
+  void aSyslogDateOfALeapDayIsReadOnThatDay() {
+    var reading = new ParseOptions(BodyFormat.CEF, false, "", null, List.of(), Set.of(), 0);
+    var today = InstantSource.fixed(Instant.parse("2028-02-29T12:00:00Z"));
+    String line = "CEF:0|V|P|1|1|flow|1|rt=Feb 29 10:00:00 UTC src=10.0.0.1 dst=10.0.0.2";
+
+    Sorted batch = new MessageValidator(reading, today).sortSome(messages(Stream.of(line)));
+
+    assertThat(batch.deadLetters()).isEmpty();
   }
 }

@@ -15,6 +15,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -28,19 +29,8 @@ class UploaderTest {
     Path pipe = dir.resolve("pipe");
     assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
     var totals = new SendTotals(_ -> {}, false);
-    var options = new BodyOptions("csv", null, List.of(), List.of(), false);
-    try (var nowhere =
-            Ringstream.at(List.of(URI.create("http://127.0.0.1:1")))
-                .timeout(Duration.ofSeconds(1))
-                .connect();
-        var uploader =
-            new Uploader(
-                BatchSink.saving(nowhere.producer("send")),
-                totals,
-                new Terminal(Main.commands()),
-                BodyFormat.CSV,
-                Columns.UNSTATED,
-                _ -> options)) {
+    try (var nowhere = nowhere();
+        var uploader = uploader(nowhere, totals, BodyFormat.CSV)) {
       Thread sender = Thread.ofPlatform().start(() -> uploader.send(new Input(pipe, true)));
       Files.write(pipe, "src,dst\nann,10.1.3.1".getBytes(UTF_8));
       while (sender.isAlive() && sender.getState() != Thread.State.TIMED_WAITING) {
@@ -55,5 +45,52 @@ class UploaderTest {
     if (totals.report().warnings().isEmpty()) {
       assertThat(totals.report().errors()).containsExactly("Stopped.");
     }
+  }
+
+  @Test
+  void aTarArchiveIsRefusedEvenWithAFormat(@TempDir Path dir)
+      throws IOException, InterruptedException {
+    Files.writeString(dir.resolve("log"), "1 2\n3 4\n");
+    var tar = new ProcessBuilder("tar", "czf", "logs.tar.gz", "log").directory(dir.toFile());
+    assertThat(tar.start().waitFor()).isZero();
+
+    assertThat(messagesOfSending(dir.resolve("logs.tar.gz"))).contains("unpack it");
+  }
+
+  @Test
+  void aFolderOfSymbolicLinksIsNoSuccess(@TempDir Path dir, @TempDir Path elsewhere)
+      throws IOException {
+    Files.createSymbolicLink(
+        dir.resolve("pod.log"), Files.writeString(elsewhere.resolve("log"), "1 2\n"));
+
+    assertThat(messagesOfSending(dir))
+        .contains("pod.log: it is a symbolic link", "Nothing was sent");
+  }
+
+  private static String messagesOfSending(Path path) throws IOException {
+    var messages = new ArrayList<String>();
+    var totals = new SendTotals(messages::add, false);
+    try (var nowhere = nowhere();
+        var uploader = uploader(nowhere, totals, BodyFormat.EDGES)) {
+      Input.find(List.of(path)).forEach(uploader::send);
+    }
+    messages.addAll(totals.report().errors());
+    return String.join("\n", messages);
+  }
+
+  private static Ringstream nowhere() {
+    return Ringstream.at(List.of(URI.create("http://127.0.0.1:1")))
+        .timeout(Duration.ofSeconds(1))
+        .connect();
+  }
+
+  private static Uploader uploader(Ringstream cluster, SendTotals totals, BodyFormat format) {
+    return new Uploader(
+        BatchSink.saving(cluster.producer("send")),
+        totals,
+        new Terminal(Main.commands()),
+        format,
+        Columns.UNSTATED,
+        _ -> new BodyOptions(format.toString(), null, List.of(), List.of(), false));
   }
 }
