@@ -6,8 +6,8 @@
 
 **Cause:** Packed links no longer show their format when they are renamed.
 
-**Fix:** Open, and no fix was tried. Parsing the body again after the reservation would end it.
+**Fix:** The parser notes which links came from logs (`LogLinks`), and only those are renamed.
 
-**Test:** `OpenNamingBugsTest`, expected to fail.
+**Test:** `NamesInLogsTest.aPlainLinkKeepsItsNamesBesideARealmsFirstLogon`.
 
 **Cost:** None.

@@ -6,8 +6,9 @@
 
 **Cause:** The asset was guessed from its first label, and with the table from before the batch.
 
-**Fix:** The guess is not made if the table has the machine's realm. The first batch is open, and no fix was tried: it needs the body to be parsed again after its realms are reserved.
+**Fix:** The guess is not made if the table has the machine's realm. If no realm has the short name yet, the asset is found only once the batch's realms have their names.
+Parsing the body a second time was rejected: every raw body would have to be held until its end, in case it brings a realm.
 
-**Test:** `AssetsTest`, and `OpenNamingBugsTest`, expected to fail.
+**Test:** `AssetsTest`, and `NamesInLogsTest.aMachinesAccountFollowsTheShortNameThatItsOwnBatchClaims`.
 
-**Cost:** None.
+**Cost:** A batch with such an account is packed twice.

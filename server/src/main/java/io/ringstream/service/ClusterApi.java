@@ -371,6 +371,9 @@ public interface ClusterApi extends GraphQueries {
     /** The site of the token of that name, if there is such a token. */
     Optional<String> siteOf(String token);
 
+    /** Whether that sensor token and another have no site, and one of the two is new. */
+    boolean mayNeedSite(String token, long nowMillis);
+
     /** Completes once this node has every change that was made before the call. */
     CompletableFuture<?> refresh();
 

@@ -37,6 +37,11 @@ class FakeIngestFiles implements ClusterApi.IngestFiles {
   }
 
   @Override
+  public boolean mayNeedSite(String token, long nowMillis) {
+    return false;
+  }
+
+  @Override
   public CompletableFuture<?> refresh() {
     return answer.get();
   }

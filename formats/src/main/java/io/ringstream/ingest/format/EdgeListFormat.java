@@ -10,6 +10,7 @@ import io.ringstream.ingest.format.table.ColumnTitles;
 import io.ringstream.ingest.format.table.Columns;
 import io.ringstream.ingest.format.table.LayoutException;
 import io.ringstream.ingest.format.table.TableLayout;
+import java.io.IOException;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.IntSupplier;
@@ -34,6 +35,11 @@ final class EdgeListFormat implements LineSplitter.Reader {
   private boolean sawTime;
   private boolean sawNoTime;
   private boolean sawTabs;
+  private int links;
+  private int sureLinks;
+
+  /** The line of the first link if both its names are plain words, or else 0. */
+  private int plainFirstLine;
 
   /** The first link that would turn out to be a title, if the table below it had another shape. */
   private @Nullable EdgeLine possibleTitle;
@@ -49,6 +55,17 @@ final class EdgeListFormat implements LineSplitter.Reader {
     this.rows = new RowToLink(packer, reading.nowMillis());
     this.listed = columns.listed();
     this.lineNumber = lineNumber;
+  }
+
+  void readAll(LineSplitter lines) throws IOException {
+    lines.readAll(this);
+    if (plainFirstLine > 0 && sureLinks >= 2 && sureLinks == links - 1) {
+      throw CsvFormat.refusal(
+          plainFirstLine,
+          new LayoutException(
+              "only this line has plain words for names, so it may be a title. If it is, put # before it. Otherwise "
+                  + Columns.advice("src,dst")));
+    }
   }
 
   @Override
@@ -117,6 +134,10 @@ final class EdgeListFormat implements LineSplitter.Reader {
   }
 
   private void noteShape(EdgeLine line, boolean hasTime) {
+    if (links++ == 0 && !hasTime && line.hasOnlyPlainNames()) {
+      plainFirstLine = lineNumber.getAsInt();
+    }
+    sureLinks += plainFirstLine > 0 && line.hasSureNames() ? 1 : 0;
     sawTime |= hasTime;
     sawNoTime |= !hasTime;
     sawTabs |= line.hasTabs();

@@ -39,7 +39,7 @@ interface FormatReader {
       return piece -> new CsvFormat(packer, reading).readAll(new LineSplitter(piece, packer));
     } else if (format == BodyFormat.EDGES) {
       return piece ->
-          new LineSplitter(piece, packer).readAll(new EdgeListFormat(packer, reading, piece::line));
+          new EdgeListFormat(packer, reading, piece::line).readAll(new LineSplitter(piece, packer));
     }
     LogFormat log = JSON_LOGS.get(format);
     if (log == null) {

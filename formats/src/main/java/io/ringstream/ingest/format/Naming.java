@@ -14,12 +14,14 @@ import java.util.function.Supplier;
  *
  * @param tokenSite the site of the sender's token, or the empty string
  * @param assets asked on the parser's thread, since the first call reads the list
+ * @param mayNeedSite whether to warn of private addresses that have no site
  */
-public record Naming(String tokenSite, Realm.Table realms, Supplier<Assets> assets) {
+public record Naming(
+    String tokenSite, Realm.Table realms, Supplier<Assets> assets, boolean mayNeedSite) {
   public static final Naming NONE = new Naming("", new Realm.Table(Map.of()));
 
   public Naming(String tokenSite, Realm.Table realms) {
-    this(tokenSite, realms, () -> Assets.NONE);
+    this(tokenSite, realms, () -> Assets.NONE, false);
   }
 
   /** Returns the body's site or the empty string, and refuses a site that cannot be used. */

@@ -22,4 +22,5 @@ public record ParsedBody(
     Map<String, Long> skipped,
     List<Problem> firstProblems,
     List<String> warnings,
-    List<String> newRealms) {}
+    List<String> newRealms,
+    LogLinks ofLogs) {}

@@ -3,11 +3,14 @@ package io.ringstream.ingest.format;
 import static io.ringstream.ingest.format.field.TimestampParser.FIRST_LIKELY_MILLIS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Suppliers;
 import io.ringstream.api.Code;
 import io.ringstream.api.Link;
 import io.ringstream.api.Receipt.Problem;
 import io.ringstream.api.Refusal;
+import io.ringstream.ingest.format.field.Assets;
 import io.ringstream.ingest.format.field.BadRecordException;
+import io.ringstream.ingest.format.field.EntityNameNormalizer;
 import io.ringstream.ingest.format.field.LinkFieldBuffer;
 import io.ringstream.ingest.format.field.SkipReason;
 import io.ringstream.ingest.format.field.TimestampParser;
@@ -54,6 +57,9 @@ final class ParsedBodyBuilder implements RecordFaults {
   private static final String SITE_WARNING =
       "A site applies only to logs, so these names were saved as they are. Write it into them, as in host:oslo/10.0.0.5.";
 
+  private static final String NO_SITE_WARNING =
+      "Several sensor tokens have no site, so a private address is one host in the logs of them all. If they are in separate networks, see \"ringstream token site --help\".";
+
   private static final byte[] NO_KIND = {};
 
   private final ChunkBuilder builder;
@@ -67,6 +73,9 @@ final class ParsedBodyBuilder implements RecordFaults {
   private final Set<String> warnings = new LinkedHashSet<>();
   private final RealmNames realms;
   private final String site;
+  private final LogLinks ofLogs;
+  private boolean isSiteInDoubt;
+  private boolean renamesAtEnd;
   private int links;
   private int event;
   private long eventMillis;
@@ -81,6 +90,8 @@ final class ParsedBodyBuilder implements RecordFaults {
         Objects.requireNonNullElse(reading.sensor(), reading.defaultSensor()).getBytes(UTF_8);
     this.realms = new RealmNames(reading.naming().realms(), Set.of());
     this.site = reading.naming().siteFor(reading.declared());
+    this.isSiteInDoubt = site.isEmpty() && reading.naming().mayNeedSite();
+    this.ofLogs = new LogLinks(Suppliers.memoize(reading.naming().assets()::get));
     if (reading.declared().get(Declarations.SITE).isPresent() && !reading.format().isLog()) {
       warnings.add(SITE_WARNING);
     }
@@ -112,6 +123,27 @@ final class ParsedBodyBuilder implements RecordFaults {
 
   RealmNames realms() {
     return realms;
+  }
+
+  Assets assets() {
+    return ofLogs.assets();
+  }
+
+  /** Some name depends on the realms that later records may bring. */
+  void renameAtEnd() {
+    renamesAtEnd = true;
+  }
+
+  /** The last {@code count} links were those of one record of a log. */
+  void endLogRecord(int count, boolean keepsSelfLinks) {
+    ofLogs.addRecord(links - count, links, keepsSelfLinks);
+  }
+
+  void doubtSiteOf(String entity) {
+    if (isSiteInDoubt && EntityNameNormalizer.isPrivateHost(entity)) {
+      isSiteInDoubt = false;
+      warn(NO_SITE_WARNING);
+    }
   }
 
   /** The site of the body's private addresses, or the empty string. */
@@ -201,16 +233,25 @@ final class ParsedBodyBuilder implements RecordFaults {
       pack();
     }
     var counts = new LinkedHashMap<String, Long>();
-    skipped.forEach((reason, count) -> counts.put(reason.name().toLowerCase(Locale.ROOT), count));
+    skipped.forEach((reason, count) -> counts.put(keyOf(reason), count));
     warnings.addAll(realms.warnings());
-    return new ParsedBody(
-        List.copyOf(chunks),
-        links,
-        hash,
-        Collections.unmodifiableMap(counts),
-        List.copyOf(problems),
-        List.copyOf(warnings),
-        realms.newRealms());
+    var body =
+        new ParsedBody(
+            List.copyOf(chunks),
+            links,
+            hash,
+            Collections.unmodifiableMap(counts),
+            List.copyOf(problems),
+            List.copyOf(warnings),
+            realms.newRealms(),
+            ofLogs);
+    return renamesAtEnd && body.newRealms().isEmpty()
+        ? RealmNames.rename(body, reading.naming().realms(), onPacked)
+        : body;
+  }
+
+  static String keyOf(SkipReason reason) {
+    return reason.name().toLowerCase(Locale.ROOT);
   }
 
   static void requireFewEnough(int count, String ofWhat) {

@@ -1,14 +1,18 @@
 package io.ringstream.ingest.format;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import io.ringstream.api.Link;
 import io.ringstream.api.Realm;
 import io.ringstream.ingest.format.field.AccountNames;
+import io.ringstream.ingest.format.field.Assets;
+import io.ringstream.ingest.format.field.SkipReason;
 import io.ringstream.model.Chunk;
 import io.ringstream.model.ChunkBuilder;
 import io.ringstream.model.PackedChunk;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,13 +47,29 @@ public final class RealmNames {
    */
   public static ParsedBody rename(ParsedBody body, Realm.Table table, LongConsumer onPacked) {
     var names = new RealmNames(table, Set.copyOf(body.newRealms()));
+    LogLinks ofLogs = body.ofLogs();
+    Assets assets = ofLogs.assets();
     var builder = new ChunkBuilder();
     var chunks = new ArrayList<PackedChunk>();
+    var skipped = new LinkedHashMap<>(body.skipped());
+    int at = 0;
+    int kept = 0;
+    int keptBeforeRecord = 0;
     for (PackedChunk packed : body.chunks()) {
       Chunk chunk = packed.unpack();
-      for (int row = 0; row < chunk.size(); row++) {
-        builder.add(names.renamed(chunk.link(row)));
-        if (builder.isFull() || row == chunk.size() - 1) {
+      for (int row = 0; row < chunk.size(); row++, at++) {
+        Link link = ofLogs.contains(at) ? names.renamed(chunk.link(row), assets) : chunk.link(row);
+        if (!ofLogs.needsTwoEntities(at) || !link.src().equals(link.dst())) {
+          builder.add(link);
+          kept++;
+        }
+        if (ofLogs.isLastOfRecord(at) || !ofLogs.contains(at)) {
+          if (kept == keptBeforeRecord) {
+            skipped.merge(ParsedBodyBuilder.keyOf(SkipReason.SAME_ENTITY), 1L, Long::sum);
+          }
+          keptBeforeRecord = kept;
+        }
+        if (builder.isFull() || (row == chunk.size() - 1 && builder.size() > 0)) {
           chunks.add(PackedChunk.of(builder.take()));
           onPacked.accept(chunks.getLast().bytes().length);
         }
@@ -59,12 +79,37 @@ public final class RealmNames {
     body.newRealms().forEach(names::noteUsed);
     return new ParsedBody(
         chunks,
-        body.links(),
+        kept,
         body.hash(),
-        body.skipped(),
+        skipped,
         body.firstProblems(),
         names.warnings(),
-        List.of());
+        List.of(),
+        ofLogs);
+  }
+
+  /**
+   * Two realms may call themselves by one short name. In a machine's record, it means the realm in
+   * which that machine is, so this returns such an account with that whole realm.
+   *
+   * @param mayBeNew whether the record shows that the machine's DNS domain is a realm
+   */
+  String inRealmOf(String machine, String entity, boolean mayBeNew) {
+    String shortName = AccountNames.realmOf(entity);
+    int dot = machine.indexOf('.');
+    String realm = Ascii.toLowerCase(machine.substring(dot + 1));
+    if (dot < 0 || !Realm.firstLabel(realm).equals(shortName) || !Realm.canHaveShortName(realm)) {
+      return entity;
+    }
+    Realm known = table.get(realm);
+    boolean fits =
+        known == null
+            ? newRealms.contains(realm)
+                || (mayBeNew
+                    && table.size() < Realm.MAX_COUNT_FOR_LOGONS
+                    && !table.containsValue(new Realm(shortName, Realm.State.SET)))
+            : known.name().equals(realm);
+    return fits ? entity + realm.substring(shortName.length()) : entity;
   }
 
   /** Returns the entity with its realm's name in place of the whole realm, if that is settled. */
@@ -122,10 +167,10 @@ public final class RealmNames {
         .formatted(label, holder, realm);
   }
 
-  private Link renamed(Link link) {
+  private Link renamed(Link link, Assets assets) {
     return new Link(
-        renamed(link.src()),
-        renamed(link.dst()),
+        renamed(link.src(), assets),
+        renamed(link.dst(), assets),
         link.time(),
         link.sensor(),
         link.tags(),
@@ -135,8 +180,8 @@ public final class RealmNames {
   }
 
   /** An admin may just have given the realm a name that is longer than itself. */
-  private String renamed(String entity) {
-    String name = nameOf(entity);
+  private String renamed(String entity, Assets assets) {
+    String name = nameOf(assets.resolveAccount(entity, new Realm.Table(table)));
     return Utf8.encodedLength(name) <= Link.MAX_NAME_BYTES ? name : entity;
   }
 }

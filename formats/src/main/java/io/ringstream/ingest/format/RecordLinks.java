@@ -2,6 +2,7 @@ package io.ringstream.ingest.format;
 
 import static io.ringstream.ingest.format.field.TimestampParser.FIRST_LIKELY_MILLIS;
 
+import com.google.common.base.Ascii;
 import io.ringstream.api.Realm;
 import io.ringstream.ingest.format.field.AccountNames;
 import io.ringstream.ingest.format.field.Assets;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +48,7 @@ final class RecordLinks {
   RecordLinks(ParsedBodyBuilder packer, ParseOptions reading, boolean keepsSelfLinks) {
     this.packer = packer;
     this.keepsSelfLinks = keepsSelfLinks;
-    this.assets = reading.naming().assets().get();
+    this.assets = packer.assets();
     this.realms = reading.naming().realms();
     reading.extras().forEach(extra -> extras.add(OptionalLinkKind.named(extra)));
   }
@@ -112,17 +114,18 @@ final class RecordLinks {
   }
 
   void finish(long timeMillis, String sensorName) throws BadRecordException {
+    if (sensorName.indexOf('.') >= 0 && hasAccount()) {
+      String logger = "host:" + sensorName;
+      boolean isLogonThere =
+          kindPrefix.isEmpty()
+              && drafts.stream().anyMatch(it -> Ascii.equalsIgnoreCase(it.dst(), logger));
+      rename(name -> packer.realms().inRealmOf(sensorName, name, isLogonThere));
+    }
     if (assets.rows() > 0 || !packer.site().isEmpty()) {
-      drafts.replaceAll(
-          it ->
-              new Draft(
-                  locate(it.src(), timeMillis),
-                  locate(it.dst(), timeMillis),
-                  it.kind(),
-                  it.tags()));
+      rename(name -> locate(name, timeMillis));
     }
     if (!hasWantedSelfLinks
-        && drafts.removeIf(it -> it.src().equals(it.dst()))
+        && drafts.removeIf(it -> withRealmName(it.src()).equals(withRealmName(it.dst())))
         && drafts.isEmpty()) {
       packer.skip(SkipReason.SAME_ENTITY);
       return;
@@ -135,18 +138,34 @@ final class RecordLinks {
     for (Draft draft : drafts) {
       load(draft);
       packer.link(src, dst, timeMillis, ownSensor, draft.tags(), kind);
+      packer.doubtSiteOf(draft.src());
+      packer.doubtSiteOf(draft.dst());
       // The realm of a failed attempt may be mistyped, so it takes no short name.
       if (kindPrefix.isEmpty()) {
         noteRealm(draft.src());
         noteRealm(draft.dst());
       }
     }
+    packer.endLogRecord(drafts.size(), hasWantedSelfLinks);
     if (timeMillis < FIRST_LIKELY_MILLIS) {
       packer.warn(EARLY_WARNING);
     }
   }
 
+  private boolean hasAccount() {
+    return drafts.stream().anyMatch(it -> isAccount(it.src()) || isAccount(it.dst()));
+  }
+
+  private void rename(UnaryOperator<String> names) {
+    drafts.replaceAll(
+        it -> new Draft(names.apply(it.src()), names.apply(it.dst()), it.kind(), it.tags()));
+  }
+
   private String locate(String entity, long timeMillis) {
+    if (assets.dependsOnNewRealms(entity, realms)) {
+      packer.renameAtEnd();
+      return entity;
+    }
     return assets.resolve(EntityNameNormalizer.atSite(packer.site(), entity), timeMillis, realms);
   }
 

@@ -156,7 +156,8 @@ public final class IngestEndpoint implements AutoCloseable {
         new Naming(
             cluster.ingestFiles().siteOf(call.caller()).orElse(call.site()),
             cluster.realms().known(),
-            files::assets));
+            files::assets,
+            cluster.ingestFiles().mayNeedSite(call.caller(), cluster.nowMillis())));
   }
 
   /**

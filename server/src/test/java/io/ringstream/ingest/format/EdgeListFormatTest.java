@@ -107,6 +107,13 @@ class EdgeListFormatTest {
   }
 
   @Test
+  void twoPlainWordsAboveOnlyAddressesMayBeATitle() {
+    assertThat(
+            Bodies.refusal(Bodies.as(BodyFormat.EDGES), "# x\nSales network\nhost:a host:b\n1 2\n"))
+        .hasMessageContainingAll("Line 2", "title");
+  }
+
+  @Test
   void twoPlainWordsAboveOthersAreALink() {
     assertThat(pairs(edges("Sales network\nSupport printer\n1 2\n3 4\n")))
         .startsWith("Sales network");

@@ -2,7 +2,6 @@ package io.ringstream.ingest.format.field;
 
 import io.ringstream.api.Realm;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +43,27 @@ public final class Assets {
     return machine == null || machine.equals(AMBIGUOUS) ? entity : machine;
   }
 
+  /** The same for a machine's account, which no lease affects. Any other entity stays. */
+  public String resolveAccount(String entity, Realm.Table realms) {
+    return entity.startsWith(ACCOUNT) ? resolve(entity, 0, realms) : entity;
+  }
+
+  /** Whether it may be an asset's account, under a short name that no realm has yet. */
+  public boolean dependsOnNewRealms(String entity, Realm.Table realms) {
+    String label = labelOfAccount(entity);
+    if (label == null || !byName.containsKey(label)) {
+      return false;
+    }
+    String realm = AccountNames.realmOf(entity);
+    return !realm.contains(".")
+        && realms.realms().values().stream().noneMatch(it -> it.name().equals(realm));
+  }
+
+  private static @Nullable String labelOfAccount(String entity) {
+    int dollar = entity.startsWith(ACCOUNT) ? entity.indexOf("$@") : -1;
+    return dollar < 0 ? null : entity.substring(ACCOUNT.length(), dollar);
+  }
+
   private @Nullable String machineOf(String entity, long timeMillis, Realm.Table realms) {
     var leases = byAddress.get(entity);
     if (leases != null) {
@@ -54,11 +74,8 @@ public final class Assets {
     } else if (entity.startsWith(HOST) || entity.startsWith(DOMAIN)) {
       return byName.get(entity.substring(entity.indexOf(':') + 1));
     }
-    int dollar = entity.startsWith(ACCOUNT) ? entity.indexOf("$@") : -1;
-    return dollar < 0
-        ? null
-        : ownerOfAccount(
-            entity.substring(ACCOUNT.length(), dollar), AccountNames.realmOf(entity), realms);
+    String label = labelOfAccount(entity);
+    return label == null ? null : ownerOfAccount(label, AccountNames.realmOf(entity), realms);
   }
 
   /** A short realm is the one that the table gives that name, as for any other account. */
@@ -83,9 +100,13 @@ public final class Assets {
   void addName(String machine) {
     rows++;
     String name = machine.substring(HOST.length());
-    for (String key : List.of(name, EntityNameNormalizer.before('.', name))) {
-      byName.merge(key, machine, (one, other) -> one.equals(other) ? one : AMBIGUOUS);
-    }
+    byName.put(name, machine);
+    String label = EntityNameNormalizer.before('.', name);
+    // An asset's whole name wins over the short name of another.
+    byName.merge(
+        label,
+        machine,
+        (one, other) -> one.equals(other) || one.equals(HOST + label) ? one : AMBIGUOUS);
   }
 
   /** Merges the lease with those of the same machine that it overlaps. */

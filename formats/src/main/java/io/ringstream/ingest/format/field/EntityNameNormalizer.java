@@ -75,16 +75,20 @@ public final class EntityNameNormalizer {
 
   /** Puts a site into the name of a host whose address is private. An empty site is none. */
   public static String atSite(String site, String entity) {
-    if (site.isEmpty() || !entity.startsWith("host:")) {
-      return entity;
+    return !site.isEmpty() && isPrivateHost(entity)
+        ? "host:" + site + "/" + entity.substring("host:".length())
+        : entity;
+  }
+
+  public static boolean isPrivateHost(String entity) {
+    if (!entity.startsWith("host:")) {
+      return false;
     }
     String address = entity.substring("host:".length());
     boolean isAddress =
         isCanonicalIpv4(address)
             || (address.indexOf('%') < 0 && InetAddresses.isInetAddress(address));
-    return isAddress && isPrivate(InetAddresses.forString(address))
-        ? "host:" + site + "/" + address
-        : entity;
+    return isAddress && isPrivate(InetAddresses.forString(address));
   }
 
   /** Whether the address can mean something else at each site. */

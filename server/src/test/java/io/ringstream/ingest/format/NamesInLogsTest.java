@@ -15,21 +15,77 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Strangers that are joined, and things that are split, by the names that logs give them. */
-class OpenNamingBugsTest {
+class NamesInLogsTest {
   @Test
-  @ExpectedToFail(
-      value = "Assets are resolved before a batch's realms get their names",
-      withExceptions = KnownBug.class)
   void aMachinesAccountFollowsTheShortNameThatItsOwnBatchClaims() {
     List<Link> saved = windows("a", logon("ann", "corp.one.example", 1) + logon("PC1$", "CORP", 1));
-    assertThat(saved.getFirst().src()).isEqualTo("account:ann@corp");
 
-    KnownBug.showsAs(
-        AssertionError.class,
-        () -> assertThat(saved.getLast().src()).isEqualTo("account:pc1$@corp"));
+    assertThat(saved.getFirst().src()).isEqualTo("account:ann@corp");
+    assertThat(saved.getLast().src()).isEqualTo("account:pc1$@corp");
+  }
+
+  @Test
+  void aMachinesLogonAtItselfIsSkippedWhetherOrNotItsRealmComesLater() {
+    String own = at("pc1", logon("PC1$", "CORP", 2));
+    for (String later : List.of("", logon("ann", "corp.two.example", 2))) {
+      ParsedBody body = parse("a", Map.of(), own.replace("10.0.0.5", "-") + own + later);
+
+      assertThat(Bodies.pairs(body))
+          .startsWith("host:pc1.corp.two.example host:10.0.0.5")
+          .hasSize(body.links());
+      assertThat(body.skipped()).isEqualTo(Map.of("same_entity", 1L));
+    }
+  }
+
+  @Test
+  void aShortRealmIsThatOfTheComputerWhichLoggedIt() {
+    String log =
+        at("a.corp.one.example", logon("ann", "CORP", 1))
+            + at("b.corp.two.example", logon("ann", "CORP", 2));
+
+    assertThat(windows("a", log).stream().map(Link::src).distinct())
+        .containsExactly("account:ann@corp", "account:ann@corp.two.example");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"corp.two.example, two", "ad.example, corp"})
+  void anAdminsShortNameWinsOverTheComputersDomain(String realm, String name) {
+    var table = Map.of(realm, new Realm(name, Realm.State.SET));
+
+    ParsedBody body = parse("a", table, at("b.corp.two.example", logon("ann", "CORP", 1)));
+
+    assertThat(links(body)).extracting(Link::src).containsOnly("account:ann@corp");
+  }
+
+  @Test
+  void twoSpellingsOfOneAccountGiveNoLink() {
+    var format =
+        BodyFormat.mapped("m", () -> "rules: [{links: [{src: account(r.a), dst: account(r.b)}]}]");
+
+    assertThat(read(Bodies.as(format), json("{'a':'ann@corp','b':'ann@corp.example'}")).skipped())
+        .isEqualTo(Map.of("same_entity", 1L));
+  }
+
+  @Test
+  void anAssetsWholeNameWinsOverTheShortNameOfAnother() {
+    for (String rows : List.of("nas\nnas.lab.example", "nas.lab.example\nnas")) {
+      assertThat(
+              AssetCsv.parse("name\n" + rows).resolve("domain:nas", 0, new Realm.Table(Map.of())))
+          .isEqualTo("host:nas");
+    }
+  }
+
+  @Test
+  void onlyAPrivateAddressBringsTheWarningOfUnstatedSites() {
+    String log = logon("ann", "CORP", 1);
+
+    assertThat(parse("a", Map.of(), log).warnings()).singleElement().asString().contains("no site");
+    assertThat(parse("a", Map.of(), log.replace("10.0.0.5", "8.8.8.8")).warnings()).isEmpty();
   }
 
   @Test
@@ -55,9 +111,6 @@ class OpenNamingBugsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A new realm is renamed in all links of its batch",
-      withExceptions = KnownBug.class)
   void aPlainLinkKeepsItsNamesBesideARealmsFirstLogon() {
     String events =
         json("{'event':{'src':'account:zed@mill.example','dst':'b'}}{'event':")
@@ -67,8 +120,11 @@ class OpenNamingBugsTest {
     ParsedBody body = read(new CollectorBody(BodyFormat::find, ""), events.getBytes(UTF_8));
     String name = links(RealmNames.rename(body, table, _ -> {})).getFirst().src();
 
-    KnownBug.showsAs(
-        AssertionError.class, () -> assertThat(name).isEqualTo("account:zed@mill.example"));
+    assertThat(name).isEqualTo("account:zed@mill.example");
+  }
+
+  private static String at(String computer, String logon) {
+    return logon.replace("files", computer);
   }
 
   private static String logon(String user, String realm, int domain) {
@@ -78,9 +134,16 @@ class OpenNamingBugsTest {
   }
 
   private static List<Link> windows(String token, String log) {
+    return links(parse(token, Map.of(), log));
+  }
+
+  private static ParsedBody parse(String token, Map<String, Realm> realms, String log) {
     var naming =
         new Naming(
-            "", new Realm.Table(Map.of()), () -> AssetCsv.parse("name\npc1.corp.two.example\n"));
+            "",
+            new Realm.Table(realms),
+            () -> AssetCsv.parse("name\npc1.corp.two.example\n"),
+            true);
     var reading =
         new ParseOptions(
             BodyFormat.WINDOWS,
@@ -95,6 +158,9 @@ class OpenNamingBugsTest {
             Declarations.NONE,
             false,
             naming);
-    return links(read(reading, log));
+    // With a table, a new realm stays whole, and so shows.
+    return realms.isEmpty()
+        ? read(reading, log)
+        : new BodyParser().read(Bodies.trickle(log.getBytes(UTF_8)), null, reading, _ -> {});
   }
 }
