@@ -92,6 +92,15 @@ public record StoredView(
         owner);
   }
 
+  /** Whether that reason is news. One that differs only in a figure is not worth a commit. */
+  public boolean isNewRefreshFailure(String reason) {
+    return refreshFailure == null || !withoutFigures(refreshFailure).equals(withoutFigures(reason));
+  }
+
+  private static String withoutFigures(String text) {
+    return text.replaceAll("[\\d.,]", "");
+  }
+
   public StoredView unrefreshed(String reason) {
     return new StoredView(
         where,

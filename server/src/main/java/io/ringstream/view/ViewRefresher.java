@@ -84,7 +84,7 @@ public final class ViewRefresher {
         .exceptionallyCompose(
             failure ->
                 RpcException.cause(failure) instanceof Refusal refusal
-                        && view.refreshFailure() == null
+                        && view.isNewRefreshFailure(String.valueOf(refusal.getMessage()))
                         && view.isDueForRefresh(calendar.millis() - WARN_AFTER_MILLIS)
                     ? controller.call(
                         new ReportFailedRefresh(

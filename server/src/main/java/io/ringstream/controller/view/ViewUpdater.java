@@ -116,7 +116,6 @@ public final class ViewUpdater {
     }
   }
 
-  /** It keeps the first reason, since later ones may differ only in a figure. */
   public static void noteFailedRefresh(
       NextControllerState pendingState, ReportFailedRefresh report) {
     ClusterMetadata metadata = pendingState.metadata();
@@ -124,7 +123,7 @@ public final class ViewUpdater {
     if (view != null
         && view.newest().nowMillis() == report.nowMillis()
         && view.failure() == null
-        && view.refreshFailure() == null) {
+        && view.isNewRefreshFailure(report.reason())) {
       pendingState.revise(
           metadata.withView(
               report.id(), view.unrefreshed(report.reason()), metadata.forest(report.id())));

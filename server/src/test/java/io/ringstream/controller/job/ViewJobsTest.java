@@ -315,6 +315,17 @@ class ViewJobsTest extends JobQueueFixture {
   }
 
   @Test
+  void aFailingRefreshShowsItsLatestReasonButNotEachNewFigure() {
+    ready("v", "true");
+
+    for (String reason : List.of("No such realm.", "It is 7 s ahead.", "It is 1,008 s ahead.")) {
+      commit(next -> ViewUpdater.noteFailedRefresh(next, new ReportFailedRefresh("v", 0, reason)));
+    }
+
+    assertThat(state().metadata().view("v").refreshFailure()).isEqualTo("It is 7 s ahead.");
+  }
+
+  @Test
   void anotherDefinitionUnderATakenIdIsRefused() {
     long first = ready("v", "true");
     create("v", "true");
