@@ -1,5 +1,6 @@
 package io.ringstream.watch;
 
+import io.ringstream.metadata.Forest;
 import io.ringstream.platform.codec.CborCodec;
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
@@ -44,6 +45,11 @@ public record WatchState(
     some.values()
         .removeIf(watch -> watch.lists().readsLinks() || !watch.lists().forest().equals(forest));
     return new WatchState(revision, some, prefixes, alerts, upload, readThrough);
+  }
+
+  /** Whether some watch is about the main forest's groups. */
+  public boolean needsMainForest() {
+    return !in(Forest.MAIN_VIEW).watches().isEmpty();
   }
 
   /** The ids of the watches in that view. */

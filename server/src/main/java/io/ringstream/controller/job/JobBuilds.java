@@ -64,7 +64,7 @@ final class JobBuilds {
     ForestGeneration building = metadata.building();
     if (building != null && !metadata.isReplacingForest()) {
       advance(pendingState, building, prepareSwitch);
-    } else if (building == null || pendingState.watches().watches().isEmpty()) {
+    } else if (building == null || !pendingState.watches().needsMainForest()) {
       // A job's own forest replaces a lost one too. But watches need the graph from before the
       // job, for the matches that the job will end.
       start(pendingState, new JobQueue(metadata).nextToBuild());

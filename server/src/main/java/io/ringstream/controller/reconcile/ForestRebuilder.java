@@ -94,7 +94,7 @@ public final class ForestRebuilder {
           metadata.withGenerations(building.withFloor(pendingState.watermark()), null));
     } else if (!metadata.isReplacingForest()
         && unavailableMillis(serving) >= JOB_WAIT_MILLIS
-        && !pendingState.watches().watches().isEmpty()) {
+        && pendingState.watches().needsMainForest()) {
       // The job cannot take effect until the watches have been checked in the graph before it.
       LOG.warn(
           "Part of generation {} is missing, so the job waits for a replacement", serving.id());

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ringstream.KnownBug;
 import io.ringstream.api.Code;
 import io.ringstream.api.Job;
 import io.ringstream.api.Refusal;
@@ -39,7 +38,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobSchedulerTest {
   private final NodeLiveness liveness = new NodeLiveness(() -> 0);
@@ -102,9 +100,6 @@ class JobSchedulerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Any watch makes a cut wait for a replacement that may not fit",
-      withExceptions = KnownBug.class)
   void aWatchThatNeedsNoForestDoesNotHoldUpACut() {
     var lists = new WatchLists(PackedNameList.of(List.of("a")), null);
     pendingState.change(new WatchLogRecord.Upload(0, CborCodec.encode(lists)));
@@ -114,7 +109,7 @@ class JobSchedulerTest {
 
     reconcileWithDiskAt(1);
 
-    KnownBug.showsIn(() -> assertThat(pendingState.metadata().isReplacingForest()).isFalse());
+    assertThat(pendingState.metadata().isReplacingForest()).isFalse();
   }
 
   @Test

@@ -65,14 +65,18 @@ class ForestRebuilderTest {
 
   @Test
   void aJobGivesWayToAReplacementOnlyIfWatchesNeedTheLostForest() {
-    var lists = new WatchLists(PackedNameList.of(List.of("a")), null);
-    WatchState watched =
-        WatchState.EMPTY
-            .apply(new WatchLogRecord.Upload(0, CborCodec.encode(lists)))
-            .apply(new WatchLogRecord.Put("w", null, "ann", 0, "ann"));
+    WatchState withTargets = watching(PackedNameList.of(List.of("b")));
 
     assertThat(afterAMinuteWithoutTheServingForest(WatchState.EMPTY).isReplacingForest()).isFalse();
-    assertThat(afterAMinuteWithoutTheServingForest(watched).isReplacingForest()).isTrue();
+    assertThat(afterAMinuteWithoutTheServingForest(watching(null)).isReplacingForest()).isFalse();
+    assertThat(afterAMinuteWithoutTheServingForest(withTargets).isReplacingForest()).isTrue();
+  }
+
+  private static WatchState watching(PackedNameList targets) {
+    var lists = new WatchLists(PackedNameList.of(List.of("a")), targets);
+    return WatchState.EMPTY
+        .apply(new WatchLogRecord.Upload(0, CborCodec.encode(lists)))
+        .apply(new WatchLogRecord.Put("w", null, "ann", 0, "ann"));
   }
 
   private ClusterMetadata afterAMinuteWithoutTheServingForest(WatchState watches) {
