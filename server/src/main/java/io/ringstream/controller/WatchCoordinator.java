@@ -61,8 +61,6 @@ import org.jspecify.annotations.Nullable;
  * evaluator and the webhook dispatcher append to the controller's log.
  */
 final class WatchCoordinator implements WatchLog {
-  private static final int MAX_QUEUED_WRITES = 64;
-  private static final long MAX_QUEUED_BYTES = 16 << 20;
   private static final long WARN_AFTER_MILLIS = 10_000;
   private static final long HELD_UP_MILLIS = 120_000;
   private static final String UNCHECKED =
@@ -86,10 +84,8 @@ final class WatchCoordinator implements WatchLog {
   private final WebhookDispatcher dispatcher;
   private final WatchSwitchGuard switchGuard;
   private final WatchedViewWaits viewWaits;
+  private final WatchWriteQueue writes;
   private @Nullable WatchState dispatched;
-  private CompletableFuture<?> lastWrite = completedFuture(true);
-  private int queuedWrites;
-  private long queuedBytes;
 
   WatchCoordinator(
       CommitBatcher rounds,
@@ -113,6 +109,7 @@ final class WatchCoordinator implements WatchLog {
             this, world.sender(), alert -> forPost(alert, world, calendar), loop, calendar);
     this.switchGuard = new WatchSwitchGuard(rounds, evaluators, rings, world.lookup(), loop);
     this.viewWaits = new WatchedViewWaits(evaluators, switchGuard, WARN_AFTER_MILLIS);
+    this.writes = new WatchWriteQueue(switchGuard::afterThaw);
     loop.execute(this::committed);
   }
 
@@ -196,7 +193,8 @@ final class WatchCoordinator implements WatchLog {
                         .formatted(watch.id())));
     if (holdsUpAJob()) {
       warnings.add(
-          "A job waits until the watches can be checked. If the ring cannot be repaired, remove all watches with --abandon-alerts: the job then goes ahead, and their alerts that are due are never raised.");
+          "A job waits until the watches can be checked. If the ring cannot be repaired, remove them (%s) with --abandon-alerts: the job then goes ahead, and their alerts that are due are never raised."
+              .formatted(WatchedViewWaits.named(evaluators.stalledOutsideViews(HELD_UP_MILLIS))));
     }
     if (state.alerts().isShortened()) {
       warnings.add(
@@ -216,27 +214,30 @@ final class WatchCoordinator implements WatchLog {
 
   CompletableFuture<Watch.Saved> put(PutWatch request) {
     WatchChangeBarrier barrier = barrierFor(request.id(), request.lists());
-    return inTurn(
-        request.lists().bytes(),
+    Supplier<CompletableFuture<Boolean>> attempt =
         () ->
             read(state -> {
                   requireView(rounds.state().metadata(), request);
                   return planner.changesFor(request, state);
                 })
-                .thenCompose(changes -> commitInOrder(request, changes, barrier))
-                .thenApply(_ -> saved(request)));
+                .thenCompose(changes -> commitInOrder(request, changes, barrier));
+    return writes
+        .submit(request.by(), request.lists().bytes(), attempt, barrier::check)
+        .thenApply(_ -> saved(request));
   }
 
-  private CompletableFuture<?> commitInOrder(
+  /** Gives false if the watch must be checked first. */
+  private CompletableFuture<Boolean> commitInOrder(
       PutWatch request, List<WatchLogRecord> changes, WatchChangeBarrier barrier) {
-    if (!changes.isEmpty()) {
-      requireQuota(request.author());
+    if (changes.isEmpty()) {
+      // Even a request that changes nothing must overtake the earlier ones.
+      return decide(by(request.author(), _ -> {}), _ -> true);
     }
-    // Even a request that changes nothing must overtake the earlier ones.
-    CompletableFuture<?> done =
-        changes.isEmpty()
-            ? decide(by(request.author(), _ -> {}), _ -> true)
-            : completedFuture(true);
+    requireQuota(request.author());
+    if (!barrier.isOpen()) {
+      return completedFuture(false);
+    }
+    CompletableFuture<Boolean> done = completedFuture(true);
     for (WatchLogRecord change : changes) {
       Consumer<NextControllerState> decision =
           pendingState -> {
@@ -245,29 +246,43 @@ final class WatchCoordinator implements WatchLog {
             StoredWatch old = pendingState.watches().watches().get(request.id());
             String owner = old == null ? request.by() : old.owner();
             request.author().requireMayChange("watch", request.id(), owner);
-            pendingState.change(change);
             if (change instanceof WatchLogRecord.Put put) {
-              pendingState.audit().record(request.by(), "watch.set", request.id(), detail(request));
-              if (!put.owner().equals(owner)) {
-                pendingState.audit().record(request.by(), "watch.given", request.id(), put.owner());
-              }
-              if (old != null
-                  && evaluators.hasFailed(old.lists().forest())
-                  && !request.lists().covers(old.lists())) {
-                auditUnchecked(pendingState, request.by(), request.id());
-              }
-              quotas.charge(request.by(), 1);
+              set(pendingState, request, put, old);
+            } else {
+              pendingState.change(change);
             }
           };
       done =
           done.thenCompose(
               _ ->
                   change instanceof WatchLogRecord.Put
-                      ? decideWhenChecked(
+                      ? decideIfChecked(
                           barrier, request.lists().forest(), by(request.author(), decision))
                       : decide(preparing(request.author(), decision), _ -> true));
     }
     return done;
+  }
+
+  private void set(
+      NextControllerState pendingState,
+      PutWatch request,
+      WatchLogRecord.Put put,
+      @Nullable StoredWatch old) {
+    if (request.lists().readsLinks()) {
+      switchGuard.admitSearch(
+          request.by(), () -> old == null || old.needsSearchFor(request.lists(), put.atMillis()));
+    }
+    pendingState.change(put);
+    pendingState.audit().record(request.by(), "watch.set", request.id(), detail(request));
+    if (!put.owner().equals(old == null ? request.by() : old.owner())) {
+      pendingState.audit().record(request.by(), "watch.given", request.id(), put.owner());
+    }
+    if (old != null
+        && evaluators.hasFailed(old.lists().forest())
+        && !request.lists().covers(old.lists())) {
+      auditUnchecked(pendingState, request.by(), request.id());
+    }
+    quotas.charge(request.by(), 1);
   }
 
   private static void requireView(ClusterMetadata metadata, PutWatch request) {
@@ -293,8 +308,8 @@ final class WatchCoordinator implements WatchLog {
     return new WatchChangeBarrier(id, next, log, evaluators, lookup, loop);
   }
 
-  /** An alert or a job that is committed first can void the checks, which are then made again. */
-  private CompletableFuture<Boolean> decideWhenChecked(
+  /** An alert or a job that is committed first can void the checks, and this then gives false. */
+  private CompletableFuture<Boolean> decideIfChecked(
       WatchChangeBarrier barrier, String forest, Consumer<NextControllerState> decision) {
     var decided = new AtomicBoolean();
     Consumer<NextControllerState> ifPermitted =
@@ -309,12 +324,7 @@ final class WatchCoordinator implements WatchLog {
                       endedMatches.forEach(pendingState::change);
                       decided.set(true);
                     });
-    return barrier
-        .check()
-        .thenCompose(_ -> switchGuard.afterThaw())
-        .thenCompose(_ -> decide(ifPermitted, _ -> decided.get()))
-        .thenCompose(
-            done -> done ? completedFuture(true) : decideWhenChecked(barrier, forest, decision));
+    return switchGuard.afterThaw().thenCompose(_ -> decide(ifPermitted, _ -> decided.get()));
   }
 
   /**
@@ -356,7 +366,7 @@ final class WatchCoordinator implements WatchLog {
    * is worth the alerts that are due is for a user to decide, so an ordinary removal never does.
    */
   private boolean holdsUpAJob() {
-    return evaluators.stalledMillisOutsideViews() >= HELD_UP_MILLIS
+    return !evaluators.stalledOutsideViews(HELD_UP_MILLIS).isEmpty()
         && rounds.state().metadata().currentJob().isPresent();
   }
 
@@ -379,15 +389,16 @@ final class WatchCoordinator implements WatchLog {
             }
           }
         };
-    if (isUnchecked) {
-      return inTurn(0, () -> decide(by(request.author(), deletion), this::summaries));
-    }
+    Consumer<NextControllerState> decision = by(request.author(), deletion);
     WatchChangeBarrier barrier = barrierFor(request.id(), null);
-    return inTurn(
-        0,
+    Supplier<CompletableFuture<Boolean>> attempt =
         () ->
-            decideWhenChecked(barrier, Forest.MAIN_VIEW, by(request.author(), deletion))
-                .thenApply(_ -> summaries(view().state())));
+            isUnchecked
+                ? decide(decision, _ -> true)
+                : decideIfChecked(barrier, Forest.MAIN_VIEW, decision);
+    return writes
+        .submit(request.by(), 0, attempt, barrier::check)
+        .thenApply(_ -> summaries(view().state()));
   }
 
   private static void auditUnchecked(NextControllerState pendingState, String by, String watch) {
@@ -405,27 +416,6 @@ final class WatchCoordinator implements WatchLog {
           }
         };
     return decide(by(request.author(), change), state -> new Prefixes(state.prefixes()));
-  }
-
-  /**
-   * Serializes users' writes, because an upload spans several rounds and the state holds only one.
-   */
-  private <R> CompletableFuture<R> inTurn(long bytes, Supplier<CompletableFuture<R>> write) {
-    if (queuedWrites >= MAX_QUEUED_WRITES || queuedBytes + bytes > MAX_QUEUED_BYTES) {
-      throw new Refusal(Code.BACKPRESSURE, "Other watches are being set. Send it again.");
-    }
-    queuedWrites++;
-    queuedBytes += bytes;
-    CompletableFuture<R> written =
-        lastWrite.thenCompose(_ -> switchGuard.afterThaw()).thenCompose(_ -> write.get());
-    lastWrite =
-        written.handle(
-            (_, _) -> {
-              queuedWrites--;
-              queuedBytes -= bytes;
-              return true;
-            });
-    return written;
   }
 
   private CompletableFuture<Watches> list() {

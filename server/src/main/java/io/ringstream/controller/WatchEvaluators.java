@@ -117,8 +117,15 @@ final class WatchEvaluators implements WatchProgress {
         .reduce(links.stalledMillis(), Math::max);
   }
 
-  long stalledMillisOutsideViews() {
-    return Math.max(links.stalledMillis(), of(Forest.MAIN_VIEW).stalledMillis());
+  /** The ids of the watches outside views that have gone unchecked for that long. */
+  List<String> stalledOutsideViews(long millis) {
+    boolean linksStall = links.stalledMillis() >= millis;
+    boolean forestStalls = of(Forest.MAIN_VIEW).stalledMillis() >= millis;
+    return rounds.state().watches().watches().values().stream()
+        .filter(watch -> watch.lists().view() == null)
+        .filter(watch -> watch.lists().readsLinks() ? linksStall : forestStalls)
+        .map(StoredWatch::id)
+        .toList();
   }
 
   /** Call it after every commit. */

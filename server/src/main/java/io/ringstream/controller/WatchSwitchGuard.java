@@ -25,12 +25,16 @@ import io.ringstream.watch.GroupLookup;
 import io.ringstream.watch.WatchLogRecord;
 import io.ringstream.watch.WatchState;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +46,9 @@ import org.jspecify.annotations.Nullable;
 final class WatchSwitchGuard {
   private static final long THAW_POLL_MILLIS = 20;
   private static final long THAW_WAIT_MILLIS = 3_000;
+
+  /** Once a job has waited this long for the watches, each user may start one more search. */
+  static final long UNLIMITED_SEARCHES_MILLIS = 20_000;
 
   private static final String UNCHECKED =
       "The view had failed, so a job may have ended matches that raised no alert.";
@@ -74,6 +81,11 @@ final class WatchSwitchGuard {
     /** The views for whose watches its jobs wait. */
     final List<String> awaitedViews = new ArrayList<>();
 
+    /** Whether its jobs wait for the watches without targets, and for no ring that is late. */
+    boolean awaitsSearches;
+
+    final Set<String> delayedBy = new HashSet<>();
+
     GenerationSwitchBarrier barrier(String forest, @Nullable ForestGeneration next, Label key) {
       long id = next == null ? GenerationSwitchBarrier.NO_GENERATION : next.id();
       barriers.computeIfPresent(forest, (_, known) -> known.generation() == id ? known : null);
@@ -103,6 +115,22 @@ final class WatchSwitchGuard {
   /** Completes when the rings are not frozen. A change to a watch would void their check. */
   CompletableFuture<?> afterThaw() {
     return afterThaw(loop.nowMillis() + THAW_WAIT_MILLIS);
+  }
+
+  /**
+   * Refuses a change whose search of the stored links would delay a job yet again. Otherwise a user
+   * who keeps adding names could hold the job off for ever.
+   */
+  void admitSearch(String by, BooleanSupplier needsSearch) {
+    for (Switch waiting : switches.values()) {
+      if (waiting.awaitsSearches
+          && loop.nowMillis() - waiting.readyMillis >= UNLIMITED_SEARCHES_MILLIS
+          && needsSearch.getAsBoolean()
+          && !waiting.delayedBy.add(by)) {
+        throw Refusal.unavailable(
+            "A job waits while the stored links are searched for the names that you added last. Send it again when the job has taken effect.");
+      }
+    }
   }
 
   /** The views for whose watches a job has been waiting that long. */
@@ -232,6 +260,16 @@ final class WatchSwitchGuard {
             unready.add(forest);
           }
         });
+    boolean cutsOrMutes = jobs.stream().anyMatch(job -> job.kind() != Job.Kind.TAGGING);
+    LongPredicate ringsLagAtMost =
+        millis ->
+            waiting.needed.stream()
+                .allMatch(
+                    ring ->
+                        rings.isRunning(ring)
+                            && rings.progress().lagsAtMost(ring, watermark, millis));
+    waiting.awaitsSearches =
+        cutsOrMutes && unready.isEmpty() && ringsLagAtMost.test(UNLIMITED_SEARCHES_MILLIS);
     if (!unready.isEmpty()) {
       // A build may take hours, and no question is to wait for it.
       if (freeze != null) {
@@ -240,7 +278,6 @@ final class WatchSwitchGuard {
       return false;
     }
     boolean cuts = jobs.stream().anyMatch(job -> job.kind() == Job.Kind.CUT);
-    boolean cutsOrMutes = jobs.stream().anyMatch(job -> job.kind() != Job.Kind.TAGGING);
     Runnable checkLinks = () -> evaluators.links().expedite(watermark);
     if (cuts) {
       evaluators
@@ -265,13 +302,7 @@ final class WatchSwitchGuard {
     } else if (freeze != null) {
       openChecks.forEach(Runnable::run);
     } else if (!(cutsOrMutes && evaluators.links().isReadingHistory())
-        && waiting.attempts.beginAttempt(
-            millis ->
-                waiting.needed.stream()
-                    .allMatch(
-                        ring ->
-                            rings.isRunning(ring)
-                                && rings.progress().lagsAtMost(ring, watermark, millis)))) {
+        && waiting.attempts.beginAttempt(ringsLagAtMost)) {
       pendingState.freezeRings(owner, Math.max(1, jobs.size()));
     }
     return openChecks.isEmpty();

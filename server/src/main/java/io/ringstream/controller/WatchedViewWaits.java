@@ -41,7 +41,7 @@ record WatchedViewWaits(WatchEvaluators evaluators, WatchSwitchGuard guard, long
     return warnings;
   }
 
-  private static String named(List<String> ids) {
+  static String named(List<String> ids) {
     return ids.size() <= MAX_NAMED_WATCHES
         ? String.join(", ", ids)
         : "%s and %d more"

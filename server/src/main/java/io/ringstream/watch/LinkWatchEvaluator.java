@@ -119,10 +119,10 @@ public final class LinkWatchEvaluator implements WatchProgress {
     return cut != null
             && cut.generation() == generation
             && survivors != null
-            && survivors.isFor(current)
+            && !current.hasUnreadNames()
             && survivors.hasReached(positions)
             && ShardPositions.hasReached(reached, positions)
-        ? Optional.of(survivors.ended())
+        ? Optional.of(survivors.movedTo(current).ended())
         : Optional.empty();
   }
 
@@ -167,8 +167,8 @@ public final class LinkWatchEvaluator implements WatchProgress {
     if (state != seen) {
       seen = state;
       watches = watches.in(state);
-      hasUnreadNames = watches.all().stream().anyMatch(watch -> !watch.unreadNames().isEmpty());
-      survivors = survivors != null && survivors.isFor(watches) ? survivors : null;
+      hasUnreadNames = watches.hasUnreadNames();
+      survivors = survivors == null || hasUnreadNames ? null : survivors.movedTo(watches);
     }
   }
 

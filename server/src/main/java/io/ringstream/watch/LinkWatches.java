@@ -53,6 +53,25 @@ public record LinkWatches(List<StoredWatch> all, int[] starts, long[] listIds) {
     return Arrays.equals(listIds, other.listIds);
   }
 
+  boolean hasUnreadNames() {
+    return all.stream().anyMatch(watch -> !watch.unreadNames().isEmpty());
+  }
+
+  /** The names with those numbers, as the later watches number them, if they still have them. */
+  BitSet move(BitSet numbers, LinkWatches later) {
+    List<String> ids = all.stream().map(StoredWatch::id).toList();
+    return later.numbers(
+        watch -> {
+          int i = ids.indexOf(watch.id());
+          return i < 0
+              ? new BitSet()
+              : all.get(i)
+                  .lists()
+                  .a()
+                  .move(numbers.get(starts[i], starts[i + 1]), watch.lists().a());
+        });
+  }
+
   /** Some names of each watch, by their numbers. */
   BitSet numbers(Function<StoredWatch, BitSet> namesOf) {
     var numbers = new BitSet();

@@ -120,6 +120,11 @@ public record StoredWatch(
         : kept;
   }
 
+  /** Whether the stored links must be searched if it is set to those lists at that time. */
+  public boolean needsSearchFor(WatchLists next, long nowMillis) {
+    return linksFor(next, revision, nowMillis).readNames().cardinality() < next.a().size();
+  }
+
   StoredWatch with(LinkProgress progress) {
     return new StoredWatch(
         id,

@@ -24,18 +24,34 @@ final class SurvivorSearch {
   private long[] reached = new long[0];
 
   SurvivorSearch(LinkWatches watches, int jobsThrough) {
-    this.watches = watches;
-    this.jobsThrough = jobsThrough;
-    this.names = watches.numbers(StoredWatch::alertedNames);
-    this.pairs =
+    this(
+        watches,
+        jobsThrough,
+        watches.numbers(StoredWatch::alertedNames),
         watches.all().stream()
             .flatMapToLong(watch -> Arrays.stream(watch.links().pairs()))
             .sorted()
-            .toArray();
+            .toArray());
   }
 
-  boolean isFor(LinkWatches current) {
-    return watches.hasListsOf(current);
+  private SurvivorSearch(LinkWatches watches, int jobsThrough, BitSet names, long[] pairs) {
+    this.watches = watches;
+    this.jobsThrough = jobsThrough;
+    this.names = names;
+    this.pairs = pairs;
+  }
+
+  /**
+   * This search, as far as it has come, for the watches as they are now. They must have no unread
+   * names, since those may yet alert for links that the cut drops.
+   */
+  SurvivorSearch movedTo(LinkWatches current) {
+    if (watches.hasListsOf(current)) {
+      return this;
+    }
+    var moved = new SurvivorSearch(current, jobsThrough, watches.move(names, current), pairs);
+    moved.reached = reached;
+    return moved;
   }
 
   LinkLookup.Search next(long[] ends) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * effect at one of those, and acknowledgements need not wait for it.
  */
 public final class WatchChangeBarrier {
-  /** Changes take turns, so one that cannot be checked must not keep the others waiting long. */
+  /** A change that cannot be checked must not take effect long after its client has given up. */
   static final long TIMEOUT_MILLIS = 10_000;
 
   private static final long POLL_MILLIS = 10;
@@ -89,7 +89,13 @@ public final class WatchChangeBarrier {
     return Optional.of(List.of(new WatchLogRecord.EndedByJob(Map.of(id, ended.toLongArray()))));
   }
 
-  /** Makes the checks. It completes when the committed state has a {@link #permit}. */
+  /** Whether the committed state has a {@link #permit}. */
+  public boolean isOpen() {
+    WatchLog.View view = log.view();
+    return permit(view.state(), view.generation()).isPresent();
+  }
+
+  /** Makes the checks. It completes when the barrier {@link #isOpen}. */
   public CompletableFuture<?> check() {
     var done = new CompletableFuture<Boolean>();
     step(done);
@@ -99,7 +105,7 @@ public final class WatchChangeBarrier {
   private void step(CompletableFuture<Boolean> done) {
     WatchLog.View view = log.view();
     StoredWatch watch = view.state().watches().get(id);
-    if (watch == null || permit(view.state(), view.generation()).isPresent()) {
+    if (watch == null || isOpen()) {
       done.complete(true);
       return;
     } else if (evaluator.awaitsView(watch)) {

@@ -1,5 +1,6 @@
 package io.ringstream.controller;
 
+import io.ringstream.api.Alert;
 import io.ringstream.api.Token;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.ControllerStateMachine;
@@ -10,10 +11,14 @@ import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.raft.ManualLog;
 import io.ringstream.service.Author;
 import io.ringstream.watch.GroupLookup;
+import io.ringstream.watch.LinkLookup;
+import io.ringstream.watch.LinkWatches;
+import io.ringstream.watch.StoredAlert;
 import io.ringstream.watch.WatchEnvironment;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +26,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 
 /** The watches of an active controller, whose forests a test plays. */
-abstract class WatchCoordinatorFixture implements CommitBatcher.Listener, GroupLookup {
+abstract class WatchCoordinatorFixture implements CommitBatcher.Listener, GroupLookup, LinkLookup {
   static final Author ANALYST = new Author("ann", Token.Role.ANALYST, "ann's");
   static final Author ADMIN = new Author("root", Token.Role.ADMIN, "root's");
 
@@ -38,7 +43,7 @@ abstract class WatchCoordinatorFixture implements CommitBatcher.Listener, GroupL
           loop,
           InstantSource.fixed(Instant.EPOCH),
           () -> 0,
-          new WatchEnvironment(this, null, null, null, new Random(1)),
+          new WatchEnvironment(this, this, null, null, new Random(1)),
           new WatchSwitchGuard.RingHealth(rings, this::isLost));
 
   @BeforeEach
@@ -70,6 +75,17 @@ abstract class WatchCoordinatorFixture implements CommitBatcher.Listener, GroupL
 
   boolean isLost(ForestGeneration generation) {
     return lostGenerations.contains(generation.id());
+  }
+
+  /** The shards never answer. */
+  @Override
+  public CompletableFuture<Found> search(Extent at, LinkWatches lists, Search search) {
+    return new CompletableFuture<>();
+  }
+
+  @Override
+  public CompletableFuture<List<Alert>> show(Extent at, List<StoredAlert> alerts) {
+    return new CompletableFuture<>();
   }
 
   @Override

@@ -3,7 +3,6 @@ package io.ringstream.controller;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.KnownBug;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.controller.protocol.WatchMessages.DeleteWatch;
 import io.ringstream.controller.protocol.WatchMessages.PutWatch;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes to watches, beside a forest that gives no answers. */
 class WatchCoordinatorTest extends WatchCoordinatorFixture {
@@ -57,9 +55,6 @@ class WatchCoordinatorTest extends WatchCoordinatorFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A removal keeps its turn while it waits for its check",
-      withExceptions = KnownBug.class)
   void aChangeThatOnlyAddsDoesNotWaitBehindARemoval() {
     await(put(1, ANALYST));
     var _ = watches.delete(new DeleteWatch("feed", false, ADMIN));
@@ -70,7 +65,7 @@ class WatchCoordinatorTest extends WatchCoordinatorFixture {
             await(watches.put(new PutWatch("other", lists, null, null, null, null, null, ADMIN))))
         .isCompleted();
 
-    KnownBug.showsIn(() -> assertThat(loop.nowMillis() - startMillis).isLessThan(1_000));
+    assertThat(loop.nowMillis() - startMillis).isLessThan(1_000);
   }
 
   private CompletableFuture<?> put(int names, Author author) {

@@ -29,6 +29,7 @@ import io.ringstream.metadata.ViewSelection;
 import io.ringstream.model.Label;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.predicate.compile.PredicateCompiler;
+import io.ringstream.service.Author;
 import io.ringstream.watch.PackedNameList;
 import io.ringstream.watch.StoredAlert;
 import io.ringstream.watch.WatchLists;
@@ -192,6 +193,25 @@ class WatchedViewsTest extends WatchCoordinatorFixture {
     assertThat(forest().serving().scope().selection().nowMillis()).isEqualTo(60_000);
     assertThat(alerts()).containsExactly("intruder");
     assertThat(unchecked()).isEmpty();
+  }
+
+  @Test
+  void eachUserDelaysAWaitingCutByOneMoreSearchAtMost() {
+    endBuild(false);
+    assertThat(watchWithoutTargets("first", ANALYST)).isCompleted();
+    orderCut();
+    runFor(LONG_MILLIS);
+    decide(NextControllerState::thawRings);
+
+    assertThat(watchWithoutTargets("second", ANALYST)).isCompleted();
+    assertThat(watchWithoutTargets("third", ANALYST).exceptionNow())
+        .hasMessageContaining("A job waits");
+    assertThat(watchWithoutTargets("third", ADMIN)).isCompleted();
+  }
+
+  private CompletableFuture<?> watchWithoutTargets(String id, Author author) {
+    var lists = new WatchLists(PackedNameList.of(List.of("bad")), null);
+    return await(watches.put(new PutWatch(id, lists, null, null, null, null, null, author)));
   }
 
   private CompletableFuture<?> watch(String... names) {

@@ -3,7 +3,6 @@ package io.ringstream.watch;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.KnownBug;
 import io.ringstream.api.Alert;
 import io.ringstream.metadata.ShardPositions;
 import io.ringstream.platform.codec.CborCodec;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One shard, of whose links only one end matters, and which reads ten of them for each request. */
 class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
@@ -25,6 +23,7 @@ class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
   private LinkWatchEvaluator evaluator = newLeader();
   private int linksRead;
   private long doubtfulMillis;
+  private String droppedByTheCut = "";
 
   @Test
   void aTimeThatIsInDoubtExpiresNoName() {
@@ -106,9 +105,6 @@ class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each change of a watch starts a cut's search again",
-      withExceptions = KnownBug.class)
   void changesThatAddNoNameDoNotHoldOffACut() {
     put("w", List.of("bad"));
     save(Collections.nCopies(500, "noise"));
@@ -123,7 +119,49 @@ class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
       permits.add(evaluator.permitCut(state, 2, new long[] {links.size()}).isPresent());
     }
 
-    KnownBug.showsIn(() -> assertThat(permits).contains(true));
+    assertThat(permits).contains(true);
+  }
+
+  @Test
+  void aCutFreesTheRightNameThoughTheListsWereShortenedDuringItsSearch() {
+    put("other", List.of("a"));
+    put("w", List.of("a", "b", "dropped", "kept"));
+    beginACutsSearch();
+
+    commit(List.of(new WatchLogRecord.Delete("other")));
+    put("w", List.of("b", "dropped", "kept"));
+    loop.runFor(3_000);
+    put("w", List.of("dropped", "kept"));
+
+    assertThat(alertedAfterTheCut()).containsExactly("kept");
+  }
+
+  @Test
+  void aCutFreesANameThatWasAddedDuringItsSearch() {
+    put("w", List.of("kept"));
+    beginACutsSearch();
+
+    put("w", List.of("dropped", "kept"));
+    loop.runFor(60_000);
+
+    assertThat(alertedNames()).containsExactly("kept", "dropped");
+    assertThat(alertedAfterTheCut()).containsExactly("kept");
+  }
+
+  private void beginACutsSearch() {
+    droppedByTheCut = "dropped";
+    save(Collections.nCopies(500, "noise"));
+    save(List.of("a", "b", "dropped", "kept"));
+    loop.runFor(60_000);
+    evaluator.expectCut(2, 1);
+    evaluator.wake();
+    loop.runFor(3_000);
+  }
+
+  private List<String> alertedAfterTheCut() {
+    commit(evaluator.permitCut(state, 2, new long[] {links.size()}).orElseThrow());
+    StoredWatch watch = state.watches().get("w");
+    return watch.alertedNames().stream().mapToObj(watch.lists().a()::get).toList();
   }
 
   private LinkWatchEvaluator newLeader() {
@@ -167,7 +205,8 @@ class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
     var sightings = new ArrayList<Sighting>();
     for (int name : search.names().stream().toArray()) {
       for (long link = from; link < to; link++) {
-        if (links.get((int) link).equals(names.get(name))) {
+        if (links.get((int) link).equals(names.get(name))
+            && !(search.jobsThrough() > 0 && names.get(name).equals(droppedByTheCut))) {
           sightings.add(new Sighting(name, null, link, link));
         }
       }
