@@ -585,6 +585,7 @@ final class ActiveController implements CommitBatcher.Listener {
               time -> pendingState.revise(metadata.withUpgradedMillis(Math.max(1, time.millis()))));
     }
     migration.accept(pendingState, liveness);
+    watches.expiries().reconcile(pendingState);
     pendingState.advance(reported);
   }
 

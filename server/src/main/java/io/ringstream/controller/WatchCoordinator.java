@@ -85,6 +85,7 @@ final class WatchCoordinator implements WatchLog {
   private final WatchSwitchGuard switchGuard;
   private final WatchedViewWaits viewWaits;
   private final WatchWriteQueue writes;
+  private final WatchExpiries expiries;
   private @Nullable WatchState dispatched;
 
   WatchCoordinator(
@@ -110,6 +111,7 @@ final class WatchCoordinator implements WatchLog {
     this.switchGuard = new WatchSwitchGuard(rounds, evaluators, rings, world.lookup(), loop);
     this.viewWaits = new WatchedViewWaits(evaluators, switchGuard, WARN_AFTER_MILLIS);
     this.writes = new WatchWriteQueue(switchGuard::afterThaw);
+    this.expiries = new WatchExpiries(evaluators, () -> calendar.millis() - doubtfulMillis());
     loop.execute(this::committed);
   }
 
@@ -168,6 +170,10 @@ final class WatchCoordinator implements WatchLog {
 
   WatchSwitchGuard switchGuard() {
     return switchGuard;
+  }
+
+  WatchExpiries expiries() {
+    return expiries;
   }
 
   List<String> warnings() {
@@ -273,6 +279,7 @@ final class WatchCoordinator implements WatchLog {
           request.by(), () -> old == null || old.needsSearchFor(request.lists(), put.atMillis()));
     }
     pendingState.change(put);
+    expiries.afterPut(pendingState, request.id(), request.lists(), old);
     pendingState.audit().record(request.by(), "watch.set", request.id(), detail(request));
     if (!put.owner().equals(old == null ? request.by() : old.owner())) {
       pendingState.audit().record(request.by(), "watch.given", request.id(), put.owner());

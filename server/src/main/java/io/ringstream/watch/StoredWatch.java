@@ -3,6 +3,8 @@ package io.ringstream.watch;
 import static java.util.Objects.requireNonNull;
 
 import io.ringstream.api.Watch;
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  *     stop matching
  * @param lastAlert the number of its newest alert, or 0
  * @param delivered its webhook is owed no alert with this number or a lower one
+ * @param expiredThroughMillis the expiries up to this time have taken effect, because all earlier
+ *     links have been checked. It is 0 if no name expires, and until an upgrade from 0.3.0 is
+ *     finalized.
  */
 public record StoredWatch(
     String id,
@@ -32,7 +37,8 @@ public record StoredWatch(
     long lastAlert,
     long delivered,
     LinkProgress links,
-    String owner) {
+    String owner,
+    @Since(FeatureLevels.SECOND) long expiredThroughMillis) {
 
   /** A change of the watch may be committed this long after its time was taken. */
   private static final long COMMIT_MILLIS = 60_000;
@@ -69,13 +75,45 @@ public record StoredWatch(
     return most == null ? Integer.MAX_VALUE : Math.max(0, most - links.raised());
   }
 
+  boolean hasExpired(int name, long nowMillis) {
+    return lists.expiry(name) <= nowMillis
+        && (expiredThroughMillis == 0 || lists.expiry(name) <= expiredThroughMillis);
+  }
+
+  /** The earliest expiry that must wait for a check before it takes effect. */
+  public long nextExpiryMillis() {
+    long[] expiries = lists.expiresMillis();
+    return expiries == null || expiredThroughMillis == 0
+        ? WatchLists.NEVER
+        : Arrays.stream(expiries)
+            .filter(millis -> millis > expiredThroughMillis)
+            .min()
+            .orElse(WatchLists.NEVER);
+  }
+
+  StoredWatch expiredThrough(long millis) {
+    return new StoredWatch(
+        id,
+        revision,
+        lists,
+        webhook,
+        setBy,
+        setAtMillis,
+        alerted,
+        lastAlert,
+        delivered,
+        links,
+        owner,
+        millis);
+  }
+
   /** The names for which a link would be news at that time. */
   BitSet soughtNames(long nowMillis) {
     var sought = new BitSet();
     sought.set(0, alertsLeft() == 0 ? 0 : lists.a().size());
     sought.andNot(alertedNames());
     for (int name = 0; lists.expiresMillis() != null && name < lists.a().size(); name++) {
-      if (lists.expiry(name) <= nowMillis) {
+      if (hasExpired(name, nowMillis)) {
         sought.clear(name);
       }
     }
@@ -137,7 +175,8 @@ public record StoredWatch(
         lastAlert,
         delivered,
         progress,
-        owner);
+        owner,
+        expiredThroughMillis);
   }
 
   boolean owesAlerts() {
@@ -194,6 +233,7 @@ public record StoredWatch(
         last,
         deliveredThrough,
         links,
-        owner);
+        owner,
+        expiredThroughMillis);
   }
 }

@@ -71,6 +71,9 @@ public sealed interface WatchLogRecord {
    */
   record EndedByJob(Map<String, long[]> names) implements WatchLogRecord {}
 
+  /** Sets {@link StoredWatch#expiredThroughMillis}. It needs {@link FeatureLevels#SECOND}. */
+  record Expired(String id, long throughMillis) implements WatchLogRecord {}
+
   /** For each watch, the number up to which its webhook has accepted every alert. */
   record Delivered(Map<String, Long> through) implements WatchLogRecord {}
 }

@@ -90,6 +90,7 @@ public record WatchState(
               read.names(),
               (watch, names) -> watch.with(watch.links().withRead(names)),
               read.through());
+      case WatchLogRecord.Expired expired -> expire(expired);
       case WatchLogRecord.Delivered delivered -> deliver(delivered.through());
     };
   }
@@ -124,7 +125,8 @@ public record WatchState(
             old == null
                 ? LinkProgress.from(revision + 1)
                 : old.linksFor(lists, revision + 1, put.atMillis()),
-            put.owner()));
+            put.owner(),
+            0));
     return new WatchState(revision + 1, all, prefixes, alerts, List.of(), readThrough);
   }
 
@@ -144,7 +146,7 @@ public record WatchState(
     var raised = new ArrayList<StoredAlert>();
     for (int i = 0; i < matched.a().length; i++) {
       if (!alerted.get(matched.a()[i])
-          && matched.atMillis() - matched.doubtfulMillis() < watch.lists().expiry(matched.a()[i])) {
+          && !watch.hasExpired(matched.a()[i], matched.atMillis() - matched.doubtfulMillis())) {
         alerted.set(matched.a()[i]);
         raised.add(
             new StoredAlert(
@@ -215,6 +217,11 @@ public record WatchState(
         (id, bits) ->
             all.computeIfPresent(id, (_, watch) -> change.apply(watch, BitSet.valueOf(bits))));
     return new WatchState(revision, all, prefixes, alerts, upload, through);
+  }
+
+  private WatchState expire(WatchLogRecord.Expired expired) {
+    StoredWatch watch = watches.get(expired.id());
+    return watch == null ? this : with(watch.expiredThrough(expired.throughMillis()), alerts);
   }
 
   private WatchState deliver(Map<String, Long> through) {

@@ -6,7 +6,9 @@ import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.ControllerStateMachine;
 import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.forest.EntityLookup;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.model.Label;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.raft.ManualLog;
 import io.ringstream.service.Author;
@@ -16,7 +18,7 @@ import io.ringstream.watch.LinkWatches;
 import io.ringstream.watch.StoredAlert;
 import io.ringstream.watch.WatchEnvironment;
 import java.time.Instant;
-import java.time.InstantSource;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -41,7 +43,7 @@ abstract class WatchCoordinatorFixture implements CommitBatcher.Listener, GroupL
           rounds,
           new ChangeFence(log, loop.nowMillis()),
           loop,
-          InstantSource.fixed(Instant.EPOCH),
+          () -> Instant.ofEpochMilli(loop.nowMillis()),
           () -> 0,
           new WatchEnvironment(this, this, null, null, new Random(1)),
           new WatchSwitchGuard.RingHealth(rings, this::isLost));
@@ -77,6 +79,28 @@ abstract class WatchCoordinatorFixture implements CommitBatcher.Listener, GroupL
     return lostGenerations.contains(generation.id());
   }
 
+  long watermark() {
+    return rounds.state().ledger().ringWatermark();
+  }
+
+  Groups groupsOf(List<Label> entities, boolean areConnected) {
+    return new Groups(
+        watermark(),
+        entities.stream()
+            .map(entity -> areConnected ? new Label(1, 1) : entity)
+            .map(group -> new EntityLookup(group, group, 1, 0, 0, 0))
+            .toList());
+  }
+
+  /** Every name is an entity. */
+  @Override
+  public CompletableFuture<Sightings> search(
+      long generation, List<Label> names, SearchedStages earlier) {
+    var all = new BitSet();
+    all.set(0, names.size());
+    return loop.pause(1).thenApply(_ -> new Sightings(watermark(), all, SearchedStages.NONE));
+  }
+
   /** The shards never answer. */
   @Override
   public CompletableFuture<Found> search(Extent at, LinkWatches lists, Search search) {
@@ -91,6 +115,7 @@ abstract class WatchCoordinatorFixture implements CommitBatcher.Listener, GroupL
   @Override
   public void beforePendingRequests(NextControllerState pendingState) {
     pendingState.audit().date(Instant.EPOCH);
+    watches.expiries().reconcile(pendingState);
   }
 
   @Override

@@ -16,7 +16,6 @@ import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.controller.view.ViewReconciler;
 import io.ringstream.controller.view.ViewUpdater;
-import io.ringstream.forest.EntityLookup;
 import io.ringstream.forest.ForestTotals;
 import io.ringstream.metadata.Forest;
 import io.ringstream.metadata.ForestBase;
@@ -34,7 +33,6 @@ import io.ringstream.watch.PackedNameList;
 import io.ringstream.watch.StoredAlert;
 import io.ringstream.watch.WatchLists;
 import java.time.Instant;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -267,10 +265,6 @@ class WatchedViewsTest extends WatchCoordinatorFixture {
     return rounds.state().metadata().forest("v");
   }
 
-  private long watermark() {
-    return rounds.state().ledger().ringWatermark();
-  }
-
   private boolean cutIsDone() {
     return rounds.state().metadata().jobs().getLast().state() instanceof JobRecord.Done;
   }
@@ -291,19 +285,6 @@ class WatchedViewsTest extends WatchCoordinatorFixture {
     if (!answers) {
       return CompletableFuture.failedFuture(RpcException.declined("the ring is full"));
     }
-    List<EntityLookup> groups =
-        entities.stream()
-            .map(entity -> connected.get(generation) ? new Label(1, 1) : entity)
-            .map(group -> new EntityLookup(group, group, 1, 0, 0, 0))
-            .toList();
-    return loop.pause(1).thenApply(_ -> new Groups(watermark(), groups));
-  }
-
-  @Override
-  public CompletableFuture<Sightings> search(
-      long generation, List<Label> names, SearchedStages earlier) {
-    var all = new BitSet();
-    all.set(0, names.size());
-    return loop.pause(1).thenApply(_ -> new Sightings(watermark(), all, SearchedStages.NONE));
+    return loop.pause(1).thenApply(_ -> groupsOf(entities, connected.get(generation)));
   }
 }
