@@ -11,9 +11,10 @@ Version 0.3.0 gave a view a minute, so that no view could hold up a cut. Alerts 
 | Keep the minute, and audit every case | An audit entry does not say which intrusion was missed. |
 | Keep the graph from before the cut, and check it later | It needs the dropped links, so it delays the purge as long, and takes a third forest's room. |
 | Free every name that has alerted when a view is late | No alert is lost, but all standing matches alert again after each cut. |
+| A time limit for hunters' watches alone | A hunter's missed alert is a missed intrusion too, and it would be lost with no fault and nobody's decision. |
 | Wait, except on full disks | That is when links are most surely deleted. A person should choose between ingest and alerts. |
 
-Two waits would gain nothing, and are left out. A failed view never answers again, so a job goes ahead and the audit log says so. And the next generation only tells which of the names that have alerted still match, so it is not awaited while none has.
+A failed view is [built again for its watches](bugs/watches-in-a-failed-view-lose-their-alerts.md), and awaited too. One wait would gain nothing, and is left out: the next generation only tells which of the names that have alerted still match, so it is not awaited while none has.
 
 The rings are not frozen while a view is being built, so no question waits for it.
 

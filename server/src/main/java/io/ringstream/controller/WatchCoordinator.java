@@ -284,11 +284,6 @@ final class WatchCoordinator implements WatchLog {
     if (!put.owner().equals(old == null ? request.by() : old.owner())) {
       pendingState.audit().record(request.by(), "watch.given", request.id(), put.owner());
     }
-    if (old != null
-        && evaluators.hasFailed(old.lists().forest())
-        && !request.lists().covers(old.lists())) {
-      auditUnchecked(pendingState, request.by(), request.id());
-    }
     quotas.charge(request.by(), 1);
   }
 
@@ -391,8 +386,10 @@ final class WatchCoordinator implements WatchLog {
             pendingState.change(new WatchLogRecord.Delete(request.id()));
             quotas.charge(request.by(), 1);
             pendingState.audit().record(request.by(), "watch.removed", request.id(), "");
-            if (isUnchecked || evaluators.hasFailed(watch.lists().forest())) {
-              auditUnchecked(pendingState, request.by(), request.id());
+            if (isUnchecked) {
+              pendingState
+                  .audit()
+                  .record(request.by(), "watches.unchecked", request.id(), UNCHECKED);
             }
           }
         };
@@ -406,10 +403,6 @@ final class WatchCoordinator implements WatchLog {
     return writes
         .submit(request.by(), 0, attempt, barrier::check)
         .thenApply(_ -> summaries(view().state()));
-  }
-
-  private static void auditUnchecked(NextControllerState pendingState, String by, String watch) {
-    pendingState.audit().record(by, "watches.unchecked", watch, UNCHECKED);
   }
 
   private CompletableFuture<Prefixes> setPrefixes(SetPrefixes request) {

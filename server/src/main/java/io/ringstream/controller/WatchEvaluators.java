@@ -82,7 +82,6 @@ final class WatchEvaluators implements WatchProgress {
         && serving(rounds.state().metadata(), forest).filter(isLost.negate()).isEmpty();
   }
 
-  /** A view that has failed never answers again, so no wait could save its watches an alert. */
   boolean hasFailed(String forest) {
     StoredView view = rounds.state().metadata().views().get(forest);
     return view != null && view.failure() != null;
@@ -90,7 +89,7 @@ final class WatchEvaluators implements WatchProgress {
 
   @Override
   public boolean awaitsView(StoredWatch watch) {
-    return isSuspended(watch.lists().forest()) && !hasFailed(watch.lists().forest());
+    return isSuspended(watch.lists().forest());
   }
 
   List<String> suspendedViews() {
@@ -102,7 +101,7 @@ final class WatchEvaluators implements WatchProgress {
     String forest = watch.lists().forest();
     return watch.lists().readsLinks()
         ? links.hasChecked(watch, watermark)
-        : hasFailed(forest) || of(forest).hasChecked(watch, watermark);
+        : of(forest).hasChecked(watch, watermark);
   }
 
   @Override

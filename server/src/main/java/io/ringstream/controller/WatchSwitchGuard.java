@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.ringstream.api.Job;
 import io.ringstream.api.Refusal;
-import io.ringstream.controller.state.AuditEntryBuilder;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
@@ -49,9 +48,6 @@ final class WatchSwitchGuard {
 
   /** Once a job has waited this long for the watches, each user may start one more search. */
   static final long UNLIMITED_SEARCHES_MILLIS = 20_000;
-
-  private static final String UNCHECKED =
-      "The view had failed, so a job may have ended matches that raised no alert.";
 
   private final CommitBatcher rounds;
   private final WatchEvaluators evaluators;
@@ -230,7 +226,6 @@ final class WatchSwitchGuard {
     Switch waiting = switches.computeIfAbsent(owner, _ -> new Switch());
     long watermark = pendingState.ringWatermark();
     var ended = new ArrayList<WatchLogRecord>();
-    var unchecked = new ArrayList<String>();
     var openChecks = new ArrayList<Runnable>();
     var unready = new ArrayList<String>();
     waiting.needed.clear();
@@ -239,9 +234,6 @@ final class WatchSwitchGuard {
         (forest, change) -> {
           WatchState state = pendingState.watches().in(forest);
           if (state.watches().isEmpty()) {
-            return;
-          } else if (evaluators.hasFailed(forest)) {
-            unchecked.add(forest);
             return;
           }
           GenerationSwitchBarrier barrier =
@@ -294,11 +286,6 @@ final class WatchSwitchGuard {
     if (openChecks.isEmpty()) {
       switches.remove(owner);
       ended.forEach(pendingState::change);
-      unchecked.forEach(
-          view ->
-              pendingState
-                  .audit()
-                  .record(AuditEntryBuilder.CLUSTER, "watches.unchecked", view, UNCHECKED));
     } else if (freeze != null) {
       openChecks.forEach(Runnable::run);
     } else if (!(cutsOrMutes && evaluators.links().isReadingHistory())

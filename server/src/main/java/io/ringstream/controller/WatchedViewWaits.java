@@ -26,7 +26,7 @@ record WatchedViewWaits(WatchEvaluators evaluators, WatchSwitchGuard guard, long
     for (String view : evaluators.suspendedViews()) {
       warnings.add(
           evaluators.hasFailed(view)
-              ? "The view %s has failed, so its watches (%s) raise no more alerts. Set them in another view, or remove them."
+              ? "The view %s has failed, so its watches (%s) are not checked, and cuts wait for them. Make the room that it needs, and it is built again. Or remove them with --abandon-alerts."
                   .formatted(view, named(state.idsInView(view)))
               : "The watches in the view %s are suspended until it is ready.".formatted(view));
     }

@@ -121,6 +121,11 @@ public record StoredView(
         where, refreshSeconds, by, createdMillis, newest, 0, 0, 0, reason, null, owner);
   }
 
+  public StoredView retried() {
+    return new StoredView(
+        where, refreshSeconds, by, createdMillis, newest, 1, 0, 0, null, null, owner);
+  }
+
   public StoredView ownedBy(String name) {
     return new StoredView(
         where,

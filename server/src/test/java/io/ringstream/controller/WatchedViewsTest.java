@@ -24,6 +24,7 @@ import io.ringstream.metadata.JobAndAuditArchive.Lookup;
 import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
+import io.ringstream.metadata.StoredView;
 import io.ringstream.metadata.ViewSelection;
 import io.ringstream.model.Label;
 import io.ringstream.platform.rpc.RpcException;
@@ -61,6 +62,7 @@ class WatchedViewsTest extends WatchCoordinatorFixture {
   private final Map<Long, Boolean> connected = new HashMap<>();
 
   private boolean answers = true;
+  private long stuckGeneration = -1;
 
   @BeforeEach
   void watchAViewThatIsBeingBuilt() {
@@ -160,20 +162,49 @@ class WatchedViewsTest extends WatchCoordinatorFixture {
   }
 
   @Test
-  void aFailedViewHoldsUpNothingAndTheAuditLogSaysWhatWasNotChecked() {
-    decide(
-        state ->
-            state.revise(
-                state
-                    .metadata()
-                    .withView("v", state.metadata().view("v").failed("No room."), Forest.NONE)));
+  void aCutWaitsUntilAFailedViewHasBeenBuiltAgainAndChecked() {
+    failTheView();
     orderCut();
+    runFor(LONG_MILLIS);
+    assertThat(cutIsDone()).isFalse();
+    assertThat(watch("later")).isCompletedExceptionally();
+    assertThat(watches.warnings())
+        .anySatisfy(it -> assertThat(it).contains("has failed", "(jewels)", "--abandon-alerts"));
+
+    runFor(3 * LONG_MILLIS);
+    endBuild(true);
+    endBuild(false);
+
+    assertThat(cutIsDone()).isTrue();
+    assertThat(alerts()).containsExactly("intruder");
+    assertThat(unchecked()).isEmpty();
+  }
+
+  @Test
+  void theAlertsOfAFailedViewCanBeAbandoned() {
+    failTheView();
+    orderCut();
+
+    assertThat(await(watches.delete(new DeleteWatch("jewels", true, ADMIN)))).isCompleted();
     runFor(1_000);
 
     assertThat(cutIsDone()).isTrue();
-    assertThat(watch("later")).isCompleted();
-    assertThat(await(watches.delete(new DeleteWatch("jewels", false, ADMIN)))).isCompleted();
-    assertThat(unchecked()).containsExactly("v", "jewels", "jewels");
+    assertThat(unchecked()).containsExactly("jewels");
+  }
+
+  @Test
+  void aViewThatNeverCatchesUpIsCheckedInItsReplacement() {
+    endBuild(false);
+    stuckGeneration = forest().serving().id();
+    decide(NextControllerState::nextWatermark);
+    orderCut();
+    runFor(LONG_MILLIS);
+
+    endBuild(true);
+    endBuild(false);
+
+    assertThat(cutIsDone()).isTrue();
+    assertThat(alerts()).containsExactly("intruder");
   }
 
   @Test
@@ -223,6 +254,24 @@ class WatchedViewsTest extends WatchCoordinatorFixture {
     return await(watches.put(new PutWatch("jewels", lists, null, null, null, null, null, ADMIN)));
   }
 
+  private void failTheView() {
+    StoredView failed = rounds.state().metadata().view("v").failed("No room.");
+    decide(state -> state.revise(state.metadata().withView("v", failed, Forest.NONE)));
+  }
+
+  private void report(ForestGeneration generation) {
+    boolean isStuck = generation.id() == stuckGeneration;
+    rings.heard(
+        generation.ringEpochId(),
+        stuckGeneration < 0 || isStuck ? generation.base() : baseOf(1_000_000).checkpoint(),
+        watermark() - (isStuck ? 1 : 0));
+  }
+
+  private static ForestBase baseOf(long links) {
+    var totals = new ForestTotals(1, 2, 2, 0, 1, List.of(2L));
+    return new ForestBase(new long[] {links}, 2, new JobMatchCounts(1, 0, 0), totals, 1);
+  }
+
   private void orderCut() {
     var spec = new JobSpec(Job.Kind.CUT, "c", "true", selection(0).formula(), null, "root", 0);
     var order = new SubmitJob(spec, Map.of(), new Lookup(Integer.MAX_VALUE, null), ADMIN, null);
@@ -231,12 +280,10 @@ class WatchedViewsTest extends WatchCoordinatorFixture {
 
   private void endBuild(boolean connectsAll) {
     ForestGeneration building = forest().building();
-    var totals = new ForestTotals(1, 2, 2, 0, 1, List.of(2L));
-    var base = new ForestBase(new long[1], 2, new JobMatchCounts(1, 0, 0), totals, 1);
     decide(
         state ->
             state.revise(
-                state.metadata().with(building.with(building.directory().withBase(base)))));
+                state.metadata().with(building.with(building.directory().withBase(baseOf(0))))));
     connected.put(building.id(), connectsAll);
     runFor(10_000);
   }
@@ -246,7 +293,7 @@ class WatchedViewsTest extends WatchCoordinatorFixture {
     for (long end = loop.nowMillis() + millis; loop.nowMillis() < end; loop.runFor(100)) {
       rounds.state().metadata().generations().stream()
           .filter(it -> !it.isOfView() || connected.containsKey(it.id()))
-          .forEach(it -> rings.heard(it.ringEpochId(), it.base(), watermark()));
+          .forEach(this::report);
       decide(
           state -> {
             guard.reconcile(state);
@@ -282,7 +329,7 @@ class WatchedViewsTest extends WatchCoordinatorFixture {
 
   @Override
   public CompletableFuture<Groups> find(long generation, List<Label> entities) {
-    if (!answers) {
+    if (!answers || generation == stuckGeneration) {
       return CompletableFuture.failedFuture(RpcException.declined("the ring is full"));
     }
     return loop.pause(1).thenApply(_ -> groupsOf(entities, connected.get(generation)));

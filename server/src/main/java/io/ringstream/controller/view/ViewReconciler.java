@@ -95,7 +95,7 @@ public final class ViewReconciler {
    */
   private Optional<ViewScope> uncheckedScope(NextControllerState pendingState, String id) {
     ClusterMetadata metadata = pendingState.metadata();
-    return answering(metadata, id) != null || pendingState.watches().idsInView(id).isEmpty()
+    return answering(pendingState, id) != null || pendingState.watches().idsInView(id).isEmpty()
         ? Optional.empty()
         : metadata.forest(id).generations().stream().findFirst().map(ForestGeneration::scope);
   }
@@ -106,7 +106,7 @@ public final class ViewReconciler {
       ViewSelection selection,
       List<JobRecord> running) {
     ClusterMetadata metadata = pendingState.metadata();
-    ForestGeneration serving = answering(metadata, id);
+    ForestGeneration serving = answering(pendingState, id);
     // A view that gives no answers is first built for the present, since a job may take hours.
     List<JobRecord> jobs =
         serving == null || serving.scope().outlasts(running) ? List.of() : running;
@@ -133,7 +133,7 @@ public final class ViewReconciler {
       Predicate<ForestGeneration> prepareSwitch) {
     ClusterMetadata metadata = pendingState.metadata();
     ViewScope scope = building.scope();
-    ForestGeneration serving = answering(metadata, scope.id());
+    ForestGeneration serving = answering(pendingState, scope.id());
     List<Integer> due =
         serving == null || serving.scope().outlasts(running)
             ? List.of()
@@ -158,10 +158,19 @@ public final class ViewReconciler {
     }
   }
 
-  /** A lost generation stays until its replacement is ready, because its nodes may come back. */
-  private @Nullable ForestGeneration answering(ClusterMetadata metadata, String id) {
-    ForestGeneration serving = metadata.forest(id).serving();
-    return serving == null || isLost.test(serving) ? null : serving;
+  /**
+   * A lost generation stays until its replacement is ready, because its nodes may come back. One
+   * that is watched and far behind counts as lost: jobs and refreshes would wait for its check,
+   * which a replacement with the same links passes sooner.
+   */
+  private @Nullable ForestGeneration answering(NextControllerState pendingState, String id) {
+    ForestGeneration serving = pendingState.metadata().forest(id).serving();
+    return serving == null
+            || isLost.test(serving)
+            || (isFarBehind(pendingState, serving)
+                && !pendingState.watches().idsInView(id).isEmpty())
+        ? null
+        : serving;
   }
 
   /** A burst may follow a build. The new ring gets as long to take it in as the build took. */

@@ -13,6 +13,7 @@ import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.StoredView;
 import io.ringstream.metadata.ViewMemory;
+import io.ringstream.metadata.ViewSelection;
 import io.ringstream.platform.disk.DiskLedger;
 import java.util.Collections;
 import java.util.Comparator;
@@ -28,11 +29,17 @@ final class ViewRoom {
   /** A merge, a purge or the end of another build may soon give room back. */
   static final long NO_ROOM_MILLIS = 10_000;
 
+  private static final long RETRY_MILLIS = 600_000;
+
   private final NodeLiveness liveness;
   private final BuildReconciler builds;
   private final LongSupplier clock;
   private final long filterCacheBytes;
   private final Map<Long, Long> blockedSinceMillis = new HashMap<>();
+  private final Map<String, Failure> failures = new HashMap<>();
+
+  /** When this controller first saw that a view had failed, and how many views there were. */
+  private record Failure(long millis, int views) {}
 
   private record Blocked(ForestGeneration generation, int node, long millis) {}
 
@@ -51,8 +58,10 @@ final class ViewRoom {
 
   void reconcile(NextControllerState pendingState) {
     blockedSinceMillis.keySet().removeIf(id -> pendingState.metadata().generation(id).isEmpty());
+    failures.keySet().retainAll(pendingState.metadata().views().keySet());
     for (String id : pendingState.metadata().views().keySet()) {
       fitMemory(pendingState, id);
+      retryIfWatched(pendingState, id);
       resumeIfWatched(pendingState, id);
     }
     fitDisks(pendingState);
@@ -70,8 +79,7 @@ final class ViewRoom {
     int available = view.shares() + memory.freeShares();
     long needed = Math.ceilDiv(entities, memory.entitiesPerShare(filterCacheBytes));
     if (needed > available) {
-      pendingState.revise(
-          metadata.withView(id, view.failed(lackOfMemory(needed, available)), Forest.NONE));
+      fail(pendingState, id, lackOfMemory(needed, available));
     } else if (needed > view.shares()) {
       StoredView grown =
           view.withShares((int) needed, Math.max(0, view.heldShares() - (int) needed));
@@ -110,7 +118,32 @@ final class ViewRoom {
         Collections.max(blocked, Comparator.comparingLong(it -> bytesOf(it.generation())));
     String id = largest.generation().scope().id();
     String reason = lackOfDisk(metadata, largest.generation(), largest.node());
-    pendingState.revise(metadata.withView(id, metadata.view(id).failed(reason), Forest.NONE));
+    fail(pendingState, id, reason);
+  }
+
+  /** The view keeps its oldest {@code now}, for which its watches may have yet to be checked. */
+  private static void fail(NextControllerState pendingState, String id, String reason) {
+    ClusterMetadata metadata = pendingState.metadata();
+    ViewSelection oldest = metadata.forest(id).generations().getFirst().scope().selection();
+    pendingState.revise(
+        metadata.withView(id, metadata.view(id).with(oldest).failed(reason), Forest.NONE));
+  }
+
+  /** Only a new build can raise the alerts that a failed view owes. */
+  private void retryIfWatched(NextControllerState pendingState, String id) {
+    ClusterMetadata metadata = pendingState.metadata();
+    if (metadata.view(id).failure() == null) {
+      failures.remove(id);
+      return;
+    }
+    var now = new Failure(clock.getAsLong(), metadata.views().size());
+    Failure then = failures.computeIfAbsent(id, _ -> now);
+    if ((now.millis() - then.millis() >= RETRY_MILLIS || now.views() < then.views())
+        && new ViewMemory(metadata).freeShares() > 0
+        && !pendingState.watches().idsInView(id).isEmpty()) {
+      failures.remove(id);
+      pendingState.revise(metadata.withView(id, metadata.view(id).retried(), Forest.NONE));
+    }
   }
 
   private static void resumeIfWatched(NextControllerState pendingState, String id) {
