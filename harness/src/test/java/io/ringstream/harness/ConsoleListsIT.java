@@ -22,7 +22,12 @@ class ConsoleListsIT extends ConsoleFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"HR-PC-22\nPhish.Example", "hxxps://Phish[.]Example/login HR-PC-22"})
+  @ValueSource(
+      strings = {
+        "HR-PC-22\nPhish.Example",
+        "hxxps://Phish[.]Example/login HR-PC-22",
+        "hr-pc-22\nPhish.Example"
+      })
   void namesWithCapitalsAreFound(String list) {
     assertThat(entitiesIn(list)).containsOnly("host:HR-PC-22", "domain:Phish.Example");
   }

@@ -14,9 +14,11 @@ import {
   PREFIXED,
   cellsIn,
   inAscii,
+  inCapitals,
   indicatorsIn,
   isDomain,
   isPattern,
+  namesToLookUp,
   namesToWatch,
   otherReadingsOf,
   piecesOf,
@@ -40,14 +42,14 @@ export function matches(q, freshness) {
 }
 
 /**
- * If nothing matches `q`, it tries the text as logs spell it (in lower case, and not defanged), and
- * then as a parent domain.
+ * If nothing matches `q`, it tries the text as logs spell it (in lower case, and not defanged),
+ * then as a parent domain, and then in capitals.
  */
 export async function search(q, terms, signal) {
   const plain = refang(q).toLowerCase();
   const logged = plain.replace(/^((?:domain:)?(?:\*\.)?)(.*)/s, (_, start, rest) => start + inAscii(rest));
   let found;
-  for (const text of new Set([q, plain, logged, isDomain(plain) ? `*.${logged}` : logged])) {
+  for (const text of new Set([q, plain, logged, isDomain(plain) ? `*.${logged}` : logged, inCapitals(plain)])) {
     found = await investigate("search", { q: text, ...terms }, signal);
     if (found.entities.length > 0 || !found.complete) break;
   }
@@ -103,7 +105,7 @@ export function indicators(text, freshness) {
     const words = [...surely, ...pieces, ...cellsIn(text)];
     const users = await searchEach(words, mayHaveRealm, (user) => inRealms(user, freshness));
     const fuller = (it) => sited.found.get(it) ?? users.found.get(it) ?? [];
-    const namesOf = (indicator) => spellings(indicator).flatMap((it) => [it, ...fuller(it)]);
+    const namesOf = (indicator) => namesToLookUp(indicator).flatMap((it) => [it, ...fuller(it)]);
     const asked = [...surely, ...pieces, ...readings].flatMap(namesOf);
     const { answer, known } = await lookUpAll(asked, freshness);
     const isKnown = (indicator) => namesOf(indicator).some((it) => known.has(it));
@@ -161,7 +163,7 @@ export function indicators(text, freshness) {
         rows,
       ),
       note(
-        "Only whole names are compared, in lower case and as they were pasted. To find a domain's subdomains, search for *.example.com. In a line with an address or a domain, other words are shown only if they are known, or have a prefix as in host:laptop-7.",
+        "Only whole names are compared, in lower case, in capitals and as they were pasted. To find a domain's subdomains, search for *.example.com. In a line with an address or a domain, other words are shown only if they are known, or have a prefix as in host:laptop-7.",
       ),
     );
   });
@@ -233,7 +235,7 @@ function notChecked(patterns) {
 export async function entityMeant(text) {
   if (PREFIXED.test(text)) return text;
   await readRealms(text);
-  const known = await knownOf(spellings(text));
+  const known = await knownOf(namesToLookUp(text));
   return known.length === 1 ? known[0].entity : text;
 }
 
@@ -243,8 +245,8 @@ export async function isList(text) {
   const items = indicatorsIn(text);
   const isFramed = items.length > 1 || /^[[{"]/.test(text) || (/[,;|]/.test(text) && !PREFIXED.test(text));
   const pieces = [...allPiecesOf(text), ...items.filter((it) => it !== text)];
-  if (pieces.length === 0 || (await knownOf(spellings(text))).length > 0) return false;
-  return isFramed || (await knownOf(pieces.flatMap(spellings))).length > 0;
+  if (pieces.length === 0 || (await knownOf(namesToLookUp(text))).length > 0) return false;
+  return isFramed || (await knownOf(pieces.flatMap(namesToLookUp))).length > 0;
 }
 
 async function knownOf(entities) {

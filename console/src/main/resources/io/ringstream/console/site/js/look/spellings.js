@@ -251,6 +251,25 @@ export function spellings(indicator) {
   );
 }
 
+/**
+ * Its spellings, and each of them in capitals, as Windows writes the names of machines.
+ * @param {string} indicator
+ * @returns {string[]}
+ */
+export function namesToLookUp(indicator) {
+  const all = spellings(indicator);
+  return [...new Set([...all, ...all.map(inCapitals)])];
+}
+
+/**
+ * The prefix stays. So does a name that is not ASCII, which might grow beyond the limit.
+ * @param {string} name
+ * @returns {string}
+ */
+export function inCapitals(name) {
+  return name.replace(/^(host:|domain:|account:|)([ -~]*)$/, (_, kind, rest) => kind + rest.toUpperCase());
+}
+
 /** The indicator, or the address or domain in it, in the letter case in which it was pasted. */
 function inPastedCase(indicator) {
   const [text, host] = [refang(indicator), hostIn(indicator)];

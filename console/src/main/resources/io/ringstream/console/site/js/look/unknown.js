@@ -3,6 +3,7 @@ import { call } from "../api.js";
 import { el, fill } from "../dom.js";
 import { graphOf, name, note, panel, stamp } from "../parts.js";
 import { atSites, mayHaveSite } from "./sites.js";
+import { inCapitals } from "./spellings.js";
 
 const PREFIXES = ["", "host:", "domain:", "account:"];
 
@@ -69,7 +70,7 @@ async function knownOf(entities, view) {
 }
 
 async function suggestions(subject, view) {
-  const spellings = [subject, subject.toLowerCase()].flatMap((text) =>
+  const spellings = [subject, subject.toLowerCase(), inCapitals(subject)].flatMap((text) =>
     PREFIXES.map((prefix) => prefix + text),
   );
   const entities = [...new Set(spellings)].filter((spelling) => spelling !== subject);
