@@ -6,8 +6,10 @@
 
 **Cause:** `java.net.IDN` follows IDNA 2003, which changes ß, ς and the two joiners.
 
-**Fix:** In part. Such a domain is left out and counted, with the advice to write its `xn--` form. Encoding it would need a library for IDNA 2008.
+**Fix:** Such a domain is left out and counted, with the advice to write its `xn--` form. Encoding it would need a library for IDNA 2008. Every other international domain is watched in both forms, since a log may write either.
 
-**Test:** `FeedTest.aDomainIsNeverWatchedAsAnotherOne`.
+**Test:** `FeedTest.aDomainIsNeverWatchedAsAnotherOne` and `anInternationalDomainIsAlsoWatchedAsALogMayWriteIt`.
 
-**Still open:** A log that writes a domain in Unicode does not match its `xn--` form. `FeedTest.anInternationalDomainIsAlsoWatchedAsALogMayWriteIt` shows it.
+**Cost:** An international domain counts as two names.
+
+**What remains:** A domain with ß, ς or a joiner that a feed gives in its `xn--` form is watched only in that form.

@@ -27,6 +27,7 @@ import java.util.regex.Pattern;
  */
 final class Feed {
   private static final Pattern NETWORK = Pattern.compile("([^/%]+)/(\\d{1,3})");
+  private static final Pattern WITH_PORT = Pattern.compile("^(?:([^:]+)|\\[(.+)]):\\d{1,5}$");
   private static final Pattern HASH = Pattern.compile("\\p{XDigit}{32,128}");
 
   /** {@link IDN} follows IDNA 2003, which turns a domain with one of these into another domain. */
@@ -93,13 +94,21 @@ final class Feed {
     } else if (name.isEmpty()) {
       skip("neither an address nor a domain");
     } else if (expiry.isAfter(now)) {
-      expiries.merge(name.get(), expiry, Comparators::max);
-      if (!expiry.equals(Instant.MAX)) {
-        statedExpiries.merge(name.get(), expiry, Comparators::max);
+      for (String spelling : List.of(name.get(), inUnicode(name.get()))) {
+        expiries.merge(spelling, expiry, Comparators::max);
+        if (!expiry.equals(Instant.MAX)) {
+          statedExpiries.merge(spelling, expiry, Comparators::max);
+        }
       }
     } else {
       skip("expired");
     }
+  }
+
+  /** A log's domain is stored as it was written, which may be in either form. */
+  private static String inUnicode(String name) {
+    String kind = name.startsWith("domain:") ? "domain:" : "";
+    return kind + IDN.toUnicode(name.substring(kind.length()));
   }
 
   private void addLine(String line) {
@@ -111,7 +120,8 @@ final class Feed {
     } else if (value.contains("@")) {
       skip("email");
     } else if (!value.isEmpty()) {
-      add(value.replaceFirst("^(host|domain):", ""), Instant.MAX);
+      String bare = value.replaceFirst("^(host|domain):", "");
+      add(WITH_PORT.matcher(bare).replaceFirst("$1$2"), Instant.MAX);
     }
   }
 

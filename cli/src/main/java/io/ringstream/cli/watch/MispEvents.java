@@ -3,6 +3,7 @@ package io.ringstream.cli.watch;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.ringstream.cli.terminal.Failure;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -11,20 +12,39 @@ final class MispEvents {
   private MispEvents() {}
 
   static void read(JsonNode export, Feed feed) {
-    List<JsonNode> lists = export.findValues("Attribute");
-    if (lists.isEmpty()) {
+    List<JsonNode> owners = new ArrayList<>();
+    findOwners(export, owners);
+    if (owners.isEmpty()) {
       throw new Failure("The feed is not MISP's JSON: it has no list called Attribute.");
     }
-    lists.stream()
-        .flatMap(list -> list.isArray() ? list.valueStream() : Stream.of(list))
-        .forEach(attribute -> readAttribute(attribute, feed));
+    for (JsonNode owner : owners) {
+      JsonNode list = owner.path("Attribute");
+      (list.isArray() ? list.valueStream() : Stream.of(list))
+          .forEach(attribute -> readAttribute(attribute, owner, feed));
+    }
   }
 
-  private static void readAttribute(JsonNode attribute, Feed feed) {
+  /** A reference only quotes an attribute, without the flags that say whether to watch it. */
+  private static void findOwners(JsonNode node, List<JsonNode> owners) {
+    if (node.has("Attribute")) {
+      owners.add(node);
+    }
+    if (node.isArray()) {
+      node.forEach(element -> findOwners(element, owners));
+    }
+    node.forEachEntry(
+        (field, value) -> {
+          if (!field.equals("Attribute") && !field.equals("ObjectReference")) {
+            findOwners(value, owners);
+          }
+        });
+  }
+
+  private static void readAttribute(JsonNode attribute, JsonNode owner, Feed feed) {
     String type = attribute.path("type").asText("without a type");
     List<String> values = List.of(attribute.path("value").asText().split("\\|", -1));
     JsonNode scores = attribute.path("decay_score");
-    if (isOn(attribute.path("deleted"))) {
+    if (isOn(attribute.path("deleted")) || isOn(owner.path("deleted"))) {
       feed.skip("deleted");
     } else if (attribute.has("to_ids") && !isOn(attribute.path("to_ids"))) {
       feed.skip("not for detection");

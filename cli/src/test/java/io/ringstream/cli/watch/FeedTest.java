@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Instant;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeedTest {
   private final Feed feed = new Feed(Instant.parse("2027-01-01T00:00:00Z"));
@@ -81,9 +80,35 @@ class FeedTest {
             "domain:bad.example",
             "198.51.100.0/24",
             "*.worse.example",
-            "domain:xn--bcher-kva.example");
+            "domain:xn--bcher-kva.example",
+            "domain:bücher.example");
     assertThat(feed.skipped())
         .isEqualTo(Map.of("hash", 1, "url", 1, "neither an address nor a domain", 2));
+  }
+
+  @Test
+  void aPlainListsPortsAreLeftOff() {
+    feed.read(
+        "192.0.2.7:443\n[2001:db8::1]:80\n2001:db8::80\nbad[.]example:8080", Feed.Format.PLAIN);
+
+    assertThat(feed.expiries())
+        .containsOnlyKeys(
+            "host:192.0.2.7", "host:2001:db8::1", "host:2001:db8::80", "domain:bad.example");
+  }
+
+  @Test
+  void aDeletedObjectAndAQuotedAttributeAreNotWatched() {
+    feed.read(
+        """
+      {"Event":{"Object":[
+        {"deleted":true,"Attribute":[{"type":"domain","value":"gone.example","to_ids":true}]},
+        {"ObjectReference":[{"Attribute":{"type":"domain","value":"quoted.example"}}],
+         "Attribute":[{"type":"domain","value":"bad.example","to_ids":true}]}]}}
+      """,
+        Feed.Format.MISP);
+
+    assertThat(feed.expiries()).containsOnlyKeys("domain:bad.example");
+    assertThat(feed.skipped()).isEqualTo(Map.of("deleted", 1));
   }
 
   @Test
@@ -95,7 +120,6 @@ class FeedTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Only the xn-- form is watched", withExceptions = AssertionError.class)
   void anInternationalDomainIsAlsoWatchedAsALogMayWriteIt() {
     feed.read("bücher.example", Feed.Format.PLAIN);
 
