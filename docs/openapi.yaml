@@ -1429,10 +1429,15 @@ paths:
         acknowledged link, as the removal of a watch does. It gets 503 while that is not possible.
 
         Without `b`, muted links count too, and a name may be a network or a suffix such as `*.bad.example`.
+        With `b`, those get 422. So does a malformed network in any watch.
 
         A watch may have 250,000 names. There may be 1,000 watches, with a million names in all.
       parameters:
         - $ref: "#/components/parameters/Id"
+        - name: verbatim
+          in: query
+          description: Takes a network or a suffix that would get 422 for the name of an entity.
+          schema: {type: boolean, default: false}
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:

@@ -6,8 +6,8 @@
 
 **Cause:** With targets, a pattern is taken for an entity's name. Without them, no pattern is checked.
 
-**Fix:** In part. The command leaves a feed's patterns out of a watch with targets, and counts them.
+**Fix:** The cluster refuses a malformed network, and any pattern in a watch with targets. A pattern with capitals also matches in lower case. The command leaves a feed's patterns out of a watch with targets, and counts them.
 
-**Test:** `WatchOptionsTest.aFeedsPatternsAreLeftOutOfAWatchWithTargetsAndCounted`.
+**Test:** `WatchedPatternsTest`, `PatternTableTest`, `IndicatorsIT.aPatternThatCannotMatchIsWatchedOnlyVerbatim` and `WatchOptionsTest.aFeedsPatternsAreLeftOutOfAWatchWithTargetsAndCounted`.
 
-**Still open:** The cluster accepts such patterns. A refusal must spare the watches in older backups. `WatchServiceTest.aNetworkThatCanNeverMatchIsRefused` shows it.
+**Cost:** An entity that is really named like a pattern needs `verbatim=true`. Restores skip the check, so older backups come back whole.

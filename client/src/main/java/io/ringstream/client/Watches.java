@@ -49,6 +49,14 @@ public final class Watches {
     return transport.call(new Request("PUT", PATH, id).json(watch), Watch.Saved.class, timeout);
   }
 
+  /** Like {@link #set}, but a network or suffix that cannot match is taken for an entity's name. */
+  public Watch.Saved setVerbatim(String id, Watch.Definition watch) {
+    return transport.call(
+        new Request("PUT", PATH, id).query("verbatim", true).json(watch),
+        Watch.Saved.class,
+        timeout);
+  }
+
   public List<Watch> list() {
     return transport.call(new Request("GET", PATH), Listing.class, timeout).watches();
   }

@@ -142,6 +142,17 @@ class IndicatorsIT {
   }
 
   @Test
+  void aPatternThatCannotMatchIsWatchedOnlyVerbatim() {
+    var watch = Watch.Definition.of(List.of("203.0/16"), null);
+    assertThat(put("/v1/watches/literal", watch).status()).isEqualTo(422);
+
+    run("watch", "add", "literal", "--name", "203.0/16", "--verbatim");
+    client.save(line("203.0/16", "router"));
+
+    assertThat(awaitAlerts("literal", 1)).extracting(Alert::a).containsExactly("203.0/16");
+  }
+
+  @Test
   void optionsThatDoNotGoTogetherAreRefused() {
     var plain = Watch.Definition.of(List.of("x"), null);
     for (Object watch :

@@ -203,7 +203,7 @@ public final class Routes {
 
     WatchEndpoints watches = new WatchEndpoints(cluster);
     add(GET, "/v1/watches", ASK, 200, LISTING, NONE, _ -> watches.list());
-    add(PUT, "/v1/watches/{id}", SET_WATCHES, 200, COSTLY, NONE, watches::put);
+    add(PUT, "/v1/watches/{id}", SET_WATCHES, 200, COSTLY, List.of("verbatim"), watches::put);
     addSubject("/v1/watches/{id}", ASK, COSTLY, watches::lists);
     add(
         DELETE,

@@ -121,7 +121,7 @@ final class HttpTarget implements RestoreTarget {
 
   @Override
   public void setWatch(String id, Watch.Definition watch) {
-    changeIf(() -> readWatch(id).equals(seenWatch), () -> cluster.watches().set(id, watch));
+    changeIf(() -> readWatch(id).equals(seenWatch), () -> cluster.watches().setVerbatim(id, watch));
   }
 
   private Optional<Watch.Definition> readWatch(String id) {

@@ -56,7 +56,10 @@ public final class WatchCommand implements Callable<Integer> {
     String id = options.id();
     Watch.Definition watch = options.definition().ownedBy(owner);
     try (Ringstream cluster = remote.connect()) {
-      Watch.Saved saved = cluster.watches().set(id, watch);
+      Watch.Saved saved =
+          options.isVerbatim()
+              ? cluster.watches().setVerbatim(id, watch)
+              : cluster.watches().set(id, watch);
       remote.show(saved, terminal -> describe(saved, terminal));
       if (!options.skipped().isEmpty()) {
         remote

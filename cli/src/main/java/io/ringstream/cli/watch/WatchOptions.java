@@ -126,6 +126,10 @@ final class WatchOptions {
     return feed.skipped();
   }
 
+  boolean isVerbatim() {
+    return verbatim;
+  }
+
   static boolean isPattern(String name) {
     return PATTERN.matcher(name).matches();
   }

@@ -94,6 +94,9 @@ public record WatchEndpoints(ClusterApi cluster) {
         && !new HashSet<>(watch.a()).containsAll(watch.expires().keySet())) {
       throw StrictDecoding.invalid("expires", "has a name that is not in 'a'");
     }
+    if (!call.query().isOn("verbatim", "true", "false")) {
+      WatchedPatterns.requireMatchable(watch);
+    }
     return cluster.watches().put(call.id(), watch, call.author());
   }
 

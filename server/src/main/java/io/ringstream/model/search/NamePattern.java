@@ -24,6 +24,7 @@ public final class NamePattern {
   private static final Pattern NETWORK = Pattern.compile("(?:host:)?([0-9A-Fa-f.:]+)/(\\d{1,3})");
   private static final Pattern NETWORK_AT_SITE =
       Pattern.compile("(?:host:)?([^/:]+/)([0-9A-Fa-f.:]+)/(\\d{1,3})");
+  private static final Pattern BEFORE_A_NETWORK = Pattern.compile("^(?:host:)?(?:[^/:]+/(?=.*/))?");
   private static final Pattern LIKE_A_NETWORK =
       Pattern.compile(
           "\\d{1,3}(\\.\\d{1,3}){1,3}/(\\d{1,3}|(0|255)(\\.\\d{1,3}){3})"
@@ -107,6 +108,16 @@ public final class NamePattern {
     return address == null
         ? LIKE_A_NETWORK.matcher(text).matches()
         : Integer.parseInt(network.group(2)) > Byte.SIZE * address.length;
+  }
+
+  public static boolean isNetwork(String text) {
+    Matcher network = NETWORK.matcher(withoutKindAndSite(text));
+    return network.matches() && SearchKeys.address(network.group(1)) != null;
+  }
+
+  /** The text without what may come before a network. */
+  public static String withoutKindAndSite(String text) {
+    return BEFORE_A_NETWORK.matcher(text).replaceFirst("");
   }
 
   /** Returns the ranges in the order of their low ends. One may contain another. */

@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 
 /**
  * Finds the suffixes and networks that a name is in, among many. Any two of their ranges of keys
@@ -21,13 +23,15 @@ public final class PatternTable {
 
   private record Entry(NamePattern.Range range, int number) {}
 
+  /** A pattern matches as it is written, and in lower case, as the log formats store names. */
   public PatternTable(Map<Integer, String> patternsByNumber) {
     patternsByNumber.forEach(
         (number, text) ->
-            new NamePattern(text)
-                .ranges().stream()
-                    .filter(range -> SearchKeys.isSecondKey(range.low()))
-                    .forEach(range -> entries.add(new Entry(range, number))));
+            Stream.of(text, text.toLowerCase(Locale.ROOT))
+                .distinct()
+                .flatMap(spelling -> new NamePattern(spelling).ranges().stream())
+                .filter(range -> SearchKeys.isSecondKey(range.low()))
+                .forEach(range -> entries.add(new Entry(range, number))));
     Comparator<byte[]> unsigned = Arrays::compareUnsigned;
     entries.sort(
         Comparator.comparing(

@@ -2,8 +2,6 @@ package io.ringstream.controller.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.KnownBug;
-import io.ringstream.api.Watch;
 import io.ringstream.controller.protocol.WatchMessages.Definition;
 import io.ringstream.controller.protocol.WatchMessages.GetWatch;
 import io.ringstream.metadata.TestMetadata;
@@ -11,7 +9,6 @@ import io.ringstream.platform.config.Configs;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.ManualRpc;
-import io.ringstream.service.Author;
 import io.ringstream.service.ReplyMemory;
 import io.ringstream.watch.PackedNameList;
 import io.ringstream.watch.WatchLists;
@@ -22,7 +19,6 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WatchServiceTest {
   private final ManualEventLoop loop = new ManualEventLoop();
@@ -36,19 +32,6 @@ class WatchServiceTest {
             Configs.of("c", 0, TestMetadata.members(1), data, Duration.ZERO, Duration.ZERO),
             new LoopRpc(peers, loop),
             TestMetadata.metadataCache(data, TestMetadata.founding(1)));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A watch accepts patterns that can never match",
-      withExceptions = KnownBug.class)
-  void aNetworkThatCanNeverMatchIsRefused() {
-    var watch = Watch.Definition.of(List.of("203.0/16"), null);
-    var saved =
-        new WatchService(controller, null, null, loop).put("feed", watch, Author.cluster("ann"));
-    loop.runFor(0);
-
-    KnownBug.showsIn(() -> assertThat(saved).isCompletedExceptionally());
   }
 
   @Test

@@ -6,12 +6,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PatternTableTest {
+  @Test
+  void aPatternWithCapitalsAlsoMatchesNamesAsLogsSpellThem() {
+    var table = new PatternTable(Map.of(0, "*.BAD.example", 1, "Oslo/10.0.0.0/24"));
+    var found = new ArrayList<Integer>();
+
+    for (String name :
+        List.of("domain:a.bad.example", "host:PC.BAD.example", "host:oslo/10.0.0.5")) {
+      table.forEachMatch(name.getBytes(UTF_8), 0, name.length(), found::add);
+    }
+
+    assertThat(found).containsExactly(0, 0, 1);
+  }
+
   @Test
   void itFindsWhatEachPatternWouldFindAlone() {
     var random = new Random(1);
