@@ -1,5 +1,6 @@
 package io.ringstream.harness;
 
+import java.time.Instant;
 import static io.ringstream.harness.http.Client.STATUS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -57,7 +58,7 @@ class LockoutIT {
     Files.write(
         settings,
         Files.readAllLines(settings).stream().filter(it -> !it.contains("admin-token")).toList());
-    new FoundingPermit(cluster.data(0)).grant();
+    new FoundingPermit(cluster.data(0)).grant(Instant.now());
     cluster.restart(0);
 
     Reply early =

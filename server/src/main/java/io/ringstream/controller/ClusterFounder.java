@@ -1,5 +1,8 @@
 package io.ringstream.controller;
 
+import io.ringstream.controller.state.TimeTrust;
+import java.util.stream.Stream;
+import java.time.InstantSource;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ControllerMessages.MetadataResponse;
 import io.ringstream.controller.state.ControllerStateMachine;
@@ -43,7 +46,7 @@ final class ClusterFounder {
   private final ControllerClient client;
   private final RaftReplicaHandle<Boolean, ControllerStateMachine> replicaHandle;
   private final Supplier<Label> newKey;
-  private final long sinceMillis;
+  private final InstantSource clock; private final long sinceMillis;
 
   /** Such a node lacks only its metadata, which that log may have. */
   private final boolean startedWithLog;
@@ -58,7 +61,7 @@ final class ClusterFounder {
       EventLoop loop,
       ControllerClient client,
       RaftReplicaHandle<Boolean, ControllerStateMachine> replicaHandle,
-      Supplier<Label> newKey) {
+      Supplier<Label> newKey, InstantSource clock) { this.clock = clock;
     this.config = config;
     this.loop = loop;
     this.client = client;
@@ -128,6 +131,14 @@ final class ClusterFounder {
     }
   }
 
+  TimeTrust firstTimeTrust() {
+    return Stream.of(FoundingPermit.inData(config), FoundingPermit.besideSettings(config))
+            .flatMap(permit -> permit.grantedMillis().stream())
+            .anyMatch(millis -> TimeTrust.agree(millis, clock.millis()))
+        ? new TimeTrust(TimeTrust.Level.AGREED_AT_FOUNDING, clock.millis())
+        : TimeTrust.OF_NEW_CLUSTER;
+  }
+
   private Set<Integer> configured() {
     return config.members().stream().map(NodeAddress::id).collect(Collectors.toSet());
   }
@@ -140,7 +151,7 @@ final class ClusterFounder {
     ClusterMetadata metadata =
         ClusterMetadata.founding(config.members(), new Zones(zones), newKey.get());
 
-    log.append(CborCodec.encode(ControllerStateMachine.Round.founding(metadata)))
+    log.append(CborCodec.encode(ControllerStateMachine.Round.founding(metadata, firstTimeTrust())))
         .thenAccept(
             counted -> {
               if (counted) {

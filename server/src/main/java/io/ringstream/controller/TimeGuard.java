@@ -159,10 +159,10 @@ final class TimeGuard {
     Long sentMillis = request.author().sentMillis();
     if (sentMillis != null) {
       requireSameTime(spec.atMillis(), sentMillis);
-    } else if (trust.hasDoubt() && isNew(pendingState, request)) {
+    } else if (!trust.isChecked() && isNew(pendingState, request)) {
       throw new Refusal(
           Code.CONFLICT,
-          "This cut or a hold uses now, and nobody has confirmed the cluster's time, %s, since a long stop, an upgrade or a jump of its clocks. Nothing was changed. Send your own time in the header Ringstream-Sent, in milliseconds since 1970, or run this on a machine whose clock is right: ringstream clock confirm"
+          "This cut or a hold uses now, and nobody has confirmed the cluster's time, %s, since its first start, a long stop, an upgrade or a jump of its clocks. Nothing was changed. Send your own time in the header Ringstream-Sent, in milliseconds since 1970, or run this on a machine whose clock is right: ringstream clock confirm"
               .formatted(spelled(spec.atMillis())));
     }
   }

@@ -1,5 +1,6 @@
 package io.ringstream.controller;
 
+import io.ringstream.controller.state.TimeTrust;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -49,7 +50,7 @@ class ArchiveRetentionTest {
   @BeforeEach
   void found(@TempDir Path folder) {
     machine.apply(
-        CborCodec.encode(ControllerStateMachine.Round.founding(TestMetadata.founding(3))));
+        CborCodec.encode(ControllerStateMachine.Round.founding(TestMetadata.founding(3), TimeTrust.OF_NEW_CLUSTER)));
     IntStream.range(0, 3)
         .forEach(node -> histories.add(new JobAndAuditArchive(folder.resolve("n" + node))));
   }

@@ -1,5 +1,7 @@
 package io.ringstream.controller;
 
+import java.nio.file.Files;
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.controller.Invitations.Invitation;
@@ -35,7 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Node 0 has an empty disk, and its settings list only itself and node 1. */
 class ClusterFounderTest {
-  private static final Set<Integer> BOTH = Set.of(0, 1);
+  private static final Set<Integer> BOTH = Set.of(0, 1); private static final Instant NOW = Instant.parse("2027-01-01T00:00:00Z");
 
   private final ManualRpc peers = new ManualRpc();
   private final ManualEventLoop loop = new ManualEventLoop();
@@ -59,15 +61,29 @@ class ClusterFounderTest {
     replica =
         new RaftReplicaHandle<>(
             -1, config.data(), 0, ClusterFounderTest::open, loop, ControllerStateMachine::new);
-    founder = new ClusterFounder(config, loop, client, replica, TestMetadata.founding(2)::key);
+    founder = new ClusterFounder(config, loop, client, replica, TestMetadata.founding(2)::key, () -> NOW);
     new Invitations(config, endpoint, cache, client);
+  }
+
+  @Test
+  void onlyAPermitWithTheNodesTimeVouchesForIt() throws Exception {
+    Files.createFile(config.data().resolve(FoundingPermit.FILE));
+    assertThat(founder.firstTimeTrust().isChecked()).isFalse();
+
+    FoundingPermit.inData(config).grant(NOW.minusSeconds(3_600));
+    assertThat(founder.firstTimeTrust().isChecked()).isFalse();
+
+    FoundingPermit.besideSettings(config).grant(NOW.minusSeconds(60));
+    assertThat(founder.firstTimeTrust().isChecked()).isTrue();
+    assertThat(founder.firstTimeTrust().at(NOW.plusSeconds(3_600).toEpochMilli()).isChecked())
+        .as("if most other members have another time").isFalse();
   }
 
   @Test
   void aPermitLastsOnlyUntilTheNodeKnowsOfACluster() {
     assertThat(founder.cofounders()).isEmpty();
-    FoundingPermit.inData(config).grant();
-    FoundingPermit.besideSettings(config).grant();
+    FoundingPermit.inData(config).grant(NOW);
+    FoundingPermit.besideSettings(config).grant(NOW);
     assertThat(founder.cofounders()).isEqualTo(BOTH);
 
     founder.noteCluster();
@@ -87,7 +103,7 @@ class ClusterFounderTest {
 
   @Test
   void aPermitThatCameWithTheSettingsCountsOnlyIfNoLivingMemberCalls() {
-    FoundingPermit.besideSettings(config).grant();
+    FoundingPermit.besideSettings(config).grant(NOW);
     assertThat(founder.cofounders()).isEmpty();
     loop.runFor(ClusterFounder.LISTEN_MILLIS);
     assertThat(founder.cofounders()).isEqualTo(BOTH);

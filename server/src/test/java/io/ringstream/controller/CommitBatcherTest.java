@@ -1,5 +1,6 @@
 package io.ringstream.controller;
 
+import io.ringstream.controller.state.TimeTrust;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Refusal;
@@ -40,7 +41,7 @@ class CommitBatcherTest {
   static ControllerStateMachine founded(int nodes) {
     var machine = new ControllerStateMachine();
     machine.apply(
-        CborCodec.encode(ControllerStateMachine.Round.founding(TestMetadata.founding(nodes))));
+        CborCodec.encode(ControllerStateMachine.Round.founding(TestMetadata.founding(nodes), TimeTrust.OF_NEW_CLUSTER)));
     return machine;
   }
 

@@ -142,11 +142,9 @@ class TimeGuardTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A new cluster cuts by a time that no other clock has agreed with",
-      withExceptions = KnownBug.class)
+  
   void aCutThatStatesNoTimeIsRefusedUntilTheFirstConfirmation() {
-    KnownBug.showsIn(() -> assertThatThrownBy(() -> cut(BY_AGE, Map.of(), null, null)));
+    assertThatThrownBy(() -> cut(BY_AGE, Map.of(), null, null)).hasMessageContaining("clock confirm");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.ringstream.simulation;
 
+import java.time.Instant;
 import com.google.common.collect.Maps;
 import io.ringstream.api.Link;
 import io.ringstream.controller.client.Witness;
@@ -42,7 +43,7 @@ final class Disk {
     this.world = world;
     this.home = home;
     this.data = home.resolve("data");
-    new FoundingPermit(data).grant();
+    new FoundingPermit(data).grant(Instant.EPOCH);
     DurableFiles.createDirectories(home.resolve("backup"));
   }
 

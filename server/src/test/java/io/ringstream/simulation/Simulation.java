@@ -1,5 +1,6 @@
 package io.ringstream.simulation;
 
+import java.time.Instant;
 import static io.ringstream.simulation.World.MILLI;
 import static io.ringstream.simulation.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -184,7 +185,7 @@ final class Simulation {
   private void permitFounding() {
     List<Path> folders = fleet.hosts().stream().map(host -> host.disk().data()).toList();
     if (folders.stream().noneMatch(data -> Files.exists(data.resolve("plan")))) {
-      folders.forEach(data -> new FoundingPermit(data).grant());
+      folders.forEach(data -> new FoundingPermit(data).grant(Instant.EPOCH));
     }
     world.after(SECOND, this::permitFounding);
   }

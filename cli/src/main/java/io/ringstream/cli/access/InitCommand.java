@@ -1,5 +1,6 @@
 package io.ringstream.cli.access;
 
+import java.time.Instant;
 import io.ringstream.api.Secrets;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
@@ -134,7 +135,7 @@ public final class InitCommand implements Callable<Integer> {
             .with(ConfigKey.CLUSTER, "ringstream-" + UUID.randomUUID())
             .with(ConfigKey.ADMIN_TOKEN_SHA256, Secrets.sha256(secret));
     issue(members.stream().map(member -> settingsOf(member, common, members)).toList(), terminal);
-    members.forEach(member -> new FoundingPermit(folder(member.id())).grant());
+    members.forEach(member -> new FoundingPermit(folder(member.id())).grant(Instant.now()));
     OwnerOnly.write(dir.resolve(ADMIN_TOKEN), secret + "\n");
     terminal.print("On each, run: ringstream node --config FOLDER/" + SETTINGS);
     terminal.print(

@@ -1,5 +1,6 @@
 package io.ringstream.cli.local;
 
+import java.time.Instant;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -197,7 +198,7 @@ public final class LocalCluster {
     }
     // This folder has all the nodes, so no cluster can live on elsewhere.
     if (nodes.stream().noneMatch(node -> Files.exists(Path.of(node.data(), "plan")))) {
-      files.forEach(file -> FoundingPermit.inData(file.config()).grant());
+      files.forEach(file -> FoundingPermit.inData(file.config()).grant(Instant.now()));
     }
     String ca =
         files.getFirst().config().security().tls() == null

@@ -1,5 +1,6 @@
 package io.ringstream.cli.local;
 
+import java.time.Instant;
 import static com.google.common.io.RecursiveDeleteOption.ALLOW_INSECURE;
 
 import com.google.common.io.MoreFiles;
@@ -106,7 +107,7 @@ public final class TrainCommand implements Callable<Integer> {
           .with(ConfigKey.ADMIN_TOKEN_SHA256, Secrets.sha256(token))
           .withMembers(members)
           .write();
-      FoundingPermit.inData(ConfigFile.read(node.configFile())).grant();
+      FoundingPermit.inData(ConfigFile.read(node.configFile())).grant(Instant.now());
       files.add(node.configFile());
     }
     return files;

@@ -35,6 +35,8 @@ public record TimeTrust(
   public enum Level {
     /** It has run steadily since the first start. Intervals are right, but the date may not be. */
     UNCHECKED,
+    /** The same, but it agreed then with the clock of the command that set the cluster up. */
+    AGREED_AT_FOUNDING,
     /** It has run steadily since an admin's clock agreed with it. */
     CONFIRMED,
     /** It has had a gap since then, so not even intervals are sure. */
@@ -79,6 +81,11 @@ public record TimeTrust(
     return level == Level.INTERRUPTED || level == Level.UPGRADED;
   }
 
+  /** Whether the time has run steadily since a client's clock agreed with it. */
+  public boolean isChecked() {
+    return level == Level.CONFIRMED || level == Level.AGREED_AT_FOUNDING;
+  }
+
   public long doubtfulMillis() {
     return doubtSinceMillis == 0 ? 0 : Math.max(0, seenMillis - doubtSinceMillis);
   }
@@ -99,7 +106,7 @@ public record TimeTrust(
         };
     return switch (level) {
       case CONFIRMED -> false;
-      case UNCHECKED -> needsDate;
+      case UNCHECKED, AGREED_AT_FOUNDING -> needsDate;
       case INTERRUPTED, UPGRADED -> needsDate || !(policy instanceof Policy.Schedule);
     };
   }

@@ -1,5 +1,11 @@
 package io.ringstream.platform.config;
 
+import com.google.common.primitives.Longs;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Optional;
+import java.time.Instant;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.ringstream.platform.disk.DurableFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,7 +17,7 @@ import java.nio.file.Path;
  * @param folder the node's data folder, or that of its settings
  */
 public record FoundingPermit(Path folder) {
-  public static final String FILE = "new-cluster";
+  public static final String FILE = "new-cluster"; private static final int MAX_BYTES = 18;
 
   public static FoundingPermit inData(NodeConfig config) {
     return new FoundingPermit(config.data());
@@ -21,9 +27,19 @@ public record FoundingPermit(Path folder) {
     return new FoundingPermit(config.file().resolveSibling("."));
   }
 
-  public void grant() {
+  /** The file records that time, so that the nodes can check their clocks against it. */
+public void grant(Instant now) {
     DurableFiles.createDirectories(folder);
-    DurableFiles.write(folder.resolve(FILE), new byte[0]);
+    DurableFiles.write(folder.resolve(FILE), Long.toString(now.toEpochMilli()).getBytes(US_ASCII));
+  }
+
+  /** When it was granted, unless the file was created by hand. */
+  public Optional<Long> grantedMillis() {
+    try (InputStream in = Files.newInputStream(folder.resolve(FILE))) {
+      return Optional.ofNullable(Longs.tryParse(new String(in.readNBytes(MAX_BYTES), US_ASCII)));
+    } catch (IOException _) {
+      return Optional.empty();
+    }
   }
 
   /** One that the node cannot delete would last for ever, so it does not count. */

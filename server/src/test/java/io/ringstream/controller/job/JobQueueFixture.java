@@ -1,5 +1,6 @@
 package io.ringstream.controller.job;
 
+import io.ringstream.controller.state.TimeTrust;
 import static java.util.Objects.requireNonNull;
 
 import io.ringstream.api.Job;
@@ -40,7 +41,7 @@ abstract class JobQueueFixture {
 
   JobQueueFixture() {
     machine.apply(
-        CborCodec.encode(ControllerStateMachine.Round.founding(TestMetadata.founding(2))));
+        CborCodec.encode(ControllerStateMachine.Round.founding(TestMetadata.founding(2), TimeTrust.OF_NEW_CLUSTER)));
   }
 
   ControllerState state() {
