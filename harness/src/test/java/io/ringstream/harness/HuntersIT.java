@@ -65,6 +65,20 @@ class HuntersIT {
   }
 
   @Test
+  void noQuestionIsAnsweredWithoutItsLine() throws IOException {
+    LocalCluster logging = clusters.start(ClusterSpec.ofNodes(1).withSetting("question-log=asked"));
+    Path log = logging.data(0).resolveSibling("asked");
+    logging.client().summary();
+    Files.move(log, log.resolveSibling("away"));
+
+    assertThat(logging.client().sendOnce(Request.get("/v1/summary")).body())
+        .contains("cannot write its question log");
+
+    Files.move(log.resolveSibling("away"), log);
+    assertThat(logging.client().summary().links()).isZero();
+  }
+
+  @Test
   void aHunterChangesOnlyItsOwnWatchesWithinItsQuota() throws IOException {
     try (Ringstream ann = as("ann", Token.Role.HUNTER);
         Ringstream bob = as("bob", Token.Role.HUNTER);
@@ -199,7 +213,12 @@ class HuntersIT {
   }
 
   private static List<JsonNode> logged() {
-    Path file = cluster.data(0).resolveSibling("asked/questions-000000001.jsonl");
+    try (var files = Io.get(() -> Files.list(cluster.data(0).resolveSibling("asked")))) {
+      return files.sorted().flatMap(file -> linesOf(file).stream()).toList();
+    }
+  }
+
+  private static List<JsonNode> linesOf(Path file) {
     String text = Io.get(() -> Files.readString(file));
     return text.substring(0, text.lastIndexOf('\n') + 1)
         .lines()

@@ -1,6 +1,5 @@
 package io.ringstream.harness;
 
-import java.time.Instant;
 import static io.ringstream.harness.http.Client.STATUS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +18,7 @@ import io.ringstream.platform.config.FoundingPermit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;

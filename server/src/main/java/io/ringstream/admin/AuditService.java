@@ -71,15 +71,34 @@ public final class AuditService {
     record(token, request, "");
   }
 
+  /** Records the sums so far, because the node is about to stop. */
+  public void flush() {
+    List<String> tokens;
+    synchronized (repeats) {
+      tokens = List.copyOf(repeats.keySet());
+    }
+    tokens.forEach(this::summarize);
+  }
+
   private void record(String token, String subject, String detail) {
+    send(new RecordAudit(token, "request.forbidden", subject, detail), true);
+  }
+
+  /** It is sent until the controller has it. The token's further refusals add up meanwhile. */
+  private void send(RecordAudit entry, boolean isFirstTry) {
     main.when(
-        controller.call(
-            new RecordAudit(token, "request.forbidden", subject, detail), TIMEOUT_MILLIS),
-        _ -> {},
-        _ ->
+        controller.call(entry, TIMEOUT_MILLIS),
+        _ -> main.after(SUMMARY_MILLIS, () -> summarize(entry.by())),
+        _ -> {
+          if (isFirstTry) {
             LOG.warn(
-                "The audit log may lack this 403 for the token {}: {} {}", token, subject, detail));
-    main.after(SUMMARY_MILLIS, () -> summarize(token));
+                "The audit log has yet to get this 403 for the token {}: {} {}",
+                entry.by(),
+                entry.subject(),
+                entry.detail());
+          }
+          main.after(TIMEOUT_MILLIS, () -> send(entry, false));
+        });
   }
 
   private void summarize(String token) {

@@ -6,6 +6,7 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Identity;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
+import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ControllerMessages.CheckSecret;
 import io.ringstream.controller.protocol.ControllerMessages.CheckedSecret;
@@ -24,7 +25,6 @@ import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,7 +46,7 @@ public final class TokenService implements ClusterApi.Tokens {
   private final EventLoop loop;
   private final MetadataCache metadataCache;
   private final ControllerClient controller;
-  private final InstantSource calendar;
+  private final ClusterClock calendar;
   private final long startMillis;
   private final Optional<Token> configured;
 
@@ -55,7 +55,7 @@ public final class TokenService implements ClusterApi.Tokens {
       EventLoop loop,
       MetadataCache metadataCache,
       ControllerClient controller,
-      InstantSource calendar) {
+      ClusterClock calendar) {
     this.self = config.id();
     this.loop = loop;
     this.metadataCache = metadataCache;
@@ -150,6 +150,8 @@ public final class TokenService implements ClusterApi.Tokens {
     if (!token.hasExpired(calendar)) {
       return token;
     }
+    // Senders take 401 as final, so it is never said on a time that is in doubt.
+    calendar.requireAgreed(calendar.millis());
     String end = String.valueOf(token.expiresAt());
     throw new Refusal(
         Code.UNAUTHENTICATED,

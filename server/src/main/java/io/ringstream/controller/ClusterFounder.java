@@ -1,11 +1,9 @@
 package io.ringstream.controller;
 
-import io.ringstream.controller.state.TimeTrust;
-import java.util.stream.Stream;
-import java.time.InstantSource;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ControllerMessages.MetadataResponse;
 import io.ringstream.controller.state.ControllerStateMachine;
+import io.ringstream.controller.state.TimeTrust;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ReplicaPlacement;
 import io.ringstream.metadata.Zones;
@@ -19,12 +17,14 @@ import io.ringstream.platform.raft.RaftReplicaHandle;
 import io.ringstream.platform.raft.RecoveryEpoch;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.rpc.Futures;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +46,8 @@ final class ClusterFounder {
   private final ControllerClient client;
   private final RaftReplicaHandle<Boolean, ControllerStateMachine> replicaHandle;
   private final Supplier<Label> newKey;
-  private final InstantSource clock; private final long sinceMillis;
+  private final InstantSource clock;
+  private final long sinceMillis;
 
   /** Such a node lacks only its metadata, which that log may have. */
   private final boolean startedWithLog;
@@ -61,7 +62,9 @@ final class ClusterFounder {
       EventLoop loop,
       ControllerClient client,
       RaftReplicaHandle<Boolean, ControllerStateMachine> replicaHandle,
-      Supplier<Label> newKey, InstantSource clock) { this.clock = clock;
+      Supplier<Label> newKey,
+      InstantSource clock) {
+    this.clock = clock;
     this.config = config;
     this.loop = loop;
     this.client = client;

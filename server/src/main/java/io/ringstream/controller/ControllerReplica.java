@@ -130,7 +130,8 @@ public final class ControllerReplica {
             logs,
             maintenance,
             ControllerStateMachine::new);
-    this.founder = new ClusterFounder(config, endpoint.loop(), client, replicaHandle, newKey, calendar);
+    this.founder =
+        new ClusterFounder(config, endpoint.loop(), client, replicaHandle, newKey, calendar);
     metadataCache.watch(endpoint.loop(), _ -> founder.noteCluster());
     this.soleMemberGuard = new SoleMemberGuard(config, endpoint, metadataCache, replicaHandle);
     new Invitations(config, endpoint, metadataCache, client);

@@ -32,6 +32,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -336,7 +337,6 @@ final class HttpExchange {
         connection.loop().schedule(() -> giveUp(call), call.deadline().leftMillis(), MILLISECONDS);
     outcome.whenCompleteAsync(
         (value, failure) -> {
-          deadline.cancel(false);
           if (failure != null
               && RpcException.cause(failure) instanceof Refusal refusal
               && refusal.code() == Code.FORBIDDEN
@@ -346,13 +346,37 @@ final class HttpExchange {
           call.revision().ifPresent(this::tellRevision);
           if (failure == null) {
             watermark = value instanceof Answer found ? Long.valueOf(found.watermark()) : null;
-            write(answer(call, value)).onComplete(_ -> call.claim().close());
+            writeOnceLogged(call, answer(call, value), deadline);
           } else {
+            deadline.cancel(false);
             call.claim().close();
             refuseWhenDue(failure);
           }
         },
         connection.loop());
+  }
+
+  private void writeOnceLogged(AdmittedRequest call, HttpReply reply, ScheduledFuture<?> deadline) {
+    CompletableFuture<Boolean> logged = log(reply);
+    Executor then = logged.isDone() ? Runnable::run : connection.loop();
+    logged.thenAcceptAsync(
+        isLogged -> {
+          deadline.cancel(false);
+          Future<Void> sent =
+              isLogged
+                  ? write(reply)
+                  : refuse(
+                      Refusal.unavailable(
+                          "This node cannot write its question log, so it gives no answer. Ask another node."));
+          sent.onComplete(_ -> call.claim().close());
+        },
+        then);
+  }
+
+  private CompletableFuture<Boolean> log(HttpReply reply) {
+    AdmittedRequest asked = question;
+    question = null;
+    return watching.asked(asked, reply, watermark);
   }
 
   /** A job's progress moves while its revision stays, so no cache may go by that. */
@@ -460,10 +484,7 @@ final class HttpExchange {
       if (reply.isCutShort()) {
         written.onComplete(_ -> connection.closeSoon());
       }
-      if (question != null) {
-        watching.asked(question, reply, watermark);
-        question = null;
-      }
+      log(reply);
     }
     return written;
   }

@@ -102,10 +102,12 @@ final class MonitoringEndpoints {
     }
   }
 
-  void asked(AdmittedRequest question, HttpReply reply, @Nullable Long watermark) {
-    if (questions != null) {
-      questions.add(question, reply, watermark);
-    }
+  /** The result says whether the answer may be sent. */
+  CompletableFuture<Boolean> asked(
+      @Nullable AdmittedRequest question, HttpReply reply, @Nullable Long watermark) {
+    return questions == null || question == null
+        ? completedFuture(true)
+        : questions.add(question, reply, watermark);
   }
 
   void acknowledged(Receipt receipt) {

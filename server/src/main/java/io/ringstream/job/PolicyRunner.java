@@ -69,6 +69,9 @@ public final class PolicyRunner {
   /** Why each policy was last refused, until it has run without a refusal. */
   private final Map<String, String> refusals = new ConcurrentSkipListMap<>();
 
+  /** Since when, by the loop's clock, each policy has failed for reasons that should pass. */
+  private final Map<String, Long> failingSince = new ConcurrentHashMap<>();
+
   public PolicyRunner(
       EventLoop loop,
       MetadataCache metadataCache,
@@ -127,10 +130,10 @@ public final class PolicyRunner {
 
   private void check() {
     ClusterMetadata metadata = metadataCache.latest();
-    refusals
-        .keySet()
-        .retainAll(
-            metadata != null && leads.getAsBoolean() ? metadata.policies().keySet() : Set.of());
+    Set<String> running =
+        metadata != null && leads.getAsBoolean() ? metadata.policies().keySet() : Set.of();
+    refusals.keySet().retainAll(running);
+    failingSince.keySet().retainAll(running);
     waitingSince
         .keySet()
         .retainAll(metadata == null ? Set.of() : Set.copyOf(metadata.policies().values()));
@@ -162,7 +165,11 @@ public final class PolicyRunner {
     long startMillis = loop.nowMillis();
     holdsChecked
         .thenCompose(_ -> run(metadata, name, policy))
-        .thenRun(() -> refusals.remove(name))
+        .thenRun(
+            () -> {
+              refusals.remove(name);
+              failingSince.remove(name);
+            })
         .exceptionallyCompose(
             failure -> putOff(name, policy, failure, loop.nowMillis() - startMillis))
         .thenRun(() -> deciding.remove(name));
@@ -180,8 +187,12 @@ public final class PolicyRunner {
           () -> resting.remove(policy));
     } else {
       LOG.info("The policy {} will be tried again: {}", name, cause.getMessage());
+      long failingMillis =
+          loop.nowMillis() - failingSince.computeIfAbsent(name, _ -> loop.nowMillis());
       if (cause instanceof Refusal refusal && refusal.code() == Code.BACKPRESSURE) {
         refusals.put(name, refusal.detail());
+      } else if (failingMillis >= REST_MILLIS) {
+        refusals.put(name, "Every try has failed for over a minute: " + cause.getMessage());
       }
     }
     return completedFuture(null);

@@ -319,6 +319,7 @@ public final class Node implements ClusterApi {
 
   /** Has other nodes take over this one's work. The process should end when this completes. */
   public CompletableFuture<PlannedStop.Outcome> prepareToStop() {
+    audit.flush();
     return plannedStop.begin();
   }
 

@@ -2,6 +2,8 @@ package io.ringstream.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ControllerMessages.RecordAudit;
 import io.ringstream.metadata.MetadataCache;
@@ -15,6 +17,7 @@ import io.ringstream.platform.rpc.RpcRequest.Done;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,13 +25,39 @@ class AuditServiceTest {
   private final ManualEventLoop loop = new ManualEventLoop();
   private final ManualRpc peers = new ManualRpc();
 
-  @Test
-  void aFloodOf403sMakesOneEntryAtOnceAndOneAMinuteThatHidesNoRoute(@TempDir Path data) {
+  private AuditService audit;
+
+  @BeforeEach
+  void start(@TempDir Path data) {
     MetadataCache metadataCache = TestMetadata.metadataCache(data, TestMetadata.founding(1));
     NodeConfig config =
         Configs.of("c", 0, TestMetadata.members(1), data, Duration.ZERO, Duration.ZERO);
     var control = new ControllerClient(config, new LoopRpc(peers, loop), metadataCache);
-    var audit = new AuditService(loop, loop, metadataCache.archive(), control);
+    audit = new AuditService(loop, loop, metadataCache.archive(), control);
+  }
+
+  @Test
+  void a403IsSentUntilTheControllerTakesIt() {
+    audit.recordForbidden("mallory", "GET /v1/tokens");
+    loop.runFor(0);
+    peers.fail(RecordAudit.class, new Refusal(Code.BACKPRESSURE, "The audit log is busy."));
+
+    assertThat(recordedWithin(5_000))
+        .extracting(RecordAudit::subject)
+        .containsExactly("GET /v1/tokens");
+  }
+
+  @Test
+  void aNodeThatStopsRecordsItsLastMinute() {
+    audit.recordForbidden("mallory", "GET /v1/tokens");
+    audit.recordForbidden("mallory", "GET /v1/backup");
+    audit.flush();
+
+    assertThat(recordedWithin(0)).extracting(RecordAudit::detail).contains("GET /v1/backup: 1");
+  }
+
+  @Test
+  void aFloodOf403sMakesOneEntryAtOnceAndOneAMinuteThatHidesNoRoute() {
 
     for (int tries = 0; tries < 1_000; tries++) {
       audit.recordForbidden("mallory", "GET /v1/tokens");

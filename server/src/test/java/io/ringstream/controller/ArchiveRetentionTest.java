@@ -1,6 +1,5 @@
 package io.ringstream.controller;
 
-import io.ringstream.controller.state.TimeTrust;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +14,7 @@ import io.ringstream.controller.state.ControllerStateMachine;
 import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.controller.state.TimeTrust;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.JobRecord;
@@ -50,7 +50,9 @@ class ArchiveRetentionTest {
   @BeforeEach
   void found(@TempDir Path folder) {
     machine.apply(
-        CborCodec.encode(ControllerStateMachine.Round.founding(TestMetadata.founding(3), TimeTrust.OF_NEW_CLUSTER)));
+        CborCodec.encode(
+            ControllerStateMachine.Round.founding(
+                TestMetadata.founding(3), TimeTrust.OF_NEW_CLUSTER)));
     IntStream.range(0, 3)
         .forEach(node -> histories.add(new JobAndAuditArchive(folder.resolve("n" + node))));
   }

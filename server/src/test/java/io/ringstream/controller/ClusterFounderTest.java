@@ -1,7 +1,5 @@
 package io.ringstream.controller;
 
-import java.nio.file.Files;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.controller.Invitations.Invitation;
@@ -28,7 +26,9 @@ import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.raft.ReplicatedStateMachine;
 import io.ringstream.platform.rpc.ManualRpc;
 import io.ringstream.platform.rpc.RpcException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,7 +37,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Node 0 has an empty disk, and its settings list only itself and node 1. */
 class ClusterFounderTest {
-  private static final Set<Integer> BOTH = Set.of(0, 1); private static final Instant NOW = Instant.parse("2027-01-01T00:00:00Z");
+  private static final Set<Integer> BOTH = Set.of(0, 1);
+  private static final Instant NOW = Instant.parse("2027-01-01T00:00:00Z");
 
   private final ManualRpc peers = new ManualRpc();
   private final ManualEventLoop loop = new ManualEventLoop();
@@ -61,7 +62,8 @@ class ClusterFounderTest {
     replica =
         new RaftReplicaHandle<>(
             -1, config.data(), 0, ClusterFounderTest::open, loop, ControllerStateMachine::new);
-    founder = new ClusterFounder(config, loop, client, replica, TestMetadata.founding(2)::key, () -> NOW);
+    founder =
+        new ClusterFounder(config, loop, client, replica, TestMetadata.founding(2)::key, () -> NOW);
     new Invitations(config, endpoint, cache, client);
   }
 
@@ -76,7 +78,8 @@ class ClusterFounderTest {
     FoundingPermit.besideSettings(config).grant(NOW.minusSeconds(60));
     assertThat(founder.firstTimeTrust().isChecked()).isTrue();
     assertThat(founder.firstTimeTrust().at(NOW.plusSeconds(3_600).toEpochMilli()).isChecked())
-        .as("if most other members have another time").isFalse();
+        .as("if most other members have another time")
+        .isFalse();
   }
 
   @Test

@@ -1,12 +1,12 @@
 package io.ringstream.controller;
 
-import io.ringstream.controller.state.TimeTrust;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.ControllerStateMachine;
 import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.controller.state.TimeTrust;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.loop.ManualEventLoop;
@@ -41,7 +41,9 @@ class CommitBatcherTest {
   static ControllerStateMachine founded(int nodes) {
     var machine = new ControllerStateMachine();
     machine.apply(
-        CborCodec.encode(ControllerStateMachine.Round.founding(TestMetadata.founding(nodes), TimeTrust.OF_NEW_CLUSTER)));
+        CborCodec.encode(
+            ControllerStateMachine.Round.founding(
+                TestMetadata.founding(nodes), TimeTrust.OF_NEW_CLUSTER)));
     return machine;
   }
 

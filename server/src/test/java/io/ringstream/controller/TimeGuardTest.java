@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ringstream.KnownBug;
 import io.ringstream.api.Job;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Restore;
@@ -39,7 +38,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A new cluster with three policies, which were set by a client that stated no time. */
 class TimeGuardTest {
@@ -142,9 +140,9 @@ class TimeGuardTest {
   }
 
   @Test
-  
   void aCutThatStatesNoTimeIsRefusedUntilTheFirstConfirmation() {
-    assertThatThrownBy(() -> cut(BY_AGE, Map.of(), null, null)).hasMessageContaining("clock confirm");
+    assertThatThrownBy(() -> cut(BY_AGE, Map.of(), null, null))
+        .hasMessageContaining("clock confirm");
   }
 
   @Test

@@ -182,6 +182,19 @@ class PolicyRunnerTest {
   }
 
   @Test
+  void aCountThatKeepsFailingIsWarnedOf() {
+    PolicyRunner runner = run(withPolicy(0));
+
+    for (int second = 0; second <= 60; second++) {
+      assertThat(runner.warnings()).isEmpty();
+      peers.fail(ReadFinalWatermark.class, Refusal.unavailable("No replica can read it."));
+      loop.runFor(1_000);
+    }
+
+    assertThat(runner.warnings()).singleElement().asString().contains("No replica can read it.");
+  }
+
+  @Test
   void aScheduleGoesOnOnePeriodAfterTheClockWasPutBack() {
     run(withPolicy(SCHEDULE, 0).with(doneCut(0, Duration.ofDays(2).toMillis())));
     loop.runFor(1_000);

@@ -1,6 +1,5 @@
 package io.ringstream.simulation;
 
-import java.time.Instant;
 import com.google.common.collect.Maps;
 import io.ringstream.api.Link;
 import io.ringstream.controller.client.Witness;
@@ -19,6 +18,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

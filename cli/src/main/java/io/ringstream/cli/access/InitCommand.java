@@ -1,6 +1,5 @@
 package io.ringstream.cli.access;
 
-import java.time.Instant;
 import io.ringstream.api.Secrets;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
@@ -12,6 +11,7 @@ import io.ringstream.platform.config.NodeAddress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -60,7 +60,7 @@ public final class ControllerStateMachine implements ReplicatedStateMachine<Bool
     }
 
     /** The first round of a cluster. */
-    public static Round founding(ClusterMetadata metadata) {
+    public static Round founding(ClusterMetadata metadata, TimeTrust timeTrust) {
       return new Round(
           1,
           MetadataUpdate.of(metadata, 0),
@@ -71,7 +71,7 @@ public final class ControllerStateMachine implements ReplicatedStateMachine<Bool
           0,
           null,
           List.of(),
-          TimeTrust.OF_NEW_CLUSTER);
+          timeTrust);
     }
   }
 

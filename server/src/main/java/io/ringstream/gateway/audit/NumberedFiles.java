@@ -2,30 +2,52 @@ package io.ringstream.gateway.audit;
 
 import static java.nio.file.StandardOpenOption.APPEND;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.ringstream.api.Json;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * The newest part of a log, as files that are never renamed, so that a collector can follow them.
- * The node's group may read them.
+ * Each file has the lines of one user, and whoever takes the most room gives it up first. The
+ * node's group may read the files.
  */
 final class NumberedFiles {
   private static final Pattern NAME = Pattern.compile("questions-([0-9]{9})\\.jsonl");
-  private static final int FILES_IN_LIMIT = 8;
+  private static final int FILES_IN_LIMIT = 64;
 
   private final Path folder;
   private final long limitBytes;
-  private long number;
+  private final Map<String, Share> shares = new HashMap<>();
 
-  /** Begins a new file, since a crash may have left half a line in the last. */
+  /** Files up to this one get no more lines, since a crash may have left half a line in them. */
+  private final long lastOfEarlierRun;
+
+  private long number;
+  private long totalBytes;
+
+  /** One user's files: their sizes by their numbers. */
+  private record Share(NavigableMap<Long, Long> sizes) {
+    long bytes() {
+      return sizes.values().stream().mapToLong(Long::longValue).sum();
+    }
+  }
+
   NumberedFiles(Path folder, long limitBytes) throws IOException {
     this.folder = folder;
     this.limitBytes = limitBytes;
@@ -33,46 +55,79 @@ final class NumberedFiles {
       Files.setPosixFilePermissions(
           Files.createDirectories(folder), PosixFilePermissions.fromString("rwxr-x---"));
     }
-    List<Long> numbers = numbers();
-    number = numbers.isEmpty() ? 0 : numbers.getLast();
-    beginNext();
+    if (!Files.isWritable(folder)) {
+      throw new IOException("it is read-only");
+    }
+    for (long older : numbers()) {
+      count(shareOf(firstUserIn(file(older))), older, Files.size(file(older)));
+      number = older;
+    }
+    lastOfEarlierRun = number;
   }
 
-  /** Writes all of the lines, or none. */
-  void append(byte[] lines) throws IOException {
-    if (file(number).toFile().length() >= limitBytes / FILES_IN_LIMIT) {
-      beginNext();
-    }
-    try (FileChannel channel = open()) {
+  /** Writes and syncs all of the lines, or none. */
+  void append(String user, byte[] lines) throws IOException {
+    Share share = shareOf(user);
+    Map.Entry<Long, Long> last = share.sizes().lastEntry();
+    boolean goesOn =
+        last != null
+            && last.getKey() > lastOfEarlierRun
+            && last.getValue() < limitBytes / FILES_IN_LIMIT;
+    long which = goesOn ? share.sizes().lastKey() : ++number;
+    count(share, which, 0);
+    try (FileChannel channel = open(file(which))) {
       long before = channel.size();
       try {
         for (var left = ByteBuffer.wrap(lines); left.hasRemaining(); ) {
           channel.write(left);
         }
+        channel.force(false);
       } catch (IOException failure) {
         channel.truncate(before);
         throw failure;
       }
     }
+    count(share, which, lines.length);
   }
 
-  private void beginNext() throws IOException {
-    long bytes = limitBytes / FILES_IN_LIMIT;
-    for (long older : numbers().reversed()) {
-      bytes += file(older).toFile().length();
-      if (bytes > limitBytes) {
-        Files.deleteIfExists(file(older));
-      }
+  /** Deletes files until the log is within its limit. */
+  void trim() throws IOException {
+    while (totalBytes > limitBytes) {
+      Share largest = Collections.max(shares.values(), Comparator.comparingLong(Share::bytes));
+      Files.deleteIfExists(file(largest.sizes().firstKey()));
+      totalBytes -= largest.sizes().pollFirstEntry().getValue();
     }
-    number++;
-    open().close();
   }
 
-  private FileChannel open() throws IOException {
-    Path file = file(number);
+  private Share shareOf(String user) {
+    return shares.computeIfAbsent(user, _ -> new Share(new TreeMap<>()));
+  }
+
+  private void count(Share share, long which, long bytes) {
+    share.sizes().merge(which, bytes, Long::sum);
+    totalBytes += bytes;
+  }
+
+  private static String firstUserIn(Path file) throws IOException {
+    try (JsonParser lines = Json.MAPPER.createParser(file.toFile())) {
+      while (lines.nextValue() != null) {
+        if ("by".equals(lines.currentName())) {
+          return lines.getText();
+        }
+      }
+      return "";
+    } catch (JsonProcessingException _) {
+      return "";
+    }
+  }
+
+  private FileChannel open(Path file) throws IOException {
     if (Files.notExists(file)) {
       Files.setPosixFilePermissions(
           Files.createFile(file), PosixFilePermissions.fromString("rw-r-----"));
+      try (FileChannel parent = FileChannel.open(folder)) {
+        parent.force(true);
+      }
     }
     return FileChannel.open(file, APPEND);
   }

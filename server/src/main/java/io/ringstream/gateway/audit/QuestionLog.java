@@ -12,7 +12,11 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -24,27 +28,28 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes one line of JSON for each question and each page of an export. No question waits for the
- * disk: what cannot be written is counted, and the log says so once it can.
+ * Writes one line of JSON for each question and each page of an export. An answer waits for its
+ * line. A line that cannot be written is counted, and the log says so once it can.
  */
 public final class QuestionLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(QuestionLog.class);
 
-  static final int MAX_WAITING_BYTES = 8 << 20;
-  private static final int BYTES_PER_WRITE = 64 << 10;
-  private static final long WRITE_EVERY_MILLIS = 50;
+  static final int MAX_WAITING_BYTES = 16 << 20;
+  private static final long WRITE_EVERY_MILLIS = 5;
   private static final Duration LAST_WRITE = Duration.ofSeconds(2);
 
   private final int node;
   private final NumberedFiles files;
   private final LongConsumer onLoss;
-  private final Queue<AskedQuestion> waiting = new ConcurrentLinkedQueue<>();
+  private final Queue<Line> waiting = new ConcurrentLinkedQueue<>();
   private final Semaphore room = new Semaphore(MAX_WAITING_BYTES);
   private final AtomicLong unreportedLosses = new AtomicLong();
   private final ScheduledExecutorService writer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("question-log").daemon().factory());
   private boolean isFailing;
+
+  private record Line(AskedQuestion question, CompletableFuture<Boolean> isWritten) {}
 
   private record Gap(Instant time, int node, long lost) {}
 
@@ -68,8 +73,10 @@ public final class QuestionLog implements AutoCloseable {
     }
   }
 
-  public void add(AdmittedRequest call, HttpReply reply, @Nullable Long watermark) {
-    add(
+  /** The result says whether the line is on disk. */
+  public CompletableFuture<Boolean> add(
+      AdmittedRequest call, HttpReply reply, @Nullable Long watermark) {
+    return add(
         new AskedQuestion(
             now(),
             node,
@@ -83,14 +90,16 @@ public final class QuestionLog implements AutoCloseable {
             reply.body().length));
   }
 
-  void add(AskedQuestion question) {
-    if (!offer(question) && !offer(question.shortened())) {
-      lose(1);
+  /** Long lines get only half of the room, so that they cannot keep out the questions of others. */
+  CompletableFuture<Boolean> add(AskedQuestion question) {
+    boolean fits = room.availablePermits() - question.heapBytes() >= MAX_WAITING_BYTES / 2;
+    var line = new Line(fits ? question : question.shortened(), new CompletableFuture<>());
+    if (room.tryAcquire(line.question().heapBytes())) {
+      waiting.add(line);
+    } else {
+      lose(List.of(line));
     }
-  }
-
-  private boolean offer(AskedQuestion question) {
-    return room.tryAcquire(question.heapBytes()) && waiting.add(question);
+    return line.isWritten();
   }
 
   /** Writes what is waiting, unless the disk hangs. */
@@ -104,44 +113,44 @@ public final class QuestionLog implements AutoCloseable {
   }
 
   void writeWaiting() {
-    do {
-      writeSome();
-    } while (!waiting.isEmpty());
+    var byUser = new LinkedHashMap<String, List<Line>>();
+    for (int left = waiting.size(); left > 0; left--) {
+      Line line = waiting.remove();
+      byUser.computeIfAbsent(line.question().by(), _ -> new ArrayList<>()).add(line);
+    }
+    byUser.forEach(this::write);
   }
 
-  private void writeSome() {
+  private void write(String user, List<Line> lines) {
     long lost = unreportedLosses.get();
-    if (lost == 0 && waiting.isEmpty()) {
-      return;
-    }
-    int taken = 0;
     try {
-      var lines = new ByteArrayOutputStream();
+      var text = new ByteArrayOutputStream();
       if (lost > 0) {
-        encode(new Gap(now(), node, lost), lines);
+        encode(new Gap(now(), node, lost), text);
       }
-      while (lines.size() < BYTES_PER_WRITE && !waiting.isEmpty()) {
-        AskedQuestion question = waiting.remove();
-        room.release(question.heapBytes());
-        taken++;
-        encode(question, lines);
+      for (Line line : lines) {
+        encode(line.question(), text);
       }
-      files.append(lines.toByteArray());
+      files.trim();
+      files.append(user, text.toByteArray());
       unreportedLosses.addAndGet(-lost);
       isFailing = false;
+      lines.forEach(line -> line.isWritten().complete(true));
     } catch (IOException failure) {
-      lose(taken);
+      lose(lines);
       if (!isFailing) {
         LOG.warn(
-            "Questions go unrecorded, because their log cannot be written: {}", failure.toString());
+            "Questions are refused, because their log cannot be written: {}", failure.toString());
       }
       isFailing = true;
     }
+    lines.forEach(line -> room.release(line.question().heapBytes()));
   }
 
-  private void lose(long entries) {
-    unreportedLosses.addAndGet(entries);
-    onLoss.accept(entries);
+  private void lose(List<Line> lines) {
+    unreportedLosses.addAndGet(lines.size());
+    onLoss.accept(lines.size());
+    lines.forEach(line -> line.isWritten().complete(false));
   }
 
   private static void encode(Object entry, ByteArrayOutputStream lines) throws IOException {

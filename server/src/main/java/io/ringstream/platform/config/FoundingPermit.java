@@ -1,14 +1,15 @@
 package io.ringstream.platform.config;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.google.common.primitives.Longs;
+import io.ringstream.platform.disk.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Optional;
-import java.time.Instant;
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import io.ringstream.platform.disk.DurableFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Optional;
 
 /**
  * The file with which an operator lets a node take part in founding a cluster. The node deletes it
@@ -17,7 +18,8 @@ import java.nio.file.Path;
  * @param folder the node's data folder, or that of its settings
  */
 public record FoundingPermit(Path folder) {
-  public static final String FILE = "new-cluster"; private static final int MAX_BYTES = 18;
+  public static final String FILE = "new-cluster";
+  private static final int MAX_BYTES = 18;
 
   public static FoundingPermit inData(NodeConfig config) {
     return new FoundingPermit(config.data());
@@ -28,7 +30,7 @@ public record FoundingPermit(Path folder) {
   }
 
   /** The file records that time, so that the nodes can check their clocks against it. */
-public void grant(Instant now) {
+  public void grant(Instant now) {
     DurableFiles.createDirectories(folder);
     DurableFiles.write(folder.resolve(FILE), Long.toString(now.toEpochMilli()).getBytes(US_ASCII));
   }

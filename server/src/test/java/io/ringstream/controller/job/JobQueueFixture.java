@@ -1,6 +1,5 @@
 package io.ringstream.controller.job;
 
-import io.ringstream.controller.state.TimeTrust;
 import static java.util.Objects.requireNonNull;
 
 import io.ringstream.api.Job;
@@ -14,6 +13,7 @@ import io.ringstream.controller.state.ControllerStateMachine;
 import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.controller.state.TimeTrust;
 import io.ringstream.metadata.JobAndAuditArchive.Lookup;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
@@ -41,7 +41,9 @@ abstract class JobQueueFixture {
 
   JobQueueFixture() {
     machine.apply(
-        CborCodec.encode(ControllerStateMachine.Round.founding(TestMetadata.founding(2), TimeTrust.OF_NEW_CLUSTER)));
+        CborCodec.encode(
+            ControllerStateMachine.Round.founding(
+                TestMetadata.founding(2), TimeTrust.OF_NEW_CLUSTER)));
   }
 
   ControllerState state() {
