@@ -2738,7 +2738,8 @@ components:
         The time by the client's own clock, in milliseconds since 1970. If it is over ten minutes from
         the cluster's, a cut or a schedule that uses `now` gets 409, as does any cut under a hold that
         uses `now`. If it agrees, setting a policy confirms the cluster's time. Without this header,
-        such a cut gets 409 after a stop of over ten minutes, until an admin confirms the time.
+        such a cut gets 409 until an admin confirms the time: after a stop of over ten minutes, and in a
+        cluster that was not founded within ten minutes of `init` or `local start`.
       schema: {type: integer, minimum: 0}
     Realm:
       name: id
