@@ -113,7 +113,7 @@ final class ActiveController implements CommitBatcher.Listener {
 
   private final int self;
   private final long tenureId;
-  private final boolean trustsDisk;
+  private final boolean acceptsLoss;
   private final ReplicatedLog<Boolean> log;
   private final EventLoop loop;
   private final SecurityConfig security;
@@ -165,7 +165,7 @@ final class ActiveController implements CommitBatcher.Listener {
     int shards = requireNonNull(machine.state()).metadata().shards().size();
     this.self = endpoint.self();
     this.tenureId = watchEnvironment.random().nextLong();
-    this.trustsDisk = config.trustDisk();
+    this.acceptsLoss = config.acceptsLoss();
     this.log = log;
     this.loop = endpoint.loop();
     this.throttle = new IngestCredits(shards);
@@ -574,7 +574,7 @@ final class ActiveController implements CommitBatcher.Listener {
 
   @Override
   public void beforePendingRequests(NextControllerState pendingState) {
-    pendingState.belongTo(tenureId, trustsDisk);
+    pendingState.belongTo(tenureId, acceptsLoss);
     ClusterMetadata metadata = pendingState.metadata();
     pendingState.audit().date(calendar.instant());
     timeGuard.observe(pendingState);

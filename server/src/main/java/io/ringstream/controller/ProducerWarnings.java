@@ -32,7 +32,7 @@ final class ProducerWarnings {
         .forEach(
             shard ->
                 warnings.add(
-                    "No replica of shard %d has a sound copy of one of its files of producers, so new and returning producers may get 503 for up to nine days. No link is lost. To go on now, and let retries of the batches in that file count twice, start one of nodes %s once with trust-disk."
+                    "No replica of shard %d has a sound copy of one of its files of producers, so new and returning producers may get 503 for up to nine days. No link is lost. To go on now, and let retries of the batches in that file count twice, start one of nodes %s once with trust-disk = despite-loss."
                         .formatted(shard, metadata.placement(shard).holders())));
     return warnings;
   }

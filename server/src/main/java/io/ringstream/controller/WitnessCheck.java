@@ -110,7 +110,7 @@ final class WitnessCheck {
       confirm(leader);
       return false;
     }
-    boolean isCleared = rollCall.isOver() || config.trustDisk();
+    boolean isCleared = rollCall.isOver() || config.acceptsLoss();
     if (isCleared) {
       rollCall = null;
     }
@@ -127,7 +127,7 @@ final class WitnessCheck {
   void requireNotGoneBack() {
     if (!proven.isEmpty()) {
       throw Refusal.unavailable(
-          "The controller has gone back to older disks, and lacks changes that nodes %s have seen, which may be holds, cuts or tokens. It refuses everything: restore a backup, or see the trust-disk setting to go on without those changes."
+          "The controller has gone back to older disks, and lacks changes that nodes %s have seen, which may be holds, cuts or tokens. It refuses everything: restore a backup, or see the setting trust-disk = despite-loss to go on without those changes."
               .formatted(proven.stream().sorted().toList()));
     }
   }
@@ -158,12 +158,12 @@ final class WitnessCheck {
               }
               throw new Refusal(
                   Code.CONFLICT,
-                  "This node has seen changes that the cluster lacks, because the cluster went on from older disks, or because this folder has led alone from before the cluster grew. Keep the folder, and give this node an empty one, or see the trust-disk setting.");
+                  "This node has seen changes that the cluster lacks, because the cluster went on from older disks, or because this folder has led alone from before the cluster grew. Keep the folder, and give this node an empty one, or see the setting trust-disk = despite-loss.");
             });
   }
 
   private boolean objects(Testimony testimony) {
-    return !config.trustDisk()
+    return !config.acceptsLoss()
         && !own.testimony().mark().overrules(testimony.mark())
         && state().filter(state -> answers(state, testimony)).isEmpty();
   }
@@ -209,7 +209,7 @@ final class WitnessCheck {
               proven.addAll(heardBefore.keySet());
               if (!proven.isEmpty() && state.metadata().control().holders().size() == 1) {
                 throw FatalExit.refusing(
-                    "The controller's log in %s has lost its latest changes, which nodes %s have seen, and which may be holds, jobs or tokens. If the cluster has grown since, keep the folder, and give this node an empty one. Otherwise restore a backup, or start once with trust-disk to go on without them."
+                    "The controller's log in %s has lost its latest changes, which nodes %s have seen, and which may be holds, jobs or tokens. If the cluster has grown since, keep the folder, and give this node an empty one. Otherwise restore a backup, or start once with trust-disk = despite-loss to go on without them."
                         .formatted(config.data(), heardBefore.keySet()));
               }
             },

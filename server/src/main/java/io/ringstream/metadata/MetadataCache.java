@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.ringstream.api.Refusal;
 import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.config.StartupException;
 import io.ringstream.platform.disk.ChecksummedFile;
 import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.loop.EventLoop;
@@ -43,6 +44,8 @@ public final class MetadataCache {
 
   /** The jobs that have ended. Partial updates bring them ahead of the metadata. */
   private volatile List<JobRecord> ended = List.of();
+
+  private boolean doubtsOwnJobs;
 
   public MetadataCache(Path file) {
     this.file = file;
@@ -170,14 +173,27 @@ public final class MetadataCache {
         || !clusterId.bindTo(revision.metadata())) {
       return;
     }
+    boolean followsALoss =
+        known != null && AcceptedLosses.lieBetween(known.version(), revision.metadata().version());
+    if (followsALoss && !doubtsOwnJobs) {
+      // The cluster may have other jobs under the numbers that an update leaves out.
+      doubtsOwnJobs = true;
+      ended = List.of();
+    } else if (!followsALoss && doubtsOwnJobs) {
+      return;
+    }
     ClusterMetadata next = revision.applyTo(ended).orElse(null);
     if (next == null) {
       // Partial updates for a newer metadata version have arrived in between. The next request
       // starts from this node's own version.
-      ended = known == null ? List.of() : endedIn(known);
+      ended = known == null || followsALoss ? List.of() : endedIn(known);
     } else if (revision.partial()) {
       ended = next.jobs().getLast().number() > endedJobs() ? next.jobs() : ended;
     } else {
+      if (known != null && followsALoss) {
+        requireNoForgottenJob(known, next);
+      }
+      doubtsOwnJobs = false;
       ended = endedIn(next);
       ChecksummedFile.write(file, MAGIC, CborCodec.encode(next));
       metadata = next;
@@ -212,6 +228,16 @@ public final class MetadataCache {
   private static boolean mayFollow(ClusterMetadata next, ClusterMetadata known) {
     boolean hasGrown = known.control().isAtRest() && known.control().members().size() > 1;
     return next.version() > known.version() && !(hasGrown && next.control().holders().size() == 1);
+  }
+
+  /** The replicas have purged that job, and would skip the next one that gets its number. */
+  private void requireNoForgottenJob(ClusterMetadata known, ClusterMetadata next) {
+    Optional<JobRecord> forgotten = AcceptedLosses.forgottenJob(known, next);
+    if (forgotten.isPresent()) {
+      throw new StartupException(
+          "The folder %s has the outcome of the job %s, which the cluster forgot when it went on from older disks, so it would give wrong answers. Keep the folder, and give this node an empty one. If no other node has its shards, restore a backup."
+              .formatted(file.getParent(), forgotten.get().spec().id()));
+    }
   }
 
   private static List<JobRecord> endedIn(ClusterMetadata metadata) {

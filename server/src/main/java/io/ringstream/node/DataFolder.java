@@ -92,6 +92,7 @@ final class DataFolder {
       }
       bytesAtFullStart = ballast.isReleased() ? FolderSize.upTo(folder, Long.MAX_VALUE) : 0;
       claim(data.resolve("identity"));
+      TrustedDisk.prepare(config);
       syncNames(data);
     } catch (NewerFormatException newer) {
       throw new StartupException(newer.sentence());

@@ -247,7 +247,7 @@ public final class LocalShardReplicas {
             dedup,
             config.scrubEvery(),
             ledger,
-            logs::trustsDisk),
+            config::acceptsLoss),
         new ProducerMaintenance.Replica(
             shard,
             replica.opening,

@@ -15,6 +15,7 @@ import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.config.Configs;
+import io.ringstream.platform.config.DiskTrust;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
@@ -35,7 +36,7 @@ class WitnessCheckTest {
   private static final long OURS = 7;
   private static final long OTHER = 8;
 
-  private final ManualRpc peers = new ManualRpc();
+  private ManualRpc peers;
   private final ManualEventLoop loop = new ManualEventLoop();
   private final ControllerStateMachine machine = CommitBatcherTest.founded(3);
   private final ManualLog<Boolean> log = new ManualLog<>(machine);
@@ -44,11 +45,17 @@ class WitnessCheckTest {
 
   @BeforeEach
   void lead(@TempDir Path data) {
+    start(data, DiskTrust.NONE);
+    commitRound(OURS, false);
+  }
+
+  private void start(Path data, DiskTrust trust) {
     Duration day = Duration.ofDays(1);
-    NodeConfig config = Configs.of("c", 0, TestMetadata.members(3), data, day, day);
+    NodeConfig config =
+        Configs.withTrust(Configs.of("c", 0, TestMetadata.members(3), data, day, day), trust);
+    peers = new ManualRpc();
     var own = new Witness(config, new MetadataCache(data.resolve("plan")));
     check = new WitnessCheck(config, new LoopRpc(peers, loop), own, () -> Optional.of(leader));
-    commitRound(OURS, false);
   }
 
   @Test
@@ -59,6 +66,19 @@ class WitnessCheckTest {
     assertThat(check.clears(leader)).isFalse();
     answer(seen(OURS, 2));
 
+    assertThat(check.clears(leader)).isTrue();
+  }
+
+  @Test
+  void aTrustedDiskThatIsKnownToBeOlderLeadsOnlyIfTheLossIsAccepted(@TempDir Path data) {
+    start(data, DiskTrust.LATEST);
+    assertThat(check.clears(leader)).isFalse();
+    answer(seen(OURS, 2));
+    answer(seen(OURS, 3));
+    assertThat(check.clears(leader)).isFalse();
+
+    start(data, DiskTrust.DESPITE_LOSS);
+    check.hear(1, seen(OURS, 3));
     assertThat(check.clears(leader)).isTrue();
   }
 

@@ -1,14 +1,18 @@
 package io.ringstream.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.model.Label;
 import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.config.StartupException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MetadataCacheTest {
   @Test
@@ -23,6 +27,33 @@ class MetadataCacheTest {
 
     assertThat(restarted.latest()).isNull();
     assertThat(restarted.clusterId()).isEqualTo(id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFolderWithAJobThatTheClusterForgotDoesNotJoin(
+      boolean numberIsReused, @TempDir Path folder) {
+    ClusterMetadata older = TestMetadata.founding(3).with(doneCut(1, 1));
+    ClusterMetadata lost = older.with(doneCut(2, 2));
+    MetadataCache cache = TestMetadata.metadataCache(folder, lost);
+    ClusterMetadata next =
+        AcceptedLosses.withOneMore(numberIsReused ? older.with(doneCut(2, 3)) : older);
+
+    assertThatThrownBy(() -> askTwice(cache, next))
+        .isInstanceOf(StartupException.class)
+        .hasMessageContaining("the job " + doneCut(2, 2).spec().id());
+    assertThat(new MetadataCache(folder.resolve("plan")).metadata().version())
+        .isEqualTo(lost.version());
+  }
+
+  @Test
+  void aFolderWhoseJobsTheClusterKeptJoinsAfterALoss(@TempDir Path folder) {
+    ClusterMetadata older = TestMetadata.founding(3).with(doneCut(1, 1));
+    MetadataCache cache = TestMetadata.metadataCache(folder, older);
+
+    askTwice(cache, AcceptedLosses.withOneMore(older.with(doneCut(2, 2))));
+
+    assertThat(cache.metadata().endedJobs()).isEqualTo(2);
   }
 
   @Test
@@ -73,5 +104,15 @@ class MetadataCacheTest {
     assertThat(instalments).isGreaterThan(1);
     assertThat(CborCodec.encode(metadataCache.metadata())).isEqualTo(CborCodec.encode(metadata));
     assertThat(new MetadataCache(folder.resolve("plan")).endedJobs()).isEqualTo(49);
+  }
+
+  private static void askTwice(MetadataCache cache, ClusterMetadata controllers) {
+    cache.adopt(MetadataUpdate.page(controllers, cache.endedJobs()));
+    cache.adopt(MetadataUpdate.page(controllers, cache.endedJobs()));
+  }
+
+  private static JobRecord doneCut(int number, int name) {
+    var done = new JobRecord.Done(number + 1, 1, 1, true);
+    return new JobRecord(number, TestMetadata.largeCut(name), number, new long[] {0}, done);
   }
 }

@@ -9,6 +9,7 @@ import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.config.Configs;
 import io.ringstream.platform.config.CoreBudget;
+import io.ringstream.platform.config.DiskTrust;
 import io.ringstream.platform.config.MemoryBudget;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.config.SecurityConfig;
@@ -240,7 +241,7 @@ class DataFolderTest {
         Duration.ZERO,
         Duration.ZERO,
         bytes,
-        false,
+        DiskTrust.NONE,
         new SecurityConfig(null, null, false, null));
   }
 

@@ -87,14 +87,20 @@ class OlderDisksIT {
     assertThat(cluster.endpoint(0).send(cut).toString()).startsWith("503").contains("gone back");
 
     nodes.killAll();
-    members.forEach(member -> restart(member, true));
+    nodes.restart(witness);
+    members.forEach(member -> restart(member, "true"));
+    awaitStatus(0, "trust-disk = despite-loss");
+    assertThat(cluster.endpoint(0).send(HOLDS).status()).isEqualTo(503);
+
+    nodes.killAll();
+    members.forEach(member -> restart(member, "despite-loss"));
     setHold(0, "later");
-    members.forEach(member -> restart(member, false));
+    members.forEach(member -> restart(member, "false"));
     succeed(0, HOLDS);
     assertThat(nodes.startInVain(witness)).contains("give this node an empty one");
     assertThat(succeed(0, HOLDS).body()).contains("later").doesNotContain("legal");
 
-    restart(witness, true);
+    restart(witness, "despite-loss");
     cluster.client().awaitHealthy();
     assertThat(succeed(witness, HOLDS).body()).contains("later").doesNotContain("legal");
     assertThat(cluster.client().connected("a", "b")).isTrue();
@@ -138,9 +144,9 @@ class OlderDisksIT {
     return nodes.folder(node).resolve("snapshot");
   }
 
-  private void restart(int node, boolean trustDisk) {
+  private void restart(int node, String trustDisk) {
     ConfigFile settings = ConfigFile.load(nodes.folder(node).resolve("node.conf"));
-    Io.run(() -> settings.with(ConfigKey.TRUST_DISK, Boolean.toString(trustDisk)).write());
+    Io.run(() -> settings.with(ConfigKey.TRUST_DISK, trustDisk).write());
     nodes.restart(node);
   }
 

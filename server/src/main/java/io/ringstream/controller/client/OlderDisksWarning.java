@@ -74,7 +74,7 @@ final class OlderDisksWarning {
       return;
     }
     raise(
-        "The controller elects no leader, because its logs on nodes %s lack changes that nodes %s have seen. Some of those disks are older ones: start all of nodes %s, each with its latest disk. If those are gone for good, see the trust-disk setting."
+        "The controller elects no leader, because its logs on nodes %s lack changes that nodes %s have seen. Some of those disks are older ones: start all of nodes %s, each with its latest disk. If those are gone for good, restore a backup, or see the setting trust-disk = despite-loss, which gives up those changes."
             .formatted(witnessesByMember.keySet(), aheadOfAll, members.stream().sorted().toList()));
   }
 }

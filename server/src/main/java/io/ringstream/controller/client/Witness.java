@@ -37,7 +37,7 @@ public final class Witness {
 
   public Witness(NodeConfig config, MetadataCache metadataCache) {
     this.file = config.data().resolve(FILE);
-    this.yields = config.trustDisk();
+    this.yields = config.acceptsLoss();
     this.metadataCache = metadataCache;
     try {
       if (Files.exists(file)) {

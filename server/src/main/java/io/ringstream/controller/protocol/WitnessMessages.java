@@ -15,7 +15,7 @@ public final class WitnessMessages {
    *
    * @param metadataVersion that of its copy, which may be newer than its mark
    * @param isFromThisRun a controller gave this process the mark, so it is from no older disk
-   * @param yields the node has the setting trust-disk, and forgets a history that was overruled
+   * @param yields the node has trust-disk = despite-loss, and forgets a history that was overruled
    */
   public record Testimony(
       HistoryMark mark, long metadataVersion, boolean isFromThisRun, boolean yields) {

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
  * round agree on everything up to that round.
  *
  * @param tenures the newest {@link #MAX_TENURES}, oldest first
- * @param vouches how many tenures, forgotten ones too, began with the setting trust-disk
+ * @param vouches how many tenures, forgotten ones too, began with trust-disk = despite-loss
  */
 public record ControllerHistory(List<Tenure> tenures, int vouches) {
   /** The founding round, and all rounds of releases before 0.3, belong to the tenure 0. */

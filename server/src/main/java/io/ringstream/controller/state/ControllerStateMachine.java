@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.io.ByteSource;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.controller.state.ControllerHistory.Tenure;
+import io.ringstream.metadata.AcceptedLosses;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataChange;
 import io.ringstream.metadata.MetadataChanges;
@@ -25,11 +26,6 @@ import org.jspecify.annotations.Nullable;
  * the outcome, so followers cannot diverge from it.
  */
 public final class ControllerStateMachine implements ReplicatedStateMachine<Boolean> {
-  /**
-   * What the metadata's version gains when an operator vouches for the disks. Nodes adopt only
-   * higher versions, so it must overtake every copy from a history that was lost.
-   */
-  private static final long VERSIONS_PER_VOUCH = 1L << 32;
 
   private volatile @Nullable ControllerState state;
 
@@ -102,7 +98,7 @@ public final class ControllerStateMachine implements ReplicatedStateMachine<Bool
     ControllerHistory history = before == null ? ControllerHistory.FOUNDING : before.history();
     Tenure tenure = next.newTenure();
     if (tenure != null && tenure.vouched()) {
-      revised = revised.withVersion(revised.version() + VERSIONS_PER_VOUCH);
+      revised = AcceptedLosses.withOneMore(revised);
     }
 
     state =

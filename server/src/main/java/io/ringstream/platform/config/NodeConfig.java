@@ -15,8 +15,7 @@ import java.util.List;
  * @param replaceAfter how long a member may stay away before its replicas are made again elsewhere
  * @param scrubEvery how often all files are read, to find damage before they are needed
  * @param diskLimitBytes the most that the data folder may take, if that is less than its disk
- * @param trustDisk the operator vouches that this disk is not an old copy, so the node may vote
- *     although some of its peers are gone
+ * @param diskTrust what the operator says of this disk
  */
 public record NodeConfig(
     Path file,
@@ -31,8 +30,18 @@ public record NodeConfig(
     Duration replaceAfter,
     Duration scrubEvery,
     long diskLimitBytes,
-    boolean trustDisk,
+    DiskTrust diskTrust,
     SecurityConfig security) {
+
+  /** Whether the operator vouches for this disk, so that it may vote although peers are gone. */
+  public boolean trustDisk() {
+    return diskTrust != DiskTrust.NONE;
+  }
+
+  /** Whether the operator also gives up what this disk is known to lack. */
+  public boolean acceptsLoss() {
+    return diskTrust == DiskTrust.DESPITE_LOSS;
+  }
 
   public NodeAddress self() {
     return members.stream().filter(member -> member.id() == id).findFirst().orElseThrow();

@@ -199,7 +199,7 @@ public final class ProducerMaintenance {
 
   private void giveUp(int spill) {
     LOG.warn(
-        "No replica of shard {} has spill {} of its producers. Since trust-disk is set, the shard goes on without it, and a retry of those batches would count twice",
+        "No replica of shard {} has spill {} of its producers. Since trust-disk is despite-loss, the shard goes on without it, and a retry of those batches would count twice",
         replica.shard(),
         spill);
     archive.write(spill, List.of());

@@ -39,11 +39,19 @@ public final class Configs {
         replaceAfter,
         scrubEvery,
         Long.MAX_VALUE,
-        false,
+        DiskTrust.NONE,
         new SecurityConfig(null, null, false, null));
   }
 
   public static NodeConfig withBudget(NodeConfig config, MemoryBudget budget) {
+    return with(config, budget, config.diskTrust());
+  }
+
+  public static NodeConfig withTrust(NodeConfig config, DiskTrust trust) {
+    return with(config, config.budget(), trust);
+  }
+
+  private static NodeConfig with(NodeConfig config, MemoryBudget budget, DiskTrust trust) {
     return new NodeConfig(
         config.file(),
         config.cluster(),
@@ -57,7 +65,7 @@ public final class Configs {
         config.replaceAfter(),
         config.scrubEvery(),
         config.diskLimitBytes(),
-        config.trustDisk(),
+        trust,
         config.security());
   }
 }

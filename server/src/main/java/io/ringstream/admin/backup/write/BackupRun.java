@@ -6,6 +6,7 @@ import io.ringstream.backup.format.BackupManifest;
 import io.ringstream.backup.format.BackupRepository;
 import io.ringstream.backup.format.BackupSettings;
 import io.ringstream.backup.store.BackupStoreException;
+import io.ringstream.metadata.AcceptedLosses;
 import io.ringstream.metadata.BackupCatalog;
 import io.ringstream.metadata.BackupRecord;
 import io.ringstream.platform.codec.FeatureLevels;
@@ -155,14 +156,27 @@ final class BackupRun {
     return files.read(settings, BackupSettings.class).point();
   }
 
-  /** The newest finished backup in the same store. No sweep is planned while this one runs. */
+  /**
+   * The newest finished backup in the same store, unless other links may have taken the positions
+   * of its pages since. No sweep is planned while this one runs.
+   */
   private Optional<BackupManifest> base(
       BackupCatalog catalog, BackupRecord backup, BackupRepository files) {
     return catalog.inState(BackupRecord.Done.class).reversed().stream()
         .filter(earlier -> !backup.full() && earlier.to().equals(backup.to()))
         .findFirst()
         .map(earlier -> BackupRepository.manifestKey(context.cluster(), earlier.startedMillis()))
-        .flatMap(key -> files.readIfSound(key, BackupManifest.class));
+        .flatMap(key -> files.readIfSound(key, BackupManifest.class))
+        .filter(base -> isOfThisHistory(base, files));
+  }
+
+  private boolean isOfThisHistory(BackupManifest base, BackupRepository files) {
+    long version =
+        files
+            .readIfSound(base.settings(), BackupSettings.class)
+            .map(settings -> settings.point().planVersion())
+            .orElse(0L);
+    return !AcceptedLosses.lieBetween(version, context.metadataCache().metadata().version());
   }
 
   /** Each file was sound when a node read it, but that may be hours ago, or in another mount. */
