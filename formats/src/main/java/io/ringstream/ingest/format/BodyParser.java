@@ -60,9 +60,8 @@ public final class BodyParser {
       @Nullable AgentBody agent) {
     beginHash(reading);
     refusedHash = OptionalLong.empty();
-    var packer = new ParsedBodyBuilder(builder, reading, onPacked);
     try (var plain = new DecompressedBody(raw, contentEncoding, hash, beforeEachRead)) {
-      return readAll(plain, reading, packer, agent);
+      return readAll(plain, reading, onPacked, agent);
     } catch (IOException e) {
       throw new Refusal(
           Code.INVALID_REQUEST,
@@ -75,15 +74,16 @@ public final class BodyParser {
     }
   }
 
-  /** The hash of the last body, if it was refused for what it holds or for its format. */
+  /** The hash of the last body, if it was refused for its content, format or token. */
   public OptionalLong hashOfRefusedBody() {
     return refusedHash;
   }
 
   private ParsedBody readAll(
-      InputStream plain, ParseOptions reading, ParsedBodyBuilder packer, @Nullable AgentBody agent)
+      InputStream plain, ParseOptions reading, LongConsumer onPacked, @Nullable AgentBody agent)
       throws IOException {
     try (var objects = new JsonObjectParser()) {
+      var packer = new ParsedBodyBuilder(builder, reading, onPacked);
       // An agent's events are unwrapped one by one.
       List<String> keys = reading.format().recordKeys();
       var window =
@@ -97,10 +97,7 @@ public final class BodyParser {
       }
       return packer.finish(hash.getAsLong());
     } catch (Refusal refusal) {
-      boolean isByStoredMapping =
-          !BodyFormat.builtIn().contains(reading.format())
-              && (refusal.code() == Code.INVALID_REQUEST || refusal.code() == Code.FORBIDDEN);
-      if (refusal.code() == Code.INVALID_LINK || isByStoredMapping) {
+      if (mayOnceHavePassed(refusal)) {
         // A decompression bomb or a failed checksum explains a bad line, and is the better thing to
         // report.
         plain.transferTo(OutputStream.nullOutputStream());
@@ -108,6 +105,15 @@ public final class BodyParser {
       }
       throw refusal;
     }
+  }
+
+  /** A release, a mapping or a token's limits may have changed since the body's first try. */
+  private static boolean mayOnceHavePassed(Refusal refusal) {
+    return switch (refusal.code()) {
+      case INVALID_LINK, INVALID_REQUEST, FORBIDDEN -> true;
+      case TOO_LARGE -> refusal.where().containsKey("links_per_second");
+      default -> false;
+    };
   }
 
   private void beginHash(ParseOptions reading) {

@@ -14,7 +14,6 @@ import io.ringstream.gateway.admission.AdmissionControl;
 import io.ringstream.gateway.admission.GatewayLimits;
 import io.ringstream.gateway.request.RawBody;
 import io.ringstream.gateway.request.RequestDeadline;
-import io.ringstream.ingest.format.BodyFormat;
 import io.ringstream.ingest.format.BodyParser;
 import io.ringstream.ingest.format.ParsedBody;
 import io.ringstream.ingest.format.RealmNames;
@@ -26,6 +25,7 @@ import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.ClusterApi;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +41,7 @@ public final class IngestPipeline implements AutoCloseable {
   private static final long REPLY_MARGIN_MILLIS = 500;
 
   private static final String RECALLED_WARNING =
-      "This batch was saved before its mapping changed, so its links are not counted in this reply.";
+      "This batch was saved before its format, mapping or token changed, so its links are not counted in this reply.";
 
   private static final ThreadLocal<BodyParser> READER = ThreadLocal.withInitial(BodyParser::new);
 
@@ -173,20 +173,24 @@ public final class IngestPipeline implements AutoCloseable {
 
     /**
      * A saved batch's retry gets its first watermark, even if its mapping has since been removed,
-     * or would now refuse it.
+     * or its format or its token would now refuse it.
      */
     private CompletableFuture<Receipt> recall(Refusal refusal) {
       OptionalLong hash = READER.get().hashOfRefusedBody();
       String producer = batch.producer();
-      if (producer == null
-          || hash.isEmpty()
-          || BodyFormat.builtIn().contains(batch.reading().format())) {
+      if (producer == null || hash.isEmpty()) {
         throw refusal;
       }
       var origin = Batch.Origin.of(sender.token(), producer, batch.sequence(), hash.getAsLong());
       return cluster
           .links()
           .findSaved(origin, sender, deadline.leftMillis() - REPLY_MARGIN_MILLIS)
+          .exceptionallyCompose(
+              failure ->
+                  RpcException.cause(failure) instanceof Refusal other
+                          && other.code() == Code.SEQUENCE_REUSED
+                      ? completedFuture(Optional.empty())
+                      : CompletableFuture.failedFuture(failure))
           .thenApply(saved -> saved.orElseThrow(() -> refusal))
           .thenApply(
               watermark ->

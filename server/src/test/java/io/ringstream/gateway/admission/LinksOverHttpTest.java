@@ -3,7 +3,6 @@ package io.ringstream.gateway.admission;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.KnownBug;
 import io.ringstream.api.Code;
 import io.ringstream.api.Link;
 import io.ringstream.api.Refusal;
@@ -23,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LinksOverHttpTest extends GatewayFixture {
   private RawHttpClient wire;
@@ -199,15 +197,12 @@ class LinksOverHttpTest extends GatewayFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a saved batch's retry gets 422 once an upgrade has made its format stricter",
-      withExceptions = KnownBug.class)
   void aBatchIsCalledUnsavedOnlyIfItsShardHasNoEarlierTry() throws IOException {
     String origin = "Ringstream-Producer: p\r\nRingstream-Sequence: 0";
 
     assertThat(wire.call(POST, "{\"src\":\"a\"}\n", origin).code()).isEqualTo("invalid_link");
 
-    KnownBug.showsIn(() -> assertThat(cluster.calls).contains(List.of("findSaved")));
+    assertThat(cluster.calls).contains(List.of("findSaved"));
   }
 
   private static byte[] gzip(String text) throws IOException {
