@@ -38,6 +38,7 @@ final class ReplicaScrubber {
       scrubbedTo = 0;
       nextPassMillis = nowMillis + everyMillis;
       indexes.forEach(IndexScrubber::startPass);
+      store.scrubOpenSegment();
     }
     indexes.forEach(IndexScrubber::step);
     if (scrubbedTo < Long.MAX_VALUE) {

@@ -120,7 +120,7 @@ public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
   }
 
   /**
-   * Opens the log, or opens it again if it has stopped or a new epoch has begun.
+   * Opens the log, or opens it again if it has stopped, must be replayed, or a new epoch has begun.
    *
    * @param joiners of a group whose only member is this one. They may have joined already.
    * @param settled whether the group is known to have committed those members
@@ -128,7 +128,11 @@ public final class RaftReplicaHandle<R, M extends ReplicatedStateMachine<R>> {
   public void take(
       List<Integer> members, List<Integer> joiners, boolean settled, RecoveryEpoch epoch) {
     Open<R, M> now = taken;
-    if (!changing && (now == null || !now.log().isAlive() || epoch.number() != openedEpoch)) {
+    if (!changing
+        && (now == null
+            || !now.log().isAlive()
+            || now.machine().needsReplay()
+            || epoch.number() != openedEpoch)) {
       // A log that is opened a second time may have been set aside, with its votes.
       RecoveryEpoch opening = epoch.number() == openedEpoch ? epoch.unvouched() : epoch;
       openedEpoch = epoch.number();

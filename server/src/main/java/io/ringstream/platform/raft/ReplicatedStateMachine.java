@@ -66,6 +66,13 @@ public interface ReplicatedStateMachine<R> {
     jumpTo(snapshot.read());
   }
 
+  /**
+   * Whether its files are damaged in a way that a replay of the log repairs. Any thread may call.
+   */
+  default boolean needsReplay() {
+    return false;
+  }
+
   /** Releases its files, once its log has closed. */
   default void close() {}
 }

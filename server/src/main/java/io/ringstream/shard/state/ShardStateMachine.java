@@ -234,7 +234,12 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
 
   @Override
   public synchronized boolean canSnapshot() {
-    return partial == null;
+    return partial == null && !needsReplay();
+  }
+
+  @Override
+  public boolean needsReplay() {
+    return store().isOpenSegmentDamaged();
   }
 
   @Override

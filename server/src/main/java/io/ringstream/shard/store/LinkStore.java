@@ -15,17 +15,20 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One replica of one shard's links: closed segments up to {@link #closedEnd}, then the open segment
  * up to {@link #end}. The open segment is never synced, because the shard's log holds the same
  * links until a snapshot, and the segment is closed before that.
  *
- * <p>Damage is never returned: a closed segment that is damaged or unreadable becomes a gap. Any
- * other failure of the disk is an {@link UncheckedIOException}, after which the store must not be
- * used.
+ * <p>Damage is never returned: a closed segment that is damaged or unreadable becomes a gap, and
+ * damage to the open one shows in {@link #isOpenSegmentDamaged}. Any other failure of the disk is
+ * an {@link UncheckedIOException}, after which the store must not be used.
  */
 public final class LinkStore implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LinkStore.class);
   private static final long SERIALS_PER_JOB = 1_000_000_000;
 
   private final SegmentDirectory directory;
@@ -41,6 +44,7 @@ public final class LinkStore implements AutoCloseable {
   private boolean isShut;
   private @Nullable SegmentPurge purge;
   private volatile boolean isMigrated;
+  private volatile boolean isOpenSegmentDamaged;
 
   private LinkStore(SegmentDirectory directory, long end, PurgedFiles purged) {
     this.directory = directory;
@@ -165,6 +169,11 @@ public final class LinkStore implements AutoCloseable {
   /** Whether it was opened with a segment, or at a snapshot, from before its last purge. */
   public boolean predatesPurge() {
     return predatesPurge;
+  }
+
+  /** Whether the store must be opened again, so that the log repeats the open segment's links. */
+  public boolean isOpenSegmentDamaged() {
+    return isOpenSegmentDamaged;
   }
 
   /** The closed segments, in order. */
@@ -340,6 +349,20 @@ public final class LinkStore implements AutoCloseable {
     return rewriter.scrub(segment.span());
   }
 
+  /** Verifies what is committed of the open segment. */
+  public void scrubOpenSegment() {
+    directory.evictOpenSegment();
+    try (SegmentReader tail = openTail(closedEnd())) {
+      while (tail != null && tail.hasNext()) {
+        tail.nextParts();
+      }
+    } catch (CorruptFileException damage) {
+      noteOpenDamage(damage);
+    } catch (MissingLinksException _) {
+      // The segment is empty.
+    }
+  }
+
   /**
    * Deletes the files of damaged segments, if other replicas have replaced all their links.
    *
@@ -375,8 +398,15 @@ public final class LinkStore implements AutoCloseable {
         page.addFrom(tail);
       }
     } catch (CorruptFileException damage) {
-      // Only the log can repair the open segment, and a restart makes it do so.
-      throw new UncheckedIOException(damage);
+      noteOpenDamage(damage);
+      throw new MissingLinksException(page.position());
+    }
+  }
+
+  private void noteOpenDamage(CorruptFileException damage) {
+    if (!isOpenSegmentDamaged) {
+      isOpenSegmentDamaged = true;
+      LOG.warn("{}; it is written again from the shard's log", damage.getMessage());
     }
   }
 

@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.os.PageCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -72,6 +73,11 @@ final class SegmentDirectory {
         path.resolve(OPEN_SIDE),
         SegmentSummary.startingAt(from, false),
         arrivals);
+  }
+
+  void evictOpenSegment() {
+    PageCache.evict(path.resolve(OPEN_SEGMENT));
+    PageCache.evict(path.resolve(OPEN_SIDE));
   }
 
   void deleteOpenSegment() {

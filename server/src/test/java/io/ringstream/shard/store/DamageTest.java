@@ -11,7 +11,6 @@ import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.disk.FileIo;
 import io.ringstream.platform.disk.NewerFormatException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileSystem;
 import java.nio.file.Files;
@@ -120,13 +119,13 @@ class DamageTest {
   }
 
   @Test
-  void damageInTheOpenSegmentStopsTheNode() throws IOException {
+  void damageInTheOpenSegmentIsNeverReturnedAndCallsForAReplay() throws IOException {
     Stores.save(store, 20, 1000);
     flip(directory.resolve("open"), 40);
 
     assertThatThrownBy(() -> store.read(new PositionRange(2, 3), 1))
-        .isInstanceOf(UncheckedIOException.class)
-        .hasCauseInstanceOf(CorruptFileException.class);
+        .isInstanceOf(MissingLinksException.class);
+    assertThat(store.isOpenSegmentDamaged()).isTrue();
   }
 
   @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.ringstream.KnownBug;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.os.PageCache;
 import java.io.IOException;
@@ -12,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ScrubTest {
   private static final Path THREAD_IO = Path.of("/proc/thread-self/io");
@@ -35,9 +33,23 @@ class ScrubTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "damage to the open segment stops the node, and only its restart repairs it",
-      withExceptions = KnownBug.class)
+  void findsDamageToTheOpenSegment(@TempDir Path folder) throws IOException {
+    try (LinkStore store = LinkStore.open(folder, 0)) {
+      store.scrubOpenSegment();
+      Stores.save(store, 100, 1_000);
+      store.scrubOpenSegment();
+      assertThat(store.isOpenSegmentDamaged()).isFalse();
+      byte[] bytes = Files.readAllBytes(folder.resolve("open"));
+      bytes[bytes.length - 1] ^= 1;
+      Files.write(folder.resolve("open"), bytes);
+
+      store.scrubOpenSegment();
+
+      assertThat(store.isOpenSegmentDamaged()).isTrue();
+    }
+  }
+
+  @Test
   void damageToTheOpenSegmentLeavesTheReadToAnotherReplica(@TempDir Path folder)
       throws IOException {
     try (LinkStore store = LinkStore.open(folder, 0)) {
@@ -49,7 +61,7 @@ class ScrubTest {
       Throwable failure = catchThrowable(() -> store.read(new PositionRange(0, 3), 3));
 
       assertThat(failure).isNotNull();
-      KnownBug.showsIn(() -> assertThat(failure).isInstanceOf(MissingLinksException.class));
+      assertThat(failure).isInstanceOf(MissingLinksException.class);
     }
   }
 
