@@ -1,17 +1,22 @@
 package io.ringstream.node;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.primitives.Longs;
 import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.protocol.ControllerMessages.ClockReading;
+import io.ringstream.platform.disk.CorruptFileException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,8 +31,8 @@ import org.slf4j.LoggerFactory;
  *
  * Both are milliseconds since 1970, as 20 decimal digits.
  */
-final class LastTimeFile {
-  static final String NAME = "last-time";
+public final class LastTimeFile {
+  public static final String NAME = "last-time";
   static final long CHECK_EVERY_MILLIS = 1_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(LastTimeFile.class);
@@ -82,13 +87,25 @@ final class LastTimeFile {
     }
   }
 
+  /** Empty for a file that a power cut has left without bytes. */
+  public static Optional<ClockReading> read(Path file) throws IOException {
+    String line = Files.readString(file, ISO_8859_1).trim();
+    if (line.isEmpty()) {
+      return Optional.empty();
+    }
+    List<@Nullable Long> times = Stream.of(line.split(" ", -1)).map(Longs::tryParse).toList();
+    if (times.size() == 2
+        && times.get(0) instanceof Long expected
+        && times.get(1) instanceof Long own) {
+      return Optional.of(new ClockReading(own, expected, true));
+    }
+    throw new CorruptFileException(file, "it does not hold two times");
+  }
+
   private Optional<ClockReading> read() {
     try {
-      String[] times = Files.readString(file, US_ASCII).strip().split(" ", -1);
-      return times.length == 2
-          ? Optional.of(new ClockReading(Long.parseLong(times[1]), Long.parseLong(times[0]), true))
-          : Optional.empty();
-    } catch (IOException | NumberFormatException unreadable) {
+      return read(file);
+    } catch (IOException unreadable) {
       return Optional.empty();
     }
   }

@@ -2,19 +2,19 @@ package io.ringstream.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.KnownBug;
 import io.ringstream.metadata.ClusterId;
+import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.node.check.DataFolderChecker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Damage to small files that a node writes again, which {@code check} does not report. */
+/** Damage to small files that a node writes again, which {@code check} reports all the same. */
 class UncheckedFilesTest {
   @TempDir private Path data;
 
@@ -33,21 +33,29 @@ class UncheckedFilesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A folder without that file passes for one of an earlier release",
-      withExceptions = KnownBug.class)
-  void soIsOneThatIsMissing() throws IOException {
-    Files.delete(data.resolve(ClusterId.FILE));
+  void aSingleNodeThatIsGrowingIsNotToldThatItsReplicaIsCopiedAgain() throws IOException {
+    ClusterMetadata alone = TestMetadata.founding(1);
+    TestMetadata.metadataCache(
+        data, alone.withPlacement(0, alone.placement(0).towards(List.of(0, 1))).withVersion(9));
 
-    KnownBug.showsIn(() -> assertReported(ClusterId.FILE));
+    assertThat(DataFolderChecker.of(data).damage())
+        .filteredOn(it -> it.fault().contains("shard-0"))
+        .singleElement()
+        .matches(it -> it.remedy().contains("may be the only complete replica"));
   }
 
   @Test
-  @ExpectedToFail(value = "The last time is not checked", withExceptions = KnownBug.class)
+  void soIsOneThatIsMissing() throws IOException {
+    Files.delete(data.resolve(ClusterId.FILE));
+
+    assertReported(ClusterId.FILE);
+  }
+
+  @Test
   void soIsALastTimeThatIsCutShort() throws IOException {
     Files.writeString(data.resolve(LastTimeFile.NAME), "0000000176");
 
-    KnownBug.showsIn(() -> assertReported(LastTimeFile.NAME));
+    assertReported(LastTimeFile.NAME);
   }
 
   private void assertReported(String name) throws IOException {

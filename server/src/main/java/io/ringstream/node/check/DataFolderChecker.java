@@ -11,7 +11,9 @@ import io.ringstream.metadata.ClusterId;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.ReplicaPlacement;
 import io.ringstream.node.DataFolderIdentity;
+import io.ringstream.node.LastTimeFile;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.config.StartupException;
 import io.ringstream.platform.disk.ChecksummedFile;
@@ -45,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  * Verifies a node's data folder in one pass.
  *
  * <pre>
- * identity, cluster-id, plan, witness, audit-mark, lock, probe, disk-ballast
+ * identity, cluster-id, plan, witness, last-time, audit-mark, lock, probe, disk-ballast
  * control/log/…                      a Raft log, its vote and its snapshot
  * history/orders/…, history/audit/…  settled jobs, and the audit log
  * shard-N/log/…, links/…, purged     the same, and the segments up to that snapshot
@@ -59,6 +61,8 @@ public final class DataFolderChecker {
   private static final String ONLY_REPLICA =
       "This was the only replica: keep the folder as it is, and restore a backup into a new cluster.";
 
+  private static final String MAYBE_ONLY_REPLICA =
+      "The cluster was growing, so this may be the only complete replica: keep a copy of the whole folder, and restore a backup unless the other nodes have finished copying it. If they have: ";
   private static final String PLAN_REMEDY =
       "Start the node: the controller sends it the metadata again.";
 
@@ -99,6 +103,7 @@ public final class DataFolderChecker {
         "If you are sure that the folder is this node's, delete that file and start the node.");
     check(data.resolve(Witness.FILE), Witness::read, "Start the node: it repairs that.");
     check(data.resolve(ClusterId.FILE), ClusterId::read, "Start the node: it repairs that.");
+    check(data.resolve(LastTimeFile.NAME), LastTimeFile::read, "Start the node: it repairs that.");
     check(
         data.resolve("plan"),
         file ->
@@ -153,6 +158,10 @@ public final class DataFolderChecker {
     }
     if (identity == null || metadata == null) {
       return;
+    }
+    // Releases without a feature level did not all write that file.
+    if (metadata.featureLevel() > 0 && Files.notExists(data.resolve(ClusterId.FILE))) {
+      missing(data.resolve(ClusterId.FILE), "Start the node: it repairs that.");
     }
     var expected = new MissingFiles(data, identity.node(), metadata);
     for (int group : metadata.groups()) {
@@ -357,7 +366,21 @@ public final class DataFolderChecker {
     if (metadata == null) {
       return "If the cluster has only this node, restore a backup. Otherwise: " + ifCopied;
     }
-    return isAlone(group) ? ONLY_REPLICA : ifCopied;
+    if (isAlone(group)) {
+      return ONLY_REPLICA;
+    }
+    return isGrowingFromHere(group) ? MAYBE_ONLY_REPLICA + ifCopied : ifCopied;
+  }
+
+  /** A joiner counts as a member as soon as the next one is added, though it may have nothing. */
+  private boolean isGrowingFromHere(int group) {
+    if (metadata == null || !metadata.groups().contains(group)) {
+      return false;
+    }
+    ReplicaPlacement placement = metadata.placement(group);
+    return !placement.isAtRest()
+        && placement.members().size() < ClusterMetadata.REPLICAS
+        && (identity == null || placement.members().contains(identity.node()));
   }
 
   private boolean isAlone(int group) {

@@ -69,8 +69,8 @@ record IncomingSnapshot(RaftServer.Division member, InstallSnapshotRequestProto 
   void makeWay(LogDurability durability) {
     try {
       dropEntriesThatDisagree();
-      recordMembers();
-      durability.noteMembersFile();
+      // With the new snapshot and the old members, nodes that have left could elect this one.
+      durability.writeMembers(members());
       keepASpare();
     } catch (IOException | RuntimeException failure) {
       if (!member.getInfo().isAlive()) {
@@ -90,15 +90,6 @@ record IncomingSnapshot(RaftServer.Division member, InstallSnapshotRequestProto 
     if (log.getNextIndex() > at.getIndex() && !log.contains(at)) {
       log.truncate(at.getIndex()).orTimeout(TRUNCATE_LIMIT_SECONDS, TimeUnit.SECONDS).join();
     }
-  }
-
-  /**
-   * Records the snapshot's members. With the new snapshot and the old members, this member could be
-   * elected by nodes that have left.
-   */
-  private void recordMembers() {
-    Path file = folders().getRoot().toPath().resolve(RaftLogVerifier.MEMBERS);
-    DurableFiles.write(file, members().toByteArray(), file.getFileName() + ".incoming");
   }
 
   /**

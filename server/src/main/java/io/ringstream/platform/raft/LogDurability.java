@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.FatalExit;
+import io.ringstream.platform.os.PageCache;
 import io.ringstream.platform.rpc.RpcException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,17 +14,21 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.function.CheckedConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes sure of what Ratis leaves unsynced or unchecked in an open log, before anything is
  * acknowledged. A failed write or sync stops the node. Any thread may call.
  */
 final class LogDurability {
+  private static final Logger LOG = LoggerFactory.getLogger(LogDurability.class);
   private static final long FLUSH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final int MAX_FLUSH_POLLS = 5_000;
 
@@ -37,6 +42,7 @@ final class LogDurability {
   private final @Nullable ProgressName progress;
 
   private @Nullable Object membersFileKey;
+  private @Nullable LogEntryProto members;
   private boolean closed;
 
   LogDurability(RaftServer.Division member, RaftStorage storage, boolean isController)
@@ -49,6 +55,7 @@ final class LogDurability {
     this.progress =
         isController ? new ProgressName(folder, SyncMark.read(folder).orElse(-1)) : null;
     noteMembersFile();
+    members = membersFileKey == null ? null : MembersFile.read(membersFile());
   }
 
   /**
@@ -123,18 +130,19 @@ final class LogDurability {
 
   /**
    * Ratis only logs its failure to write the members. Once their entry is trimmed, a restart would
-   * bring back an older list.
+   * bring back an older list. This also gives the file its checksum.
    */
-  synchronized void requireMembersWritten() {
+  synchronized void requireMembersWritten(long index) {
     try {
       Object before = membersFileKey;
       noteMembersFile();
       // Each write puts a new file in the old one's place, even a part of one if the disk is full.
-      RaftLogVerifier.readMembers(folder.resolve(RaftLogVerifier.MEMBERS));
-      if (Objects.equals(before, membersFileKey)) {
-        throw new IOException(folder.resolve(RaftLogVerifier.MEMBERS) + " was not replaced");
+      LogEntryProto written = MembersFile.read(membersFile());
+      if (Objects.equals(before, membersFileKey) || written.getIndex() != index) {
+        throw new IOException(membersFile() + " was not replaced");
       }
-    } catch (IOException failure) {
+      writeMembers(written);
+    } catch (IOException | UncheckedIOException failure) {
       if (closed || Thread.currentThread().isInterrupted()) {
         throw RpcException.unknown("the log is closed");
       }
@@ -142,9 +150,36 @@ final class LogDurability {
     }
   }
 
-  /** Must follow any write of the members that is not Ratis's. */
-  synchronized void noteMembersFile() throws IOException {
-    Path file = folder.resolve(RaftLogVerifier.MEMBERS);
+  /** Writes the vote and the members again, if their files are damaged. */
+  void scrub() throws IOException {
+    vote.scrub();
+    try {
+      PageCache.evict(membersFile());
+      MembersFile.read(membersFile());
+    } catch (IOException damage) {
+      repairMembers(damage);
+    }
+  }
+
+  private synchronized void repairMembers(IOException damage) throws IOException {
+    if (members != null && !closed) {
+      LOG.warn("{}; it is written again", damage.getMessage());
+      writeMembers(members);
+    }
+  }
+
+  synchronized void writeMembers(LogEntryProto entry) throws IOException {
+    MembersFile.write(membersFile(), entry);
+    members = entry;
+    noteMembersFile();
+  }
+
+  private Path membersFile() {
+    return folder.resolve(RaftLogVerifier.MEMBERS);
+  }
+
+  private void noteMembersFile() throws IOException {
+    Path file = membersFile();
     membersFileKey =
         Files.notExists(file)
             ? null

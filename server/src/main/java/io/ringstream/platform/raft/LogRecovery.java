@@ -114,7 +114,7 @@ public final class LogRecovery {
     Path file = folder.resolve(MEMBERS);
     try {
       // The log is read only if the file says so, since it may have a later list.
-      if (!Files.exists(file) || !hasOneMember(RaftLogVerifier.readMembers(file))) {
+      if (!Files.exists(file) || !hasOneMember(MembersFile.read(file))) {
         return false;
       }
       List<LogEntryProto> lists = plan(folder, true).memberLists();
@@ -233,7 +233,7 @@ public final class LogRecovery {
     Path file = folder.resolve(MEMBERS);
     try {
       if (!Files.notExists(file)) {
-        LogEntryProto stored = RaftLogVerifier.readMembers(file);
+        LogEntryProto stored = MembersFile.read(file);
         if (memberLists().stream().anyMatch(logged -> contradicts(logged, stored))) {
           throw new CorruptFileException(file, "the log has other members at that entry");
         }
@@ -283,8 +283,7 @@ public final class LogRecovery {
           .filter(list -> list.getIndex() <= snapshot.getIndex())
           .findFirst()
           .ifPresentOrElse(
-              list -> DurableFiles.write(file, list.toByteArray()),
-              () -> DurableFiles.deleteTree(file));
+              list -> MembersFile.write(file, list), () -> DurableFiles.deleteTree(file));
     }
   }
 

@@ -24,7 +24,6 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 
 /** Finds and verifies the files of a log. {@link LogRecovery} judges them as a whole. */
 public final class RaftLogVerifier {
@@ -48,6 +47,12 @@ public final class RaftLogVerifier {
    */
   public static List<Path> foldersIn(Path log) throws IOException {
     return list(log).stream().filter(Files::isDirectory).toList();
+  }
+
+  /** Whether an older copy was written over that log since it was last open. */
+  public static boolean isOverwritten(Path log) throws IOException {
+    List<Path> own = foldersIn(log);
+    return !own.isEmpty() && ProgressName.isAheadOfLog(own.getFirst());
   }
 
   public static boolean isSnapshot(Path file) {
@@ -80,23 +85,6 @@ public final class RaftLogVerifier {
         || (file.tail() != LogFile.Tail.CLEAN && !wasBeingWritten.test(file.next()))) {
       throw file.damage();
     }
-  }
-
-  /**
-   * Reads the members file, of which only the form can be verified. It holds the last entry that
-   * changed the members.
-   */
-  static LogEntryProto readMembers(Path file) throws IOException {
-    try {
-      LogEntryProto entry = LogEntryProto.parseFrom(Files.readAllBytes(file));
-      Set<String> ids = idsOf(entry.getConfigurationEntry().getPeersList());
-      if (!ids.isEmpty() && ids.stream().allMatch(id -> id.matches("\\d{1,10}"))) {
-        return entry;
-      }
-    } catch (InvalidProtocolBufferException _) {
-      // It is reported below.
-    }
-    throw new CorruptFileException(file, "it holds no list of members");
   }
 
   /** Whether two entries name the same members, in any order. */

@@ -372,6 +372,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
     try {
       RaftLogVerifier.checkSnapshots(folder);
       if (entriesToo) {
+        machine.durability().scrub();
         RaftLog log = division().getRaftLog();
         long written = log.getFlushIndex();
         // A log that has closed meanwhile would throw if it were asked.

@@ -197,7 +197,7 @@ final class RatisStateMachine<R> extends BaseStateMachine {
 
   @Override
   public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto members) {
-    durability().requireMembersWritten();
+    durability().requireMembersWritten(index);
   }
 
   /** Ratis calls this before it removes any entry. */

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /**
  * The index through which a log is known to be synced, in a small file beside it. An entry that
@@ -86,12 +87,21 @@ final class SyncMark {
         : OptionalLong.empty();
   }
 
-  /** No crash leaves this: a mark that has yet to be written is missing, or all zeros. */
+  /** No crash leaves this: a part that has yet to be written is missing, or all zeros. */
   static boolean isDamaged(Path folder) throws IOException {
     Path path = folder.resolve(FILE);
-    return Files.exists(path)
-        && read(folder).isEmpty()
-        && !Arrays.equals(Arrays.copyOf(Files.readAllBytes(path), BYTES), new byte[BYTES]);
+    if (Files.notExists(path)) {
+      return false;
+    }
+    int end = BYTES + ORIGIN_BYTES;
+    var bytes = ByteBuffer.wrap(Arrays.copyOf(Files.readAllBytes(path), end + Integer.BYTES));
+    return (read(folder).isEmpty() && !isBlank(bytes, 0, BYTES))
+        || (bytes.getInt(end) != FileIo.checksum(bytes, BYTES, end)
+            && !isBlank(bytes, BYTES, bytes.capacity()));
+  }
+
+  private static boolean isBlank(ByteBuffer bytes, int from, int to) {
+    return IntStream.range(from, to).allMatch(at -> bytes.get(at) == 0);
   }
 
   /** Sets the mark of a log that is not open. */

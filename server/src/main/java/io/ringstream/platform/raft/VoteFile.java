@@ -7,6 +7,7 @@ import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.disk.FileIo;
 import io.ringstream.platform.loop.FatalExit;
+import io.ringstream.platform.os.PageCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
@@ -21,6 +22,8 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.server.storage.RaftStorageMetadataFile;
 import org.apache.ratis.util.AtomicFileOutputStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes a member's term and vote in Ratis's place. Ratis gives the file no checksum, and goes on
@@ -34,6 +37,7 @@ import org.apache.ratis.util.AtomicFileOutputStream;
  * </pre>
  */
 final class VoteFile implements RaftStorageMetadataFile {
+  private static final Logger LOG = LoggerFactory.getLogger(VoteFile.class);
   private static final String CHECKSUM = "#crc32c=";
   private static final Pattern FORM =
       Pattern.compile("(?:#.*\n){0,2}term=(\\d{1,18})\nvotedFor=(\\d{0,10})\n");
@@ -90,9 +94,25 @@ final class VoteFile implements RaftStorageMetadataFile {
     if (closed) {
       throw new IOException("the log is closed");
     }
-    if (next.equals(vote)) {
-      return;
+    if (!next.equals(vote)) {
+      write(next);
     }
+  }
+
+  /** Writes the vote again if its file is damaged. */
+  synchronized void scrub() throws IOException {
+    try {
+      PageCache.evict(file);
+      read(file);
+    } catch (IOException damage) {
+      if (!closed) {
+        LOG.warn("{}; it is written again", damage.getMessage());
+        write(vote);
+      }
+    }
+  }
+
+  private void write(RaftStorageMetadata next) throws IOException {
     try {
       // Closing puts the file in place, so it must not follow a failed write.
       var out = new AtomicFileOutputStream(file.toFile());

@@ -4,7 +4,6 @@ import static io.ringstream.platform.raft.InProcessGroup.FOUNDERS;
 import static io.ringstream.platform.raft.InProcessGroup.await;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ringstream.KnownBug;
 import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.raft.RaftMessages.AskVote;
 import io.ringstream.platform.raft.RaftMessages.Rejoin;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All members are down, and one's file names node 3 for node 2. Its log no longer has the list. */
 @Timeout(120)
@@ -34,7 +32,7 @@ class DamagedMembersTest {
     FOUNDERS.forEach(group::stop);
     own = RaftLogVerifier.foldersIn(group.folderOf(0)).getFirst();
     Path file = own.resolve(RaftLogVerifier.MEMBERS);
-    LogEntryProto.Builder entry = RaftLogVerifier.readMembers(file).toBuilder();
+    LogEntryProto.Builder entry = LogEntryProto.parseFrom(Files.readAllBytes(file)).toBuilder();
     var list = entry.getConfigurationEntryBuilder().clearPeers();
     GroupReconfigurer.peers(List.of(0, 1, 3)).forEach(it -> list.addPeers(it.getRaftPeerProto()));
     Files.write(file, entry.build().toByteArray());
@@ -62,13 +60,7 @@ class DamagedMembersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The file of a log's members has no checksum",
-      withExceptions = KnownBug.class)
   void theDamageIsFound() {
-    KnownBug.showsIn(
-        () ->
-            assertThatThrownBy(() -> LogRecovery.plan(own, false))
-                .isInstanceOf(CorruptFileException.class));
+    assertThatThrownBy(() -> LogRecovery.plan(own, false)).isInstanceOf(CorruptFileException.class);
   }
 }

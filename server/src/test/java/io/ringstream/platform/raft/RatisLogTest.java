@@ -3,7 +3,6 @@ package io.ringstream.platform.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ringstream.KnownBug;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
@@ -28,7 +27,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ratis itself, as the only member of its group, on a network where nobody ever replies. */
 @Timeout(60)
@@ -63,6 +61,22 @@ class RatisLogTest {
     log.reconfigure(List.of(0, 1), false);
 
     assertThat(log.members()).isEmpty();
+  }
+
+  @Test
+  void aScrubRepairsAFlippedBitInAnyByteOfTheMembers() throws IOException {
+    append(3, 1_000);
+    Path file = RaftLogVerifier.foldersIn(folder).getFirst().resolve(RaftLogVerifier.MEMBERS);
+    byte[] sound = Files.readAllBytes(file);
+    for (int at = 0; at < sound.length; at++) {
+      byte[] damaged = sound.clone();
+      damaged[at] ^= (byte) (1 << (at % 8));
+      Files.write(file, damaged);
+
+      log.scrub();
+
+      assertThat(Files.readAllBytes(file)).as("byte %d", at).isEqualTo(sound);
+    }
   }
 
   @Test
@@ -107,7 +121,6 @@ class RatisLogTest {
   }
 
   @Test
-  @ExpectedToFail(value = "The scrub does not read the vote", withExceptions = KnownBug.class)
   void aScrubFindsAFlippedBitInTheVote() throws IOException {
     append(3, 1_000);
     Path vote = RaftLogVerifier.foldersIn(folder).getFirst().resolve(RaftLogVerifier.VOTE);
@@ -118,13 +131,10 @@ class RatisLogTest {
 
     log.scrub();
 
-    KnownBug.showsIn(() -> assertThat(Files.readAllBytes(vote)).isEqualTo(sound));
+    assertThat(Files.readAllBytes(vote)).isEqualTo(sound);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A mark that lacks its last bytes passes for one that does not name its inode",
-      withExceptions = KnownBug.class)
   void checkFindsThatTheMarkIsCutShort() throws IOException {
     append(3, 1_000);
     Path own = RaftLogVerifier.foldersIn(folder).getFirst();
@@ -132,7 +142,7 @@ class RatisLogTest {
       mark.truncate(mark.size() - 3);
     }
 
-    KnownBug.showsIn(() -> assertThat(LogRecovery.plan(own, true).repairable()).isNotEmpty());
+    assertThat(LogRecovery.plan(own, true).repairable()).isNotEmpty();
   }
 
   @Test
