@@ -1,11 +1,13 @@
-# A batch that was saved before an upgrade is called unsaved after it
-
-**Open.** Asking the shard about every refused batch would turn some replies of 422 into 409 or 503. That was not tried.
+# A saved batch got "nothing was saved" when it was sent again after an upgrade
 
 **Found by** an independent test of upgrades.
 
-**How it showed.** A retry of CSV that 0.3 reads more strictly than 0.2.1 got 422, though the cluster had its links.
+**How it showed.** 0.2.1 saved a CSV batch without a header. Its retry got 422 from 0.3, so a sender that corrected the batch had its links twice.
 
-**Cause.** `IngestPipeline` looks for a saved first try only if the format is a mapping.
+**Cause.** The gateway looked for a refused batch's first try only if its format was a mapping. A release changes the built-in formats too, and an admin changes a token's limits and site.
 
-**Test.** `LinksOverHttpTest.aBatchIsCalledUnsavedOnlyIfItsShardHasNoEarlierTry`, which is expected to fail.
+**Fix.** It looks for the first try after any of those refusals.
+
+**Test.** `LinksOverHttpTest.aBatchIsCalledUnsavedOnlyIfItsShardHasNoEarlierTry`.
+
+**Cost.** A bad batch that names a producer takes one request to its shard, and gets 503 while that shard has no leader.

@@ -3,6 +3,7 @@ package io.ringstream.harness.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Status;
+import io.ringstream.api.StoredBackup;
 import io.ringstream.harness.Clusters;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
@@ -70,6 +71,7 @@ class OlderDisksIT {
     List<Integer> members = controllerMembers();
     int witness = 3;
     assertThat(members).containsExactly(0, 1, 2);
+    backUp("before");
     snapshot(members);
     setHold(witness, "legal");
     Await.sleep(Duration.ofSeconds(3));
@@ -104,6 +106,17 @@ class OlderDisksIT {
     cluster.client().awaitHealthy();
     assertThat(succeed(witness, HOLDS).body()).contains("later").doesNotContain("legal");
     assertThat(cluster.client().connected("a", "b")).isTrue();
+    StoredBackup after = backUp("after");
+    assertThat(after.uploadedBytes()).as("it shares no page").isEqualTo(after.bytes());
+  }
+
+  private StoredBackup backUp(String id) {
+    Path store = Io.get(() -> Files.createDirectories(cluster.dir().resolve("store")));
+    succeed(0, Request.put("/v1/backups/" + id, Map.of("to", "file://" + store.toAbsolutePath())));
+    return Await.until(
+        "the backup",
+        () -> succeed(0, Request.get("/v1/backups/" + id)).as(StoredBackup.class),
+        backup -> backup.state() == StoredBackup.State.DONE);
   }
 
   private void start(int count) {
