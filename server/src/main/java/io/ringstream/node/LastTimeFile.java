@@ -13,10 +13,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -93,10 +91,10 @@ public final class LastTimeFile {
     if (line.isEmpty()) {
       return Optional.empty();
     }
-    List<@Nullable Long> times = Stream.of(line.split(" ", -1)).map(Longs::tryParse).toList();
-    if (times.size() == 2
-        && times.get(0) instanceof Long expected
-        && times.get(1) instanceof Long own) {
+    String[] times = line.split(" ", -1);
+    Long expected = Longs.tryParse(times[0]);
+    Long own = times.length == 2 ? Longs.tryParse(times[1]) : null;
+    if (expected != null && own != null) {
       return Optional.of(new ClockReading(own, expected, true));
     }
     throw new CorruptFileException(file, "it does not hold two times");
