@@ -12,4 +12,4 @@
 
 **Cost:** A large snapshot is read twice, because its checksum is verified before it is decoded.
 
-**What remains:** `MemoryBudget` still has no share for watches and alerts, so their limits are not proven to fit beside every other limit at once.
+Watches and alerts later got [a share of the budget](watches-have-no-share-of-the-memory-budget.md).

@@ -213,6 +213,7 @@ final class ActiveController implements CommitBatcher.Listener {
             calendar,
             () -> timeGuard.doubtfulMillis(rounds.state()),
             watchEnvironment,
+            config.budget().watchBytes(),
             new WatchSwitchGuard.RingHealth(ringProgress, rebuilder::isLost));
 
     liveness

@@ -95,13 +95,14 @@ final class WatchCoordinator implements WatchLog {
       InstantSource calendar,
       LongSupplier doubtfulMillis,
       WatchEnvironment world,
+      long memoryBytes,
       WatchSwitchGuard.RingHealth rings) {
     this.rounds = rounds;
     this.longReads = new LongReadPacer(loop::nowMillis);
     this.quotas = new TokenBuckets(BURST_OF_CHANGES, CHANGE_EVERY_MILLIS, loop::nowMillis);
     this.fence = fence;
     this.doubtfulMillis = doubtfulMillis;
-    this.planner = new WatchUploadPlanner(calendar, world.random());
+    this.planner = new WatchUploadPlanner(calendar, world.random(), memoryBytes);
     this.loop = loop;
     this.lookup = world.lookup();
     this.evaluators = new WatchEvaluators(rounds, this, rings.isLost(), world, loop, calendar);

@@ -5,8 +5,10 @@ import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
 import io.ringstream.api.Watch;
 import io.ringstream.controller.protocol.WatchMessages.PutWatch;
+import io.ringstream.platform.config.MemoryBudget;
 import io.ringstream.watch.StoredWatch;
 import io.ringstream.watch.WatchLists;
+import io.ringstream.watch.WatchMemory;
 import io.ringstream.watch.WatchState;
 import java.util.List;
 import java.util.Locale;
@@ -36,8 +38,29 @@ record WatchRoom(ToLongFunction<WatchLists> size, long most, String what) {
               "as the sum of all watches' max_alerts"));
 
   /** Throws the refusal if the watch does not fit. */
-  static void require(PutWatch request, WatchState state) {
+  static void require(PutWatch request, WatchState state, long memoryBytes) {
     ALL.forEach(room -> room.check(request, state));
+    requireMemory(request, state, memoryBytes);
+  }
+
+  /** Watches that already take too much, as after an upgrade, may still be shortened. */
+  private static void requireMemory(PutWatch request, WatchState state, long memoryBytes) {
+    StoredWatch old = state.watches().get(request.id());
+    long added =
+        WatchMemory.bytesOf(request.lists()) - (old == null ? 0 : WatchMemory.bytesOf(old.lists()));
+    long needed =
+        WatchMemory.ALERT_BYTES
+            + added
+            + state.watches().values().stream()
+                .map(StoredWatch::lists)
+                .mapToLong(WatchMemory::bytesOf)
+                .sum();
+    if (added > 0 && needed > memoryBytes) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "The watches and their alerts would need %d MiB of a node's memory, and may take %d. Remove or shorten some watches, or raise the memory setting of every node."
+              .formatted(Math.ceilDiv(needed, MemoryBudget.MIB), memoryBytes / MemoryBudget.MIB));
+    }
   }
 
   private void check(PutWatch request, WatchState state) {

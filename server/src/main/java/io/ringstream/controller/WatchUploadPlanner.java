@@ -19,7 +19,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a request to set a watch, and turns it into records for the log. */
-record WatchUploadPlanner(InstantSource calendar, RandomGenerator random) {
+record WatchUploadPlanner(InstantSource calendar, RandomGenerator random, long memoryBytes) {
   private static final int UPLOAD_PART_BYTES = 384 << 10;
   private static final int SECRET_BYTES = 32;
 
@@ -46,7 +46,7 @@ record WatchUploadPlanner(InstantSource calendar, RandomGenerator random) {
           "'webhook' does not begin with a prefix that an admin has allowed.",
           Map.of("field", "webhook"));
     }
-    WatchRoom.require(request, state);
+    WatchRoom.require(request, state, memoryBytes);
     var changes = new ArrayList<WatchLogRecord>();
     byte[] lists = CborCodec.encode(request.lists());
     for (int from = 0; from < lists.length; from += UPLOAD_PART_BYTES) {

@@ -46,6 +46,7 @@ abstract class WatchCoordinatorFixture implements CommitBatcher.Listener, GroupL
           () -> Instant.ofEpochMilli(loop.nowMillis()),
           () -> 0,
           new WatchEnvironment(this, this, null, null, new Random(1)),
+          Long.MAX_VALUE,
           new WatchSwitchGuard.RingHealth(rings, this::isLost));
 
   @BeforeEach

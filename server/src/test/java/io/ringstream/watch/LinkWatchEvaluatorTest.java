@@ -3,6 +3,7 @@ package io.ringstream.watch;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Alert;
 import io.ringstream.metadata.ShardPositions;
 import io.ringstream.platform.codec.CborCodec;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One shard, of whose links only one end matters, and which reads ten of them for each request. */
 class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
@@ -146,6 +148,25 @@ class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
 
     assertThat(alertedNames()).containsExactly("kept", "dropped");
     assertThat(alertedAfterTheCut()).containsExactly("kept");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A watch forgets its pairs when each_neighbor is turned off",
+      withExceptions = KnownBug.class)
+  void turningEachNeighborOffAndOnRepeatsNoAlert() {
+    var each = new WatchLists(PackedNameList.of(List.of("bad")), null, null, 10, null);
+    save(List.of("bad"));
+    put("w", each);
+    loop.runFor(10_000);
+    put("w", List.of("bad"));
+    loop.runFor(10_000);
+    List<String> before = alertedNames();
+
+    put("w", each);
+    loop.runFor(10_000);
+
+    KnownBug.showsIn(() -> assertThat(alertedNames()).isEqualTo(before));
   }
 
   private void beginACutsSearch() {

@@ -9,7 +9,7 @@ import java.util.List;
  *             1g     2g
  * JVM        240    240   code, classes, stacks, native libraries, and slack
  * direct      64     64   socket and log buffers
- * heap       421    507   requests, queues, producers, ring messages, questions, the index
+ * heap       421    507   requests, queues, producers, ring messages, questions, the index, watches
  * forest     299   1237   up to four stages, and two caches for each of two generations
  * </pre>
  *
@@ -99,6 +99,14 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
   /** For reading this node's replicas on behalf of such questions. */
   public long scanBytes() {
     return heapBytes / 12;
+  }
+
+  /**
+   * For watches and their alerts. With it the shares add up to a tenth more than the heap, so they
+   * count on requests, producers and questions not all being at their limits at once.
+   */
+  public long watchBytes() {
+    return heapBytes / 3;
   }
 
   /** For building one run of the index. A small forest has few links, and so small runs. */

@@ -1,0 +1,53 @@
+package io.ringstream.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ringstream.controller.protocol.WatchMessages.PutWatch;
+import io.ringstream.platform.config.MemoryBudget;
+import io.ringstream.service.Author;
+import io.ringstream.watch.PackedNameList;
+import io.ringstream.watch.WatchLists;
+import io.ringstream.watch.WatchState;
+import java.time.Instant;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class WatchRoomTest {
+  private static final String LONG_SUFFIX = "*." + "a".repeat(490);
+
+  private WatchState state = WatchState.EMPTY;
+
+  @Test
+  void aMillionOrdinaryNamesFitTheSmallestNode() {
+    for (int feed = 0; feed < 4; feed++) {
+      set("feed-" + feed, "domain:a-rather-long.example-", 250_000, 1);
+    }
+
+    assertThat(state.watches()).hasSize(4);
+  }
+
+  @Test
+  void whatDoesNotFitInMemoryIsRefusedButMayStillShrink() {
+    set("first", LONG_SUFFIX, 24_000, 1);
+    set("second", LONG_SUFFIX, 24_000, 1);
+
+    assertThatThrownBy(() -> set("feed", "domain:", 250_000, 1)).hasMessageContaining("memory");
+
+    set("feed", "domain:", 250_000, 2);
+    set("feed", "domain:", 240_000, 1);
+    assertThat(state.watches().get("feed").lists().names()).isEqualTo(240_000);
+  }
+
+  private void set(String id, String beginning, int names, long gibibytes) {
+    var a = PackedNameList.of(IntStream.range(0, names).mapToObj(i -> beginning + i).toList());
+    var request =
+        new PutWatch(
+            id, new WatchLists(a, null), null, null, null, null, null, Author.cluster("ann"));
+    long share = MemoryBudget.of(gibibytes << 30, Long.MAX_VALUE).watchBytes();
+    new WatchUploadPlanner(() -> Instant.EPOCH, new Random(1), share)
+        .changesFor(request, state)
+        .forEach(change -> state = state.apply(change));
+  }
+}
