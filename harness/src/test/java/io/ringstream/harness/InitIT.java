@@ -69,6 +69,50 @@ class InitIT {
   }
 
   @Test
+  @Tag("long")
+  void aCertificateThatWasReplacedNoLongerMakesAMember() throws Exception {
+    Script.run(
+            "init",
+            "--dir",
+            dir,
+            "--set",
+            "memory=1g",
+            "localhost:" + ports.first(),
+            host(2),
+            host(4))
+        .requireSuccess();
+    for (int id = 0; id < 3; id++) {
+      launch(id);
+    }
+    asAdmin("summary").requireSuccess();
+    // Each of these waits for a new heartbeat, with which the controller looks at the certificate.
+    for (int beat = 0; beat < 3; beat++) {
+      asAdmin("nodes add 2").requireSuccess();
+    }
+    asAdmin("token create desk --role viewer").requireSuccess();
+    Path certificate = dir.resolve("node-2/node.pem");
+    Path key = dir.resolve("node-2/node-key.pem");
+    String stolenCertificate = Files.readString(certificate);
+    String stolenKey = Files.readString(key);
+    nodes.getLast().destroyForcibly().waitFor();
+    Script.run("init", "--dir", dir, "--renew").requireSuccess();
+    launch(2);
+    Await.until(
+        "the revocation",
+        () -> asAdmin("audit").output(),
+        log -> log.contains("certificate.revoked"));
+
+    nodes.getLast().destroyForcibly().waitFor();
+    Files.writeString(certificate, stolenCertificate);
+    Files.writeString(key, stolenKey);
+    launch(2);
+
+    Await.until("the node to be refused", nodes::getLast, node -> !node.isAlive());
+    assertThat(dir.resolve("node-2/log")).content().contains("certificate is revoked");
+    asAdmin("summary").requireSuccess();
+  }
+
+  @Test
   void aNodeDoesNotListenBeyondLoopbackInPlainText() throws IOException {
     Path file = dir.resolve("node.conf");
     Files.writeString(

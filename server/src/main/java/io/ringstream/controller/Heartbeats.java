@@ -6,12 +6,15 @@ import io.ringstream.controller.protocol.ControllerMessages.AskIncarnation;
 import io.ringstream.controller.protocol.ControllerMessages.ClusterTime;
 import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
 import io.ringstream.controller.protocol.ControllerMessages.HeartbeatResponse;
+import io.ringstream.controller.state.AuditEntryBuilder;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataUpdate;
+import io.ringstream.metadata.NodeCertificates;
 import io.ringstream.metadata.Zones;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.raft.LogEntryId;
@@ -43,6 +46,7 @@ final class Heartbeats {
   private final Map<Integer, Long> speaking = new HashMap<>();
   private final Map<Integer, Long> displaced = new HashMap<>();
   private final Map<Integer, Heartbeat> latest = new HashMap<>();
+  private final Map<Integer, String> certificates = new HashMap<>();
   private Set<Integer> ready = Set.of();
 
   /** Which incarnation answered a probe that was sent after a heartbeat of {@code sender}. */
@@ -66,6 +70,7 @@ final class Heartbeats {
       }
       liveness.heard(node, beat.nodeReport());
       latest.put(node, beat);
+      endpoint.peers().certificateOf(node).ifPresent(its -> certificates.put(node, its));
       clocks.heard(node, beat.clock());
     }
   }
@@ -101,6 +106,24 @@ final class Heartbeats {
     var zones = new Zones(stated);
     if (!zones.equals(metadata.zones()) || !stopping.equals(metadata.stopping())) {
       pendingState.revise(metadata.withZones(zones).withStopping(List.copyOf(stopping)));
+    }
+    recordCertificates(pendingState);
+  }
+
+  private void recordCertificates(NextControllerState pendingState) {
+    ClusterMetadata metadata = pendingState.metadata();
+    NodeCertificates known =
+        Objects.requireNonNullElse(metadata.certificates(), NodeCertificates.NONE);
+    NodeCertificates next = known.with(metadata.memberIds(), certificates);
+    if (!next.equals(known) && metadata.featureLevel() >= FeatureLevels.SECOND) {
+      pendingState.revise(metadata.withCertificates(next));
+      next.revoked().stream()
+          .filter(certificate -> !known.revoked().contains(certificate))
+          .forEach(
+              certificate ->
+                  pendingState
+                      .audit()
+                      .record(AuditEntryBuilder.CLUSTER, "certificate.revoked", certificate, ""));
     }
   }
 

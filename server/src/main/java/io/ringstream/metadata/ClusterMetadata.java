@@ -63,6 +63,7 @@ import org.jspecify.annotations.Nullable;
  * @param migration what became of the jobs from before 0.3
  * @param restore null unless the cluster was, or is being, restored from a store
  * @param clockJumps oldest first; see {@link ClockJumps}
+ * @param certificates null until one is known, and so always without TLS
  */
 @StoredFormat
 @MovedFields(
@@ -100,7 +101,8 @@ public record ClusterMetadata(
     int inheritedJobs,
     Migration migration,
     @Nullable StoredRestore restore,
-    @Since(FeatureLevels.SECOND) List<ClockJump> clockJumps) {
+    @Since(FeatureLevels.SECOND) List<ClockJump> clockJumps,
+    @Since(FeatureLevels.SECOND) @Nullable NodeCertificates certificates) {
 
   /** The number of the controller's group; each shard's group has the shard's number. */
   public static final int CONTROLLER_GROUP = -1;
@@ -183,7 +185,8 @@ public record ClusterMetadata(
         0,
         Migration.NONE,
         /* restore= */ null,
-        List.of());
+        List.of(),
+        /* certificates= */ null);
   }
 
   public static ReplicaPlacement foundingPlacement(List<NodeAddress> founders, int first) {
@@ -696,6 +699,10 @@ public record ClusterMetadata(
       return lastDone(endedJobs()).map(job -> job.end(shard)).orElse(0L);
     }
     return shard < migration.ends().size() ? migration.ends().get(shard) : 0;
+  }
+
+  public ClusterMetadata withCertificates(NodeCertificates known) {
+    return edit(copy -> copy.certificates = known);
   }
 
   public ClusterMetadata withClockJumps(List<ClockJump> jumps) {

@@ -43,6 +43,7 @@ final class MetadataBuilder {
   Migration migration;
   @Nullable StoredRestore restore;
   List<ClockJump> clockJumps;
+  @Nullable NodeCertificates certificates;
 
   MetadataBuilder(ClusterMetadata from) {
     version = from.version();
@@ -77,6 +78,7 @@ final class MetadataBuilder {
     migration = from.migration();
     restore = from.restore();
     clockJumps = from.clockJumps();
+    certificates = from.certificates();
   }
 
   void place(int group, ReplicaPlacement placement) {
@@ -134,6 +136,7 @@ final class MetadataBuilder {
         inheritedJobs,
         migration,
         restore,
-        clockJumps);
+        clockJumps,
+        certificates);
   }
 }

@@ -23,6 +23,8 @@ public sealed interface MetadataChange {
 
   record TimeJumps(List<ClockJump> jumps) implements MetadataChange {}
 
+  record Certificates(@Nullable NodeCertificates certificates) implements MetadataChange {}
+
   record NodeZones(Zones zones) implements MetadataChange {}
 
   record Routing(ShardRouting routing) implements MetadataChange {}

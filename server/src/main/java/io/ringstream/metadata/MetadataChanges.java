@@ -64,6 +64,7 @@ public final class MetadataChanges {
       case MetadataChange.SlowNodes it -> next.slow = it.nodes();
       case MetadataChange.StoppingNodes it -> next.stopping = it.nodes();
       case MetadataChange.TimeJumps it -> next.clockJumps = it.jumps();
+      case MetadataChange.Certificates it -> next.certificates = it.certificates();
       case MetadataChange.NodeZones it -> next.zones = it.zones();
       case MetadataChange.Routing it -> next.routing = it.routing();
       case MetadataChange.Placement it -> next.place(it.group(), it.placement());
@@ -116,6 +117,7 @@ public final class MetadataChanges {
     compareWhole(it -> new MetadataChange.SlowNodes(it.slow()));
     compareWhole(it -> new MetadataChange.StoppingNodes(it.stopping()));
     compareWhole(it -> new MetadataChange.TimeJumps(it.clockJumps()));
+    compareWhole(it -> new MetadataChange.Certificates(it.certificates()));
     compareWhole(it -> new MetadataChange.NodeZones(it.zones()));
     for (int group : after.groups()) {
       if (group >= before.shards().size()

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.AfterEach;
@@ -39,6 +40,13 @@ class PeerTrustTest {
 
   record Probe(int times) implements RpcRequest<Probe> {}
 
+  record Ask(int node) implements RpcRequest<Ask> {
+    @Override
+    public OptionalInt askingNode() {
+      return OptionalInt.of(node);
+    }
+  }
+
   @AfterEach
   void stop() {
     started.forEach(TcpRpc::close);
@@ -49,6 +57,26 @@ class PeerTrustTest {
     start("ours", HOST);
 
     assertThat(reachesTheFirst(start("ours", HOST))).isTrue();
+  }
+
+  @Test
+  void aRevokedCertificateOnlyLearnsOfItsRemovalAndIsAskedNothing() throws Exception {
+    TcpRpc member = start("ours", HOST);
+    TcpRpc removed = start("ours", HOST);
+    member.serve(Ask.class, CompletableFuture::completedFuture);
+    assertThat(reachesTheFirst(removed)).isTrue();
+
+    member.forget(List.of(1));
+    member.revoke(List.of(removed.certificateOf(1).orElseThrow()));
+
+    assertThat(reachesTheFirst(removed)).isFalse();
+    assertThat(removed.call(0, new Ask(0), 60_000))
+        .failsWithin(1, MINUTES)
+        .withThrowableThat()
+        .withMessageContaining("revoked");
+    assertThat(removed.call(0, new Ask(1), 60_000)).succeedsWithin(1, MINUTES);
+    member.meet(members);
+    assertThat(member.call(1, new Probe(1), 30_000)).failsWithin(1, MINUTES);
   }
 
   @Test

@@ -49,6 +49,9 @@ final class PeerAddresses {
     }
     committed.keySet().retainAll(metadata.memberIds());
     peers.forget(metadata.removed());
+    if (metadata.certificates() != null) {
+      peers.revoke(metadata.certificates().revoked());
+    }
     peers.meet(
         metadata.members().stream()
             .map(member -> provisional.getOrDefault(member.id(), member))

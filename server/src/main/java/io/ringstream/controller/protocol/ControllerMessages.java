@@ -33,6 +33,7 @@ import io.ringstream.service.FencingToken;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +86,12 @@ public final class ControllerMessages {
       Testimony testimony,
       String zone,
       boolean isStopping)
-      implements RpcRequest<HeartbeatResponse> {}
+      implements RpcRequest<HeartbeatResponse> {
+    @Override
+    public OptionalInt askingNode() {
+      return OptionalInt.of(node.id());
+    }
+  }
 
   /** {@code time} is null until a new leader has heard enough clocks. */
   public record HeartbeatResponse(
@@ -135,7 +141,12 @@ public final class ControllerMessages {
    * knownVersion}. {@code node} is the asker.
    */
   public record GetMetadata(int node, long knownVersion, int endedJobs)
-      implements RpcRequest<MetadataResponse> {}
+      implements RpcRequest<MetadataResponse> {
+    @Override
+    public OptionalInt askingNode() {
+      return OptionalInt.of(node);
+    }
+  }
 
   /**
    * The members {@code configured} and the zone are from the settings of the node that was asked.

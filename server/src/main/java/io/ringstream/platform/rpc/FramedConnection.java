@@ -1,5 +1,7 @@
 package io.ringstream.platform.rpc;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.RateLimiter;
 import io.netty.buffer.ByteBuf;
@@ -32,6 +34,7 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
   private final Deque<Unsent> unsent = new ArrayDeque<>();
   private long unsentBytes;
   private @Nullable Channel channel;
+  private @Nullable String certificate;
 
   private record Unsent(long call, ByteBuf bytes) {}
 
@@ -64,6 +67,14 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
 
   final long unsentBytes() {
     return unsentBytes;
+  }
+
+  /** The other side's, once a frame has come. It is empty without TLS. */
+  final String certificate() {
+    if (certificate == null) {
+      certificate = TlsContexts.peerCertificate(requireNonNull(channel));
+    }
+    return certificate;
   }
 
   final void trust() {

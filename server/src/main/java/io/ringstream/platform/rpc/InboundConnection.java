@@ -16,7 +16,10 @@ final class InboundConnection extends FramedConnection {
 
   private final HandshakeState hello;
   private final Executor network;
-  private final BiFunction<String, EncodedMessage, CompletableFuture<?>> handler;
+
+  /** Serves a request, given its caller's certificate. */
+  private final BiFunction<Frame, String, CompletableFuture<?>> handler;
+
   private final Set<Long> serving = new HashSet<>();
   private boolean hasUnansweredBytes;
   private long unansweredSinceNanos;
@@ -27,7 +30,7 @@ final class InboundConnection extends FramedConnection {
   InboundConnection(
       HandshakeState hello,
       Executor network,
-      BiFunction<String, EncodedMessage, CompletableFuture<?>> handler) {
+      BiFunction<Frame, String, CompletableFuture<?>> handler) {
     this.hello = hello;
     this.network = network;
     this.handler = handler;
@@ -75,7 +78,7 @@ final class InboundConnection extends FramedConnection {
       long call = frame.call();
       serving.add(call);
       handler
-          .apply(frame.name(), frame.message())
+          .apply(frame, certificate())
           .thenApply(reply -> new Frame(Frame.Kind.REPLY, call, "", encodeIfItFits(reply)))
           .exceptionally(
               failure ->

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
+import java.util.function.BiConsumer;
 
 /**
  * The calling end of a connection. While calls wait, the other side must show signs of life; if it
@@ -34,7 +34,7 @@ final class OutboundConnection extends FramedConnection {
   private static final long MAX_UNSENT_BYTES = 96 << 20;
 
   private final HandshakeState hello;
-  private final LongConsumer onPeerId;
+  private final BiConsumer<Long, String> onHello;
   private final Runnable onClosed;
   private final Map<Long, Call> calls = new HashMap<>();
   private final List<Frame> beforeHello = new ArrayList<>();
@@ -45,8 +45,8 @@ final class OutboundConnection extends FramedConnection {
 
   private record Call(CompletableFuture<EncodedMessage> reply, long deadlineNanos) {}
 
-  OutboundConnection(HandshakeState hello, LongConsumer onPeerId, Runnable onClosed) {
-    this.onPeerId = onPeerId;
+  OutboundConnection(HandshakeState hello, BiConsumer<Long, String> onHello, Runnable onClosed) {
+    this.onHello = onHello;
     this.hello = hello;
     this.onClosed = onClosed;
     send(hello.hello());
@@ -114,7 +114,7 @@ final class OutboundConnection extends FramedConnection {
     boolean isHello = !greeted || frame.kind() == Frame.Kind.HELLO;
     if (isHello) {
       hello.accept(frame);
-      onPeerId.accept(hello.peerId());
+      onHello.accept(hello.peerId(), certificate());
     }
     hello.requireCompatible();
     if (isHello) {

@@ -3,6 +3,7 @@ package io.ringstream.platform.rpc;
 import io.ringstream.platform.config.NodeAddress;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -29,6 +30,14 @@ public interface Rpc {
 
   /** From now on, neither calls those nodes nor relays through them. */
   default void forget(Collection<Integer> removed) {}
+
+  /** The certificate with which that node answers, if it uses TLS and has been reached. */
+  default Optional<String> certificateOf(int node) {
+    return Optional.empty();
+  }
+
+  /** From now on, a peer with one of those certificates can only learn that it was removed. */
+  default void revoke(Collection<String> certificates) {}
 
   /**
    * From now on, exchanges no request with a node that has another cluster id.

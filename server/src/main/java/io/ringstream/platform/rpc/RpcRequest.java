@@ -1,5 +1,7 @@
 package io.ringstream.platform.rpc;
 
+import java.util.OptionalInt;
+
 /** A message to another node, whose reply is an {@code R}. Both are records of plain data. */
 public interface RpcRequest<R> {
   /** Bulk requests have a connection of their own, so that they never hold up a heartbeat. */
@@ -17,6 +19,11 @@ public interface RpcRequest<R> {
    */
   default boolean resumable() {
     return false;
+  }
+
+  /** For a request by which a removed node learns of its removal, the node that it speaks for. */
+  default OptionalInt askingNode() {
+    return OptionalInt.empty();
   }
 
   /** The reply that says nothing but "received". */

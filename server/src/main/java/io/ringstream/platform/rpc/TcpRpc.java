@@ -19,6 +19,8 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.flush.FlushConsolidationHandler;
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.config.NodeConfig;
@@ -32,6 +34,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -86,6 +89,9 @@ public final class TcpRpc implements Rpc, AutoCloseable {
   private final RequestRelay relays;
   private final ResumableCalls resumables;
   private final Map<Integer, Long> clusterIds = new HashMap<>();
+  private final Map<Integer, String> certificates = new ConcurrentHashMap<>();
+  private volatile Set<Integer> removedNodes = Set.of();
+  private volatile Set<String> revoked = Set.of();
   private volatile LongSupplier clusterId = () -> NO_CLUSTER;
   private volatile FeatureLevels levels = FeatureLevels.SUPPORTED;
   private volatile Consumer<List<Integer>> outnumbered = _ -> {};
@@ -154,7 +160,31 @@ public final class TcpRpc implements Rpc, AutoCloseable {
   }
 
   @Override
+  public Optional<String> certificateOf(int node) {
+    if (tls == null || node == self) {
+      return Optional.ofNullable(tls).map(TlsContexts::ownCertificate);
+    }
+    if (!certificates.containsKey(node)) {
+      network.execute(
+          () -> post(RequestEnvelope.of(node, new RequestRelay.RelayPing(), CONNECT_MILLIS)));
+    }
+    return Optional.ofNullable(certificates.get(node));
+  }
+
+  @Override
+  public void revoke(Collection<String> all) {
+    revoked = Set.copyOf(all);
+    certificates.forEach(
+        (node, its) -> {
+          if (revoked.contains(its)) {
+            disconnect(node);
+          }
+        });
+  }
+
+  @Override
   public void forget(Collection<Integer> removed) {
+    removedNodes = Set.copyOf(removed);
     for (int node : removed) {
       if (members.remove(node) != null) {
         disconnect(node);
@@ -264,6 +294,22 @@ public final class TcpRpc implements Rpc, AutoCloseable {
         failure -> failedFuture(ErrorResponse.of(failure).toException()));
   }
 
+  private CompletableFuture<?> handleFrom(Frame request, String certificate) {
+    return revoked.contains(certificate) && !asksForARemovedNode(request)
+        ? failedFuture(
+            new Refusal(
+                Code.CONFLICT,
+                "This node's certificate is revoked, because it was replaced or its node was removed: make a new one with \"ringstream init --renew\" or \"--add\", and start this node again."))
+        : handle(request.name(), request.message());
+  }
+
+  private boolean asksForARemovedNode(Frame request) {
+    Handler<?> handler = handlers.get(request.name());
+    return handler != null
+        && request.message().decode(handler.type()) instanceof RpcRequest<?> decoded
+        && decoded.askingNode().stream().anyMatch(removedNodes::contains);
+  }
+
   private CompletableFuture<?> handle(String name, EncodedMessage body) {
     if (isBarred(name)) {
       return barred();
@@ -291,7 +337,9 @@ public final class TcpRpc implements Rpc, AutoCloseable {
     }
     var fresh =
         new OutboundConnection(
-            handshakeWith(lane.node()), id -> heardClusterId(lane.node(), id), () -> lost(lane));
+            handshakeWith(lane.node()),
+            (id, certificate) -> greetedBy(lane.node(), id, certificate),
+            () -> lost(lane));
     connections.put(lane, fresh);
 
     CompletableFuture.supplyAsync(
@@ -312,7 +360,11 @@ public final class TcpRpc implements Rpc, AutoCloseable {
         () -> new Handshake(Handshake.PROTOCOL, cluster, server, clusterId.getAsLong(), levels));
   }
 
-  private void heardClusterId(int node, long id) {
+  private void greetedBy(int node, long id, String certificate) {
+    if (revoked.contains(certificate)) {
+      throw new IllegalArgumentException("its certificate is revoked");
+    }
+    certificates.put(node, certificate);
     clusterIds.put(node, id);
     long own = clusterId.getAsLong();
     if (own != NO_CLUSTER && id != NO_CLUSTER && id != own) {
@@ -344,6 +396,9 @@ public final class TcpRpc implements Rpc, AutoCloseable {
 
   private void lost(Lane lane) {
     connections.remove(lane);
+    if (!lane.bulk()) {
+      certificates.remove(lane.node());
+    }
     relays.lostConnection(lane.node());
   }
 
@@ -392,7 +447,7 @@ public final class TcpRpc implements Rpc, AutoCloseable {
   }
 
   private FramedConnection accept() {
-    var connection = new InboundConnection(handshakeWith(self), network, this::handle);
+    var connection = new InboundConnection(handshakeWith(self), network, this::handleFrom);
     unidentified.removeIf(known -> !known.isUnidentified());
     unidentified.add(connection);
     if (unidentified.size() > MAX_UNIDENTIFIED_CONNECTIONS) {

@@ -2,6 +2,7 @@ package io.ringstream.platform.rpc;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.hash.Hashing;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -36,6 +37,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,10 +68,12 @@ public final class TlsContexts {
   private final SslContext toCallingPeers;
   private final SslContext toCalledPeers;
   private final Instant expiry;
+  private final String ownCertificate;
 
-  private TlsContexts(SecurityConfig.Pem pem, SslProvider provider, Instant expiry)
+  private TlsContexts(SecurityConfig.Pem pem, SslProvider provider, X509Certificate own)
       throws SSLException {
-    this.expiry = expiry;
+    this.expiry = own.getNotAfter().toInstant();
+    this.ownCertificate = identify(own);
     File certificate = pem.certificate().toFile();
     File key = pem.key().toFile();
     File authority = pem.authority().toFile();
@@ -110,7 +114,7 @@ public final class TlsContexts {
     try {
       List<X509Certificate> chain = readChain(pem.certificate());
       requireCurrent(pem.certificate(), chain.getFirst());
-      return new TlsContexts(pem, providerFor(chain), chain.getFirst().getNotAfter().toInstant());
+      return new TlsContexts(pem, providerFor(chain), chain.getFirst());
     } catch (IOException | CertificateException | IllegalArgumentException unusable) {
       throw new StartupException(
           "Cannot use the files for TLS (%s): check tls-certificate, tls-key and tls-ca."
@@ -125,6 +129,33 @@ public final class TlsContexts {
             "The certificate of node %d %s at %s, and no new connection works after that: renew it with \"ringstream init --renew\", and restart that node."
                 .formatted(node, expiry.isBefore(now) ? "expired" : "expires", expiry))
         : Optional.empty();
+  }
+
+  String ownCertificate() {
+    return ownCertificate;
+  }
+
+  /** That of the other side, once TLS is set up. It is empty without TLS. */
+  static String peerCertificate(Channel channel) {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    try {
+      return tls == null
+          ? ""
+          : identify((X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
+    } catch (SSLPeerUnverifiedException missing) {
+      throw new IllegalArgumentException("it showed no certificate", missing);
+    }
+  }
+
+  /** Only the signed part counts, because anybody can turn an ECDSA signature into another. */
+  private static String identify(X509Certificate certificate) {
+    try {
+      return certificate.getNotAfter().toInstant()
+          + " "
+          + Hashing.sha256().hashBytes(certificate.getTBSCertificate()).toString().substring(0, 32);
+    } catch (CertificateException unreadable) {
+      throw new IllegalArgumentException("its certificate cannot be read", unreadable);
+    }
   }
 
   /** Each of these puts TLS at the front of the channel's pipeline. */

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class SlowLineTest {
   private static final int MESSAGE_BYTES = 1 << 20;
 
-  private final OutboundConnection caller = new OutboundConnection(hello(), _ -> {}, () -> {});
+  private final OutboundConnection caller = new OutboundConnection(hello(), (_, _) -> {}, () -> {});
   private final InboundConnection server =
       new InboundConnection(
           hello(), Runnable::run, (_, _) -> completedFuture(new byte[MESSAGE_BYTES]));
