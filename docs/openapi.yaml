@@ -286,7 +286,7 @@ paths:
         - $ref: "#/components/parameters/View"
       responses:
         "200":
-          description: A full page, unless it is the last.
+          description: A full page, unless it is the last or would take over three seconds. A page that ends early has at least 1,000 members, and a `next`.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Members"}
@@ -467,7 +467,7 @@ paths:
         - $ref: "#/components/parameters/View"
       responses:
         "200":
-          description: A full page of members, unless it is the last.
+          description: A full page of members, unless it is the last or would take over three seconds. A page that ends early has at least 1,000 members, and a `next`.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Tree"}

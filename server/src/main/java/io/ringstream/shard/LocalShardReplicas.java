@@ -134,6 +134,7 @@ public final class LocalShardReplicas {
             new LoopRpc(peers, loops.feed()),
             loops.workers(),
             new LoopRpc(peers, loops.scan()),
+            new LoopRpc(peers, loops.query()),
             metadataCache,
             this::machine,
             forest);

@@ -23,19 +23,33 @@ import java.util.concurrent.CompletableFuture;
  * expansion lists the spanning tree.
  */
 final class GroupMemberLister {
+  /** A page has this many members, if its limit and the group allow, however long they take. */
+  private static final int FIRST_PART = 1_000;
+
+  private static final int MIN_PART = 250;
+
   private final StageAndShardReader queryContext;
   private final CursorSigner seal;
   private final int limit;
   private final boolean withTreeLinks;
+  private final long startMillis;
+  private final long untilMillis;
 
+  /** A page ends before its limit if it is not full at {@code untilMillis}, by the loop's clock. */
   GroupMemberLister(
-      StageAndShardReader queryContext, String entity, int limit, boolean withTreeLinks) {
+      StageAndShardReader queryContext,
+      String entity,
+      int limit,
+      boolean withTreeLinks,
+      long untilMillis) {
     this.queryContext = queryContext;
     this.seal =
         new CursorSigner(
             queryContext.metadata().key(), (withTreeLinks ? "tree " : "members ") + entity);
     this.limit = limit;
     this.withTreeLinks = withTreeLinks;
+    this.startMillis = nowMillis();
+    this.untilMillis = untilMillis;
   }
 
   CompletableFuture<Answer.Tree> first(EntityLookup seen) {
@@ -62,7 +76,13 @@ final class GroupMemberLister {
   }
 
   private CompletableFuture<Answer.Tree> page(GroupMemberCursor cursor) {
-    return new GroupMemberExpansion(queryContext, limit, withTreeLinks)
+    return fill(cursor, Math.min(limit, FIRST_PART), new ArrayList<>(), new ArrayList<>());
+  }
+
+  /** Adds {@code count} members to a page, and then more while it has room and there is time. */
+  private CompletableFuture<Answer.Tree> fill(
+      GroupMemberCursor cursor, int count, List<String> members, List<Link> links) {
+    return new GroupMemberExpansion(queryContext, count, withTreeLinks)
         .expand(cursor.rest())
         .thenCompose(
             memberRanges -> {
@@ -77,14 +97,36 @@ final class GroupMemberLister {
               return (withTreeLinks
                       ? queryContext.links(addresses, cursor.listingSnapshot().watermark())
                       : queryContext.bareLinks(addresses))
-                  .thenApply(fetched -> answer(listed, fetched, after));
+                  .thenCompose(
+                      fetched -> {
+                        add(listed, fetched, members, links);
+                        int more = after.rest().isEmpty() ? 0 : nextPart(members.size());
+                        return more == 0
+                            ? completedFuture(answer(members, links, after))
+                            : fill(after, more, members, links);
+                      });
             });
   }
 
-  private Answer.Tree answer(
-      List<GroupMemberRange.Single> listed, List<Link> fetched, GroupMemberCursor after) {
-    var members = new ArrayList<String>();
-    var links = new ArrayList<Link>();
+  /** As many members as would take half of the time that is left, at the speed so far. */
+  private int nextPart(int listed) {
+    long now = nowMillis();
+    if (now >= untilMillis) {
+      return 0;
+    }
+    double inTime = listed / 2.0 * (untilMillis - now) / Math.max(1, now - startMillis);
+    return Math.min(limit - listed, Math.max(MIN_PART, (int) inTime));
+  }
+
+  private long nowMillis() {
+    return queryContext.endpoint().loop().nowMillis();
+  }
+
+  private static void add(
+      List<GroupMemberRange.Single> listed,
+      List<Link> fetched,
+      List<String> members,
+      List<Link> links) {
     for (int i = 0; i < listed.size(); i++) {
       if (listed.get(i) instanceof GroupMemberRange.Entity entity) {
         members.add(entity.nameIn(fetched.get(i)));
@@ -92,6 +134,9 @@ final class GroupMemberLister {
         links.add(fetched.get(i));
       }
     }
+  }
+
+  private Answer.Tree answer(List<String> members, List<Link> links, GroupMemberCursor after) {
     return new Answer.Tree(
         after.listingSnapshot().watermark(),
         after.listingSnapshot().stale(),

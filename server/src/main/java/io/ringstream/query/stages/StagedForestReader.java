@@ -51,11 +51,13 @@ public record StagedForestReader(
   @Override
   public CompletableFuture<Answer.Tree> members(
       String entity, int limit, boolean withLinks, @Nullable String cursor, Attempt attempt) {
+    long untilMillis = endpoint.loop().nowMillis() + attempt.timeoutMillis() - MARGIN_MILLIS;
     return (cursor == null ? ask(List.of(entity), attempt) : askForRing(attempt))
         .thenCompose(
             seen -> {
               var pages =
-                  new GroupMemberLister(queryContext(seen, attempt), entity, limit, withLinks);
+                  new GroupMemberLister(
+                      queryContext(seen, attempt), entity, limit, withLinks, untilMillis);
               return cursor == null
                   ? pages.first(seen.entityLookups().getFirst())
                   : pages.next(cursor, attempt.freshness());

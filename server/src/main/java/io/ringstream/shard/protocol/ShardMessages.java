@@ -176,6 +176,7 @@ public final class ShardMessages {
   /**
    * Asks any replica for links, with their tags as they were at that watermark.
    *
+   * @param positions in ascending order. The reply has the links of the first ones, at least one
    * @param whole otherwise only their ends and times, since tags can be most of a link
    * @param maxBytes the reply ends with the link that brings its heap to this size
    */

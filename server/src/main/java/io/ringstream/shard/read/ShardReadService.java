@@ -1,6 +1,5 @@
 package io.ringstream.shard.read;
 
-import io.ringstream.api.Link;
 import io.ringstream.forest.BundleBuilder;
 import io.ringstream.forest.ForestMemoryLimits;
 import io.ringstream.home.WindowFeeder;
@@ -10,7 +9,6 @@ import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.model.Chunk;
-import io.ringstream.model.HeapSize;
 import io.ringstream.model.LinkAddress;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
@@ -31,8 +29,6 @@ import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.MissingLinksException;
 import io.ringstream.shard.store.PositionRange;
 import io.ringstream.shard.store.StoredChunk;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -67,13 +63,14 @@ public final class ShardReadService {
   private record ViewKey(long metadataVersion, int shard, long generation, int purgedThrough) {}
 
   /**
-   * Live feeds and questions have the feed loop and its workers; whatever goes through history has
-   * the scan loop.
+   * Live feeds have the feed loop and its workers, and questions the query loop. Whatever goes
+   * through history has the scan loop.
    */
   public ShardReadService(
       LoopRpc feed,
       EventLoop workers,
       LoopRpc scan,
+      LoopRpc query,
       MetadataCache metadataCache,
       IntFunction<ShardStateMachine> replicas,
       ForestMemoryLimits limits) {
@@ -88,7 +85,7 @@ public final class ShardReadService {
             FeedWindow.class,
             new WindowFeedService(feed.loop(), workers, scan.loop(), this::windowSlice, homes)
                 ::feed);
-    feed.answerReadOnly(Fetch.class, this::fetch);
+    query.serveReadOnly(Fetch.class, request -> fetch(query.loop(), request));
     scan.answer(FetchRange.class, this::serveRange);
     scan.answerReadOnly(
         Export.class, new BackupReader(scan.loop(), metadataCache, replicas)::export);
@@ -211,33 +208,12 @@ public final class ShardReadService {
     return Math.min(request.to(), request.from() + Integer.MAX_VALUE);
   }
 
-  private Fetched fetch(Fetch request) {
+  private CompletableFuture<Fetched> fetch(EventLoop loop, Fetch request) {
     ClusterMetadata metadata = metadataCache.atLeast(request.metadataVersion());
     ShardStateMachine replica = replicas.apply(request.shard());
     AppliedJobs jobs = AppliedJobs.at(metadata, request.watermark());
     ReadFilter rules = rules(metadata, request.shard(), jobs, replica);
-    var links = new ArrayList<Link>();
-    long bytes = 0;
-    ReadFilter.Filtered filtered = null;
-    for (long position : request.positions()) {
-      if (filtered == null || Arrays.binarySearch(filtered.positions(), position) < 0) {
-        StoredChunk stored =
-            read(replica.store(), new PositionRange(position, position + 1), 1).getFirst();
-        filtered = stored.links() == 0 ? null : rules.applyFilter(stored, stored.span());
-      }
-      int row = filtered == null ? -1 : Arrays.binarySearch(filtered.positions(), position);
-      if (filtered == null || row < 0) {
-        throw RpcException.declined("a later cut has purged that link");
-      }
-      Link link = filtered.chunk().link(row);
-      links.add(
-          request.whole() ? link : new Link(link.src(), link.dst(), link.time(), "", List.of()));
-      bytes += HeapSize.of(links.getLast());
-      if (bytes >= request.maxBytes()) {
-        break;
-      }
-    }
-    return new Fetched(links);
+    return new LinkFetch(loop, replica.store(), rules, request).run();
   }
 
   private CompletableFuture<CountedMatches> countMatches(EventLoop loop, CountMatches request) {

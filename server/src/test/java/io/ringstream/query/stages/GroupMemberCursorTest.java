@@ -29,7 +29,9 @@ class GroupMemberCursorTest {
           catchThrowableOfType(
               Refusal.class,
               () ->
-                  new GroupMemberLister(at, "hub", 1, false).next(cursor, Freshness.FRESH).join());
+                  new GroupMemberLister(at, "hub", 1, false, Long.MAX_VALUE)
+                      .next(cursor, Freshness.FRESH)
+                      .join());
 
       assertThat(refusal.code()).isEqualTo(Code.CURSOR_EXPIRED);
     }

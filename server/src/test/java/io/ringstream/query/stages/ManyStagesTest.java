@@ -3,13 +3,17 @@ package io.ringstream.query.stages;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Answer;
+import io.ringstream.api.Freshness;
 import io.ringstream.api.Link;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ManyStagesTest {
   @Test
@@ -18,7 +22,7 @@ class ManyStagesTest {
       ring.retireUpTo(ring.stages() - 3);
       Answer.Tree page =
           ring.await(
-              new GroupMemberLister(ring.queryContext(), "hub", 1_000, false)
+              new GroupMemberLister(ring.queryContext(), "hub", 1_000, false, Long.MAX_VALUE)
                   .first(ring.sight("hub")));
 
       assertThat(page.members()).hasSize(201);
@@ -38,6 +42,31 @@ class ManyStagesTest {
 
       assertThat(path.links()).isEqualTo(chain);
       assertThat(ring.visits).isLessThan(ring.stages());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPageThatRunsOutOfTimeIsShortAndTheNextGoesOnFromThere(boolean isTree) throws IOException {
+    List<Link> tree =
+        IntStream.range(1, 3_000)
+            .mapToObj(i -> new Link("e" + i / 7, "e" + i, Instant.EPOCH, "", List.of()))
+            .toList();
+    try (var ring = new TinyRing(TinyRing.Kind.OVER_BASE, 300, tree, List.of())) {
+      var late = new GroupMemberLister(ring.queryContext(), "e0", 2_000, isTree, 0);
+      var early = new GroupMemberLister(ring.queryContext(), "e0", 2_000, isTree, Long.MAX_VALUE);
+
+      Answer.Tree first = ring.await(late.first(ring.sight("e0")));
+      Answer.Tree last = ring.await(early.next(first.next(), Freshness.FRESH));
+
+      assertThat(first.members()).hasSize(1_000);
+      assertThat(last.next()).isNull();
+      assertThat(Stream.of(first, last).flatMap(page -> page.members().stream()))
+          .hasSize(3_000)
+          .doesNotHaveDuplicates();
+      assertThat(Stream.of(first, last).flatMap(page -> page.links().stream()))
+          .hasSize(isTree ? tree.size() : 0)
+          .doesNotHaveDuplicates();
     }
   }
 

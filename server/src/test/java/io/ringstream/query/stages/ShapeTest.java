@@ -147,7 +147,7 @@ class ShapeTest {
     var members = new ArrayList<String>();
     var links = new ArrayList<Link>();
     try (TinyRing ring = story.ring()) {
-      var pages = new GroupMemberLister(ring.queryContext(), entity, limit, true);
+      var pages = new GroupMemberLister(ring.queryContext(), entity, limit, true, Long.MAX_VALUE);
       Answer.Tree page = ring.await(pages.first(ring.sight(entity)));
       for (; page.next() != null; page = ring.await(pages.next(page.next(), Freshness.FRESH))) {
         assertThat(page.members()).hasSize(limit);
@@ -280,9 +280,11 @@ class ShapeTest {
     try (var ring = new TinyRing(9, List.of(link(1, 2), link(2, 3)), List.of())) {
       Answer.Tree first =
           ring.await(
-              new GroupMemberLister(ring.queryContext(), "e1", 1, true).first(ring.sight("e1")));
+              new GroupMemberLister(ring.queryContext(), "e1", 1, true, Long.MAX_VALUE)
+                  .first(ring.sight("e1")));
       var afterATagging =
-          new GroupMemberLister(ring.queryContextAt(TinyRing.WATERMARK + 1), "e1", 9, true);
+          new GroupMemberLister(
+              ring.queryContextAt(TinyRing.WATERMARK + 1), "e1", 9, true, Long.MAX_VALUE);
       Answer.Tree second = ring.await(afterATagging.next(first.next(), Freshness.FRESH));
 
       assertThat(second.watermark()).isEqualTo(TinyRing.WATERMARK);
@@ -301,7 +303,9 @@ class ShapeTest {
       String ofGroups =
           ring.await(new SmallGroupsQuery(at, 2, 1, () -> true).first(ring.histogram())).next();
       String ofTree =
-          ring.await(new GroupMemberLister(at, "e1", 1, true).first(ring.sight("e1"))).next();
+          ring.await(
+                  new GroupMemberLister(at, "e1", 1, true, Long.MAX_VALUE).first(ring.sight("e1")))
+              .next();
 
       assertThat(ring.stages()).isEqualTo(3);
       assertThatThrownBy(
@@ -309,7 +313,10 @@ class ShapeTest {
                   new SmallGroupsQuery(at, 3, 1, () -> true).next(ofGroups, Freshness.FRESH).join())
           .hasMessageContaining("not a cursor");
       assertThatThrownBy(
-              () -> new GroupMemberLister(at, "e1", 1, false).next(ofTree, Freshness.FRESH).join())
+              () ->
+                  new GroupMemberLister(at, "e1", 1, false, Long.MAX_VALUE)
+                      .next(ofTree, Freshness.FRESH)
+                      .join())
           .hasMessageContaining("not a cursor");
     }
   }

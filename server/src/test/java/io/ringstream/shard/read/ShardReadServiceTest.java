@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.api.Job;
 import io.ringstream.api.Link;
 import io.ringstream.forest.ForestMemoryLimits;
+import io.ringstream.metadata.AppliedJobs;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobRecord;
@@ -24,6 +25,7 @@ import io.ringstream.shard.protocol.ShardMessages.CountMatches;
 import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
 import io.ringstream.shard.protocol.ShardMessages.Export;
 import io.ringstream.shard.protocol.ShardMessages.Exported;
+import io.ringstream.shard.protocol.ShardMessages.Fetch;
 import io.ringstream.shard.state.ShardStateMachine;
 import io.ringstream.shard.store.PositionRange;
 import java.nio.file.Path;
@@ -67,6 +69,7 @@ class ShardReadServiceTest {
         new ShardReadService(
             new LoopRpc(peers, new ManualEventLoop()),
             new ManualEventLoop(),
+            new LoopRpc(peers, scan),
             new LoopRpc(peers, scan),
             metadataCache,
             _ -> copy,
@@ -145,6 +148,24 @@ class ShardReadServiceTest {
     assertThat(first.reached()).isOne();
     assertThat(sourcesIn(first)).containsExactly("host:0");
     assertThat(sourcesIn(next)).containsExactly("host:1");
+  }
+
+  @Test
+  void linksAreFetchedWithoutTheFeedLoop() {
+    assertThat(answer(fetchOf(0, 2)).links()).map(Link::src).containsExactly("host:0", "host:2");
+  }
+
+  @Test
+  void aFetchEndsEarlyIfItsLinksTakeLong() {
+    var rules = new ReadFilter(founding, 0, AppliedJobs.at(founding, WATERMARK), 0);
+
+    var slow = new LinkFetch(new HastyClock(), copy.store(), rules, fetchOf(1, 2));
+
+    assertThat(slow.run().resultNow().links()).map(Link::src).containsExactly("host:1");
+  }
+
+  private static Fetch fetchOf(long... positions) {
+    return new Fetch(0, positions, true, WATERMARK, 1, 1 << 20);
   }
 
   private ClusterMetadata cutOfAll(JobRecord.State state) {

@@ -80,7 +80,8 @@ class ShardUploadTest {
     var idle = new LoopRpc(new ManualRpc(), new ManualEventLoop());
     var limits = new ForestMemoryLimits(4, 0, 0, 1_000);
     source =
-        new ShardReadService(idle, idle.loop(), idle, cache, _ -> replica, limits).backupSource();
+        new ShardReadService(idle, idle.loop(), idle, idle, cache, _ -> replica, limits)
+            .backupSource();
     files = new BackupRepository(new FolderStore(store));
   }
 
