@@ -147,7 +147,7 @@ final class Uploader implements AutoCloseable {
     if (Files.isRegularFile(input.path())) {
       if (!isOver() && OpenFiles.hasWriter(input.path())) {
         throw new Failure(
-            "a program is still writing it, and its last line has no end, so that line was not sent. Use --follow for a log that is in use.");
+            "a program is still writing it, and its last line has no end, so that line was not sent. Use --follow for a log that is in use. If the line is whole, end it.");
       }
       return;
     }

@@ -30,7 +30,9 @@ public final class CollectorBody extends AgentBody {
           throw new Refusal(Code.INVALID_LINK, "Line " + line + ": " + detail + ".");
         };
     try (var objects = new JsonObjectParser()) {
-      new JsonRecordSplitter(window, refuse, objects).readAll(json -> read(json, events));
+      new JsonRecordSplitter(
+              window, refuse, (_, detail) -> events.reject(nextEvent(), detail), objects)
+          .readAll(json -> read(json, events));
     }
     if (eventCount() == 0) {
       throw new Refusal(Code.INVALID_LINK, NO_DATA);

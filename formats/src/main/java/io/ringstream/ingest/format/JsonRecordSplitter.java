@@ -30,6 +30,7 @@ final class JsonRecordSplitter {
 
   private final RecordBuffer window;
   private final RecordFaults faults;
+  private final RecordFaults ofWholeObjects;
   private final JsonObjectParser objects;
   private Place place = Place.OUTSIDE_ARRAY;
 
@@ -39,7 +40,19 @@ final class JsonRecordSplitter {
   private boolean yieldsToText;
 
   JsonRecordSplitter(RecordBuffer window, RecordFaults faults, JsonObjectParser objects) {
+    this(window, faults, faults, objects);
+  }
+
+  /**
+   * {@code ofWholeObjects} hears of the faults that leave no doubt where the next object begins.
+   */
+  JsonRecordSplitter(
+      RecordBuffer window,
+      RecordFaults faults,
+      RecordFaults ofWholeObjects,
+      JsonObjectParser objects) {
     this.window = window;
+    this.ofWholeObjects = ofWholeObjects;
     this.faults = faults;
     this.objects = objects;
   }
@@ -90,7 +103,7 @@ final class JsonRecordSplitter {
           punctuation(next);
         }
       } catch (BadRecordException e) {
-        faults.unreadable(line, e.detail());
+        (next == '{' && followsObject ? ofWholeObjects : faults).unreadable(line, e.detail());
       }
     }
     if (place != Place.OUTSIDE_ARRAY) {

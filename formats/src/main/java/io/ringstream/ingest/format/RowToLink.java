@@ -20,6 +20,8 @@ final class RowToLink {
   private static final String EARLY_WARNING =
       "Some times are numbers too small for seconds since 1970: those links were saved with dates before 1974, so a cut by age will drop them.";
 
+  private static final String COMMA_WARNING =
+      "Some cells of tags have commas, and each was saved as one tag. Separate tags by semicolons.";
   private static final String SHARED_NAME_WARNING =
       "Some rows name loopback or an anonymous or built-in account, which would join strangers. Those names were left out, and any other name in such a row was linked to itself. To keep them, use the links format.";
 
@@ -57,6 +59,9 @@ final class RowToLink {
     } else {
       requireNoPadding(layout, row, tags);
       link(layout, row, tags);
+      if (tags.size() == 1 && tags.getFirst().contains(",")) {
+        packer.warn(COMMA_WARNING);
+      }
     }
   }
 
@@ -84,7 +89,9 @@ final class RowToLink {
   }
 
   private static void requireValue(Field end, String name) throws BadRecordException {
-    if (CellText.meansNoValue(name.startsWith("'-") ? name.substring(1) : name)) {
+    String bare = SharedNames.withoutPrefix(name);
+    boolean isOnlyPrefix = bare.isEmpty() && !name.isEmpty();
+    if (isOnlyPrefix || CellText.meansNoValue(bare.startsWith("'-") ? bare.substring(1) : bare)) {
       throw new BadRecordException(
           "%s is %s, which stands for a missing value: if it is a name, send it in the links format"
               .formatted(end.word(), CellText.shown(name)));

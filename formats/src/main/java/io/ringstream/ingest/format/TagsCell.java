@@ -34,7 +34,7 @@ final class TagsCell {
         return tags;
       }
     }
-    if (OTHER_LIST.matcher(cell).matches()) {
+    if (OTHER_LIST.matcher(cell).matches() || cell.equals("System.Object[]")) {
       throw new BadRecordException(
           "tags looks like a list of another kind: separate them by semicolons, or list them in JSON");
     }

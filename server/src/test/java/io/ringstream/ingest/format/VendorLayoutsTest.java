@@ -6,6 +6,7 @@ import static io.ringstream.ingest.format.Bodies.links;
 import static io.ringstream.ingest.format.Bodies.read;
 import static io.ringstream.ingest.format.Bodies.refusal;
 import static io.ringstream.ingest.format.Bodies.triples;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -234,6 +235,39 @@ class VendorLayoutsTest {
 
     assertThat(Bodies.pairs(body)).containsExactly("g h");
     assertThat(body.skipped()).isEqualTo(Map.of("unreadable", 3L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"host:-", "host:NaN", "host:", "account:NULL", "Domain:(empty)"})
+  void aMissingValueBehindAPrefixIsNoName(String name) {
+    assertThat(refusal(as(BodyFormat.CSV), "src,dst\na," + name))
+        .hasMessageContaining("missing value");
+  }
+
+  @Test
+  void anEventBeyondTheLimitsOfJsonCostsTheCollectorNoOther() {
+    String sound = "{'event':{'src':'a','dst':'b'}}";
+    for (String odd :
+        List.of(
+            "'x':'%s'".formatted("A".repeat(1_100_000)),
+            "'%s':1".formatted("k".repeat(300)),
+            "'x':'café'")) {
+      byte[] events = json(sound + "{'event':{" + odd + "}}" + sound).getBytes(ISO_8859_1);
+
+      ParsedBody body = read(new CollectorBody(BodyFormat::find, ""), events);
+
+      assertThat(body.links()).isEqualTo(2);
+      assertThat(body.skipped()).isEqualTo(Map.of("unreadable", 1L));
+    }
+  }
+
+  @Test
+  void tagsThatWereListedInAnotherWayAreReported() {
+    ParsedBody body =
+        read(as(BodyFormat.CSV), json("src,dst,tags\na,b,'x,y'\na,b,System.Object[]\n"));
+
+    assertThat(body.warnings()).singleElement().asString().contains("semicolons");
+    assertThat(body.skipped()).isEqualTo(Map.of("unreadable", 1L));
   }
 
   private static ParsedBody cloudTrail(String identity, String error) {

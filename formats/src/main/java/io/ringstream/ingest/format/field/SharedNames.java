@@ -11,15 +11,15 @@ public final class SharedNames {
   private SharedNames() {}
 
   public static boolean contains(String name) {
-    String bare = withoutPrefix(Ascii.toLowerCase(name));
+    String bare = Ascii.toLowerCase(withoutPrefix(name));
     boolean mayBeAccount = !EntityNameNormalizer.isCanonicalIpv4(bare);
     return !bare.isEmpty()
         && (isOfEveryMachine(bare) || (mayBeAccount && AccountNames.isShared(bare)));
   }
 
-  private static String withoutPrefix(String name) {
+  public static String withoutPrefix(String name) {
     for (String prefix : PREFIXES) {
-      if (name.startsWith(prefix)) {
+      if (name.regionMatches(true, 0, prefix, 0, prefix.length())) {
         return name.substring(prefix.length());
       }
     }
