@@ -35,7 +35,10 @@ _PREFIXES = ("", "host:", "domain:", "account:")
 _PREFIXED = re.compile(r"(?![a-f]{1,4}:[0-9a-f]{0,4}:)[a-z]+:(?!//)")  # No URL, and no IPv6 address.
 _NAME_BYTES = 512
 _LINK = ("src", "dst", "time", "sensor", "tags", "kind", "sender", "received")
-_OTHER_TIMES = frozenset({"timestamp", "@timestamp", "ts", "_time", "Time", "Timestamp"})
+_OTHER_TIMES = frozenset(
+    {"time", "timestamp", "starttime", "flowstart", "eventstart", "ts", "start", "date", "datetime"}
+    | {"eventtime", "timegenerated", "timecreated", "utctime"}
+)
 _GROUP = ("group", "size", "member")
 _TIMES = {"time", "received", "first", "last"}
 # Members that a node's reply always has, by what follows /v1/. All others are answers.
@@ -112,6 +115,7 @@ class Listing:
 
     `watermark`, `stale` and `mutes` hold for all its rows, as do `view` and `view_now`, which are
     None outside a view. Reading one asks for the first page.
+    `approximate` is true once any page that has been read was.
     After a `Refusal`, reading on asks for the same page again.
     """
 
@@ -125,6 +129,7 @@ class Listing:
     watermark = property(lambda self: self._begin()["watermark"])
     stale = property(lambda self: self._begin()["stale"])
     mutes = property(lambda self: self._begin()["mutes"])
+    approximate = property(lambda self: self._begin().get("approximate", False))
     view = property(lambda self: self._begin().get("view"))
     view_now = property(lambda self: self._begin().get("view_now"))
 
@@ -134,7 +139,10 @@ class Listing:
     def __next__(self):
         self._begin()
         while not self._rows:
-            self._rows.extend(self._next_page()[self._field])
+            page = self._next_page()
+            if page.get("approximate"):
+                self._attrs["approximate"] = True
+            self._rows.extend(page[self._field])
         return self._rows.popleft()
 
     def _as_frame(self, columns):
@@ -287,6 +295,8 @@ class Client:
 
         `order="oldest"` or `order="newest"` lists them by their times.
         """
+        if not all(end is None or isinstance(end, (str, numbers.Number)) for end in (entity, other)):
+            raise TypeError("links() takes the name of one entity, or those of two.")
         query = {"entity": entity, "other": other, "limit": page_size, **options}
         links = self._listing("links", "links", **query)
         return links._as_frame(_LINK) if frame else links
@@ -896,9 +906,24 @@ def _links_in(table):
         dated = [name for name, dtype in table.dtypes.items() if dtype.kind == "M"]
         levels = getattr(table.index, "levels", [table.index])
         dated += ["the index" for level in levels if level.dtype.kind == "M"]
-        _refuse_unread_times([*dated, *_OTHER_TIMES.intersection(table.columns)])
+        firsts = {name: next(iter(column.dropna()), None) for name, column in table.items() if name not in _LINK}
+        _refuse_unread_times(dated + _times_among(firsts | {"the index": next(iter(table.index), None)}))
     for values in table[columns].itertuples(index=False):
         yield dict(zip(columns, values))
+
+
+def _times_among(fields: dict) -> list:
+    """The fields that a link does not have, and whose names or values are those of times."""
+    return [
+        name
+        for name, value in fields.items()
+        if name not in _LINK
+        and (
+            isinstance(value, datetime.date)
+            or type(value).__name__ == "datetime64"
+            or re.sub(r"[ ._@#-]", "", str(name)).lower() in _OTHER_TIMES
+        )
+    ]
 
 
 def _refuse_unread_times(names: list) -> None:
@@ -926,8 +951,8 @@ def _link(link):
     else:
         src, dst = link
         fields = {"src": src, "dst": dst}
-    if "time" not in fields and not _OTHER_TIMES.isdisjoint(fields):
-        _refuse_unread_times(sorted(_OTHER_TIMES.intersection(fields)))
+    if "time" not in fields:
+        _refuse_unread_times(_times_among(fields))
     # A missing value leaves its field out, so that the cluster's default applies.
     fields = {name: fields[name] for name in _LINK if not _is_missing(fields.get(name))}
     if isinstance(fields.get("time"), float) and fields["time"].is_integer():

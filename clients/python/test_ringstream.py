@@ -25,7 +25,7 @@ import unittest.mock
 import networkx
 import pandas
 
-from ringstream import Client, MissedAlerts, Refusal, UnknownEntity, to_networkx
+from ringstream import Client, Listing, MissedAlerts, Refusal, UnknownEntity, to_networkx
 
 NODE = os.environ["RINGSTREAM_URL"].split(",")[0]
 
@@ -454,6 +454,20 @@ class ClientTest(unittest.TestCase):
         for links in frame.assign(ts=1), frame.assign(seen=times), frame.set_index(times), stamped:
             self.assertRaisesRegex(ValueError, "would be ignored", self.client.send, links)
         self.assertEqual(self.client.send(frame.assign(seen=times, time=None)), 1)
+
+    def test_times_are_known_by_the_titles_of_tables_and_by_their_values(self):
+        frame = pandas.DataFrame({"src": [self.hub], "dst": ["a"]})
+        dated = frame.assign(seen=pandas.to_datetime(["2025-01-06T09:00:00Z"]))
+        for links in frame.assign(TimeGenerated="x"), dated.astype(object), dated.to_dict("records"), dated.itertuples():
+            self.assertRaisesRegex(ValueError, "would be ignored", self.client.send, links)
+
+    def test_an_empty_list_does_not_ask_for_all_links(self):
+        self.assertRaises(TypeError, self.client.links, [])
+
+    def test_a_listing_is_approximate_if_a_later_page_is(self):
+        listing = Listing(iter([{"rows": [1], "approximate": False}, {"rows": [2], "approximate": True}]), "rows")
+
+        self.assertEqual((list(listing), listing.approximate), ([1, 2], True))
 
     def test_a_refusal_and_the_warnings_can_leave_a_worker_process(self):
         for raised in (
