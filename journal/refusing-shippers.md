@@ -18,9 +18,17 @@ Items would also need the body to be read, which a node that is out of memory ca
 A reply that is cut short was chosen over hanging up, because a proxy answers a hang-up with a whole error page of its own. No proxy was tried.
 For the collector, 503 stays: older Fluent Bit drops what gets any 4xx there, even 429.
 
-## A retry with `_id` still counts twice
+## A retry with `_id`
 
-This was reasoned through, and not built. The cluster deduplicates batches, by producer and sequence. Naming a producer after a request's ids would cover only
-a retry of exactly that request, but Beats retries the failed part of one. It would also use a producer name for each request, and
-the token would be refused once its names ran out. So each id must be stored for a week and looked up, on whichever shard got it first. That is a new stored index.
-`AgentApisTest.aDocumentThatIsSentAgainWithItsIdCountsOnce` is expected to fail.
+The cluster deduplicates batches, by producer and sequence. So a request whose documents all have ids gets a producer of its own. The options were reasoned, not measured.
+
+| The producer is named after | Outcome |
+|---|---|
+| The ids alone | It would lose an event whose id was used before, and a log that is sent again under a corrected mapping. |
+| The ids and the bytes | A shipper may write a retry's keys in another order. |
+| The ids and the links | Chosen. Whatever differs counts again, so nothing is lost. |
+
+The first objection was that a token would be refused once its producer names ran out. Such a request is now saved without a producer.
+
+A document that comes again beside other ones, as after a shipper's restart, still counts twice. For that, each id must be stored for a week and looked up, on whichever shard got it first.
+That is a new stored index, and it was not built. `AgentApisTest.aDocumentThatIsSentAgainWithItsIdCountsOnce` is expected to fail.

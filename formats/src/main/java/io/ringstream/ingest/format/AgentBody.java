@@ -2,6 +2,7 @@ package io.ringstream.ingest.format;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.hash.HashCode;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import java.io.IOException;
@@ -50,6 +51,11 @@ public abstract sealed class AgentBody permits BulkBody, CollectorBody {
 
   abstract void readAll(RecordBuffer window, AgentEvents events, ParsedBodyBuilder packer)
       throws IOException;
+
+  /** Of the ids that the sender gave its events, in order, if it gave one to each. */
+  public Optional<HashCode> hashOfIds() {
+    return Optional.empty();
+  }
 
   public int eventCount() {
     return count;

@@ -3,6 +3,9 @@ package io.ringstream.ingest.format;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.ringstream.api.Code;
 import io.ringstream.api.Json;
 import io.ringstream.api.Refusal;
@@ -24,14 +27,17 @@ public final class BulkBody extends AgentBody {
   private final List<String> actions = new ArrayList<>();
   private final List<@Nullable String> faults = new ArrayList<>();
   private int faultCount;
+  private Optional<HashCode> hashOfIds = Optional.empty();
 
+  private final String defaultIndex;
   private final String defaultPipeline;
 
-  private record Action(String line, String name, AgentEvents.Source source) {}
+  private record Action(String line, String name, String id, AgentEvents.Source source) {}
 
   /** The index and the pipeline are the request's, or empty. An action may name its own. */
   public BulkBody(Function<String, Optional<BodyFormat>> formats, String index, String pipeline) {
     super(formats, index);
+    this.defaultIndex = index;
     this.defaultPipeline = pipeline;
   }
 
@@ -46,6 +52,11 @@ public final class BulkBody extends AgentBody {
   }
 
   @Override
+  public Optional<HashCode> hashOfIds() {
+    return hashOfIds;
+  }
+
+  @Override
   void readAll(RecordBuffer window, AgentEvents events, ParsedBodyBuilder packer)
       throws IOException {
     packer.itemizeFaults(
@@ -55,6 +66,8 @@ public final class BulkBody extends AgentBody {
           }
         });
     var lines = new LineSplitter(window, packer);
+    Hasher ids = Hashing.sha256().newHasher();
+    boolean hasAllIds = true;
     Action action = null;
     while (lines.hasNext()) {
       LineSplitter.Line line = lines.next();
@@ -65,6 +78,14 @@ public final class BulkBody extends AgentBody {
       int number = nextEvent();
       actions.add(action.name());
       faults.add(null);
+      hasAllIds &= !action.id().isEmpty();
+      // An id is unique only within its index.
+      for (String part :
+          List.of(
+              action.source().stream().isEmpty() ? defaultIndex : action.source().stream(),
+              action.id())) {
+        ids.putInt(part.length()).putUnencodedChars(part);
+      }
       if (action.name().equals("delete")) {
         events.reject(number, "only a cut deletes links");
       } else if (lines.hasNext()) {
@@ -73,6 +94,7 @@ public final class BulkBody extends AgentBody {
         throw malformed(line, "the action has no document after it");
       }
     }
+    hashOfIds = hasAllIds ? Optional.of(ids.hash()) : Optional.empty();
   }
 
   private static void readDocument(
@@ -101,6 +123,7 @@ public final class BulkBody extends AgentBody {
           return new Action(
               line.text(),
               name,
+              action.path(name).path("_id").asText(""),
               new AgentEvents.Source(named(index), Optional.empty(), index, namesPipeline, ""));
         }
       }

@@ -14,6 +14,7 @@ import io.ringstream.gateway.admission.AdmissionControl;
 import io.ringstream.gateway.admission.GatewayLimits;
 import io.ringstream.gateway.request.RawBody;
 import io.ringstream.gateway.request.RequestDeadline;
+import io.ringstream.ingest.format.AgentBody;
 import io.ringstream.ingest.format.BodyParser;
 import io.ringstream.ingest.format.ParsedBody;
 import io.ringstream.ingest.format.RealmNames;
@@ -30,6 +31,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Queues each body for a parser, and saves its batch, whatever protocol brought it. Senders take
@@ -263,10 +265,27 @@ public final class IngestPipeline implements AutoCloseable {
 
     private CompletableFuture<Receipt> save(ParsedBody body) {
       String producer = batch.producer();
-      Batch.Origin origin =
-          producer == null
-              ? null
-              : Batch.Origin.of(sender.token(), producer, batch.sequence(), body.hash());
+      if (producer != null) {
+        return save(body, Batch.Origin.of(sender.token(), producer, batch.sequence(), body.hash()));
+      }
+      var ids = Optional.ofNullable(batch.agent()).flatMap(AgentBody::hashOfIds);
+      if (ids.isEmpty() || body.links() == 0) {
+        return save(body, null);
+      }
+      // A shipper cannot use fewer producers, and a retry that counts twice is better than a stop.
+      return save(
+              body,
+              ShipperRetries.originOf(
+                  sender.token(), ids.get(), body.chunks(), batch.reading().nowMillis()))
+          .exceptionallyCompose(
+              failure ->
+                  RpcException.cause(failure) instanceof Refusal refusal
+                          && refusal.code() == Code.TOO_MANY_PRODUCERS
+                      ? save(body, null)
+                      : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<Receipt> save(ParsedBody body, Batch.@Nullable Origin origin) {
       CompletableFuture<Long> saved =
           cluster
               .links()

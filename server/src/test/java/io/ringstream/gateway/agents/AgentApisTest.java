@@ -11,6 +11,7 @@ import io.ringstream.api.Token;
 import io.ringstream.gateway.FakeCluster;
 import io.ringstream.gateway.RawHttpClient.Response;
 import io.ringstream.gateway.admission.GatewayFixture;
+import io.ringstream.model.Batch;
 import io.ringstream.model.Chunks;
 import java.io.IOException;
 import java.util.Base64;
@@ -101,6 +102,37 @@ class AgentApisTest extends GatewayFixture {
     collect("", "{'index':'vpn','event':{'a':'x','b':'z'}}");
 
     assertThat(saved()).extracting(Link::dst).containsExactly("y", "z");
+  }
+
+  @Test
+  void onlyARequestWithTheSameIdsAndLinksIsARetry() throws IOException {
+    String first = "{'create':{'_id':'1'}}\n{'src':'a','dst':'b'}\n";
+    bulk("POST /_bulk", first);
+    cluster.clockAheadMillis += 1500;
+    bulk("POST /_bulk", "{'create':{'_id':'1'}}\n{'dst':'b','src':'a'}\n");
+    bulk("POST /_bulk", first.replace("'1'", "'2'"));
+    bulk("POST /_bulk", first.replace("'b'", "'c'"));
+    bulk("POST /_bulk?tag=t", first);
+    bulk("POST /other/_bulk", first);
+    bulk("POST /_bulk", first + ONE_DOCUMENT);
+
+    var origins = cluster.batches.stream().map(Batch::origin).toList();
+    assertThat(origins.get(1)).isEqualTo(origins.getFirst());
+    assertThat(origins.subList(1, 6)).doesNotContainNull().doesNotHaveDuplicates();
+    assertThat(origins.get(6)).isNull();
+  }
+
+  @Test
+  void aRequestWithIdsIsSavedEvenIfItsTokenMayHaveNoMoreProducers() throws IOException {
+    cluster.duringSave =
+        () ->
+            cluster.gate =
+                cluster.batches.size() == 1
+                    ? CompletableFuture.failedFuture(new Refusal(Code.TOO_MANY_PRODUCERS, "Full."))
+                    : CompletableFuture.completedFuture(null);
+
+    assertThat(bulk("POST /_bulk", "{'create':{'_id':'1'}}\n" + ZEEK).status()).isEqualTo(200);
+    assertThat(cluster.batches).map(Batch::origin).last().isNull();
   }
 
   @Test
