@@ -10,4 +10,13 @@
 
 **Test:** The tester's scripts, with rsyslog 8.2302. `RsyslogIT` shows only that the configuration works under backpressure.
 
+**Cost:** rsyslog often sends a rotated file again. No setting avoided both that and the loss. These are single runs of 30,100 records through five rotations:
+
+| Input | Lost | Links saved |
+|---|---|---|
+| A second input for `eve.json.1` | 0 | 50,292 |
+| One pattern for both files (chosen) | 0 | 38,180 |
+| That pattern, polled | 0 | 44,226 |
+| `eve.json` alone, polled, with a writer that takes 0.5 s to reopen | 1,100 | 29,000 |
+
 **What remains:** The batch that rsyslog is retrying when it stops. A queue on the action in place of the ruleset did not help: on disk it lost 47 records, and in memory with `saveOnShutdown` 101.
