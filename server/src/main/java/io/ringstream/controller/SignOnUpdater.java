@@ -1,5 +1,9 @@
 package io.ringstream.controller;
 
+import io.ringstream.service.SignOnApi.VerifiedPerson;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.List;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.api.Json;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.protocol.SignOnMessages.CloseSession;
@@ -49,7 +53,7 @@ record SignOnUpdater(Supplier<ActiveController> controller) {
                 ask.shutOut() ? "person.shut-out" : "person.let-in",
                 ask.name(),
                 ""));
-    endpoint.serve(OpenSession.class, ask -> controller.get().decide(GATEWAY, it -> open(it, ask)));
+    endpoint.serve(OpenSession.class, this::open);
     endpoint.serve(
         CloseSession.class, ask -> controller.get().decide(GATEWAY, it -> close(it, ask)));
   }
@@ -61,9 +65,26 @@ record SignOnUpdater(Supplier<ActiveController> controller) {
     return metadata.signOn();
   }
 
-  private static void open(NextControllerState pendingState, OpenSession ask) {
+  private CompletableFuture<Done> open(OpenSession ask) {
+    var isOpen = new AtomicBoolean();
+    return controller.get().decide(GATEWAY, it -> isOpen.set(open(it, ask))).thenApply(done -> {
+      if (!isOpen.get()) { throw SignOnState.refusalOfShutOut(ask.person()); }
+      return done;
+    });
+  }
+
+  /** Returns false if the name is shut out. Its account may have been unknown, and now is shut out too. */
+  static boolean open(NextControllerState pendingState, OpenSession ask) {
     SignOnState before = pendingState.metadata().signOn();
-    SignOnState after = before.signIn(ask.sha256(), ask.person(), ask.settings(), ask.now());
+    VerifiedPerson person = ask.person();
+    if (before.shutOut().containsKey(person.name())) {
+      revise(pendingState, before.shuttingOut(person.name(), List.of(person.account())));
+      return false;
+    }
+    SignOnState after = before.signIn(ask.sha256(), person, ask.settings(), ask.now());
+    if (!after.equals(before) && pendingState.metadata().featureLevel() >= FeatureLevels.SECOND) {
+      after = after.remembering(person, ask.now());
+    }
     if (revise(pendingState, after)) {
       SignOnState.Session session = Objects.requireNonNull(after.sessions().get(ask.sha256()));
       String detail =
@@ -73,7 +94,7 @@ record SignOnUpdater(Supplier<ActiveController> controller) {
                   session.grant().group(),
                   session.expiresAt());
       pendingState.audit().record(session.name(), "person.signed-in", session.name(), detail);
-    }
+    } return true;
   }
 
   private static void close(NextControllerState pendingState, CloseSession ask) {

@@ -1,5 +1,6 @@
 package io.ringstream.metadata;
 
+import java.time.Instant;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.predicate.ZoneOffsets;
 import io.ringstream.service.SignOnApi.Registration;
@@ -65,6 +66,8 @@ public sealed interface MetadataChange {
       implements MetadataChange {}
 
   record ShutOutPeople(Map<String, List<String>> people) implements MetadataChange {}
+
+record PastName(String key, @Nullable Instant usedAt) implements MetadataChange {}
 
   record UpgradeTime(long millis) implements MetadataChange {}
 

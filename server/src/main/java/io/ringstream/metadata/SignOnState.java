@@ -1,5 +1,8 @@
 package io.ringstream.metadata;
 
+import java.util.Collections;
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
 import static java.util.Comparator.comparing;
 
 import com.google.common.collect.ImmutableSortedMap;
@@ -27,12 +30,13 @@ import org.jspecify.annotations.Nullable;
  * @param sessions by the SHA-256 of their secrets
  * @param shutOut by name, the accounts that were signed in under it. They are refused under any
  *     name, because some providers let people rename themselves.
+ * @param pastNames when each account last signed in under each name, by the account, a space and the name
  */
 public record SignOnState(
     @Nullable Registration registration,
     Map<String, Session> sessions,
-    Map<String, List<String>> shutOut) {
-  public static final SignOnState OFF = new SignOnState(null, Map.of(), Map.of());
+    Map<String, List<String>> shutOut, @Since(FeatureLevels.SECOND) Map<String, Instant> pastNames) {
+  public static final SignOnState OFF = new SignOnState(null, Map.of(), Map.of(), Map.of());
 
   /** The roles that people can have, each with more rights than the one before. */
   public static final List<Token.Role> ROLES =
@@ -43,6 +47,12 @@ public record SignOnState(
 
   static final int MAX_SESSIONS_OF_A_PERSON = 8;
   static final int MAX_SHUT_OUT = 500;
+ static final int MAX_PAST_NAMES = 2_000;
+
+/** So that one person's new names cannot push out those of others. */
+ static final int MAX_NAMES_OF_AN_ACCOUNT = 8;
+
+ private static final int MAX_ACCOUNTS_OF_A_NAME = 8;
 
   /** One sign-in, in a browser or on the command line. */
   public record Session(
@@ -50,7 +60,7 @@ public record SignOnState(
 
   public SignOnState {
     sessions = ImmutableSortedMap.copyOf(sessions);
-    shutOut = ImmutableSortedMap.copyOf(shutOut);
+    shutOut = ImmutableSortedMap.copyOf(shutOut); pastNames = ImmutableSortedMap.copyOf(pastNames);
   }
 
   /** A session acts as a token that has the person's name. It may have expired. */
@@ -78,19 +88,19 @@ public record SignOnState(
             Code.INVALID_REQUEST,
             "A new issuer, client or authority needs the client secret: give --client-secret-file or --no-client-secret, or over HTTP 'client_secret'.");
       }
-      return new SignOnState(new Registration(next, clientSecret), Map.of(), shutOut);
+      return new SignOnState(new Registration(next, clientSecret), Map.of(), shutOut, pastNames);
     }
     SignOn.Settings known = registration.settings();
     boolean hasSameClaims =
         known.nameClaim().equals(next.nameClaim())
             && known.groupsClaim().equals(next.groupsClaim());
     String secret = clientSecret == null ? registration.clientSecret() : clientSecret;
-    return new SignOnState(new Registration(next, secret), sessions, shutOut)
+    return new SignOnState(new Registration(next, secret), sessions, shutOut, pastNames)
         .keeping(session -> hasSameClaims && next.groups().contains(session.grant()));
   }
 
   public SignOnState turnedOff() {
-    return new SignOnState(null, Map.of(), shutOut);
+    return new SignOnState(null, Map.of(), shutOut, pastNames);
   }
 
   /** Adds a session. It drops those that have expired, and the person's oldest beyond the limit. */
@@ -99,10 +109,7 @@ public record SignOnState(
     if (registration == null || !registration.settings().equals(settings)) {
       throw new Refusal(Code.CONFLICT, "The sign-on settings have just changed. Sign in again.");
     }
-    if (shutOut.containsKey(person.name())
-        || shutOut.values().stream().anyMatch(accounts -> accounts.contains(person.account()))) {
-      throw new Refusal(Code.FORBIDDEN, person.name() + " has been shut out by an admin.");
-    }
+    if (isShutOut(person.name(), person.account())) { throw refusalOfShutOut(person); }
     if (sessions.containsKey(sha256)) {
       return this;
     }
@@ -121,12 +128,30 @@ public record SignOnState(
     }
     Instant end = Instant.ofEpochSecond(now.getEpochSecond() + settings.sessionSeconds());
     next.put(sha256, new Session(person.name(), person.account(), grant, now, end));
-    return new SignOnState(registration, next, shutOut);
+    return withSessions(next); }
+
+  public static Refusal refusalOfShutOut(VerifiedPerson person) {
+    return new Refusal(Code.FORBIDDEN, person.name() + " has been shut out by an admin.");
+  }
+
+  /** Remembers the person's account beyond their sessions. Only from feature level 2 on. */
+  public SignOnState remembering(VerifiedPerson person, Instant now) {
+    var next = new TreeMap<>(pastNames);
+    String prefix = person.account() + " ";
+    next.put(prefix + person.name(), now);
+    dropOldestBeyond(MAX_NAMES_OF_AN_ACCOUNT, Maps.filterKeys(next, key -> key.startsWith(prefix)));
+    dropOldestBeyond(MAX_PAST_NAMES, next);
+    return withPastNames(next);
+  }
+
+  private static void dropOldestBeyond(int limit, Map<String, Instant> names) {
+    if (names.size() > limit) {
+      names.remove(Collections.min(names.entrySet(), Map.Entry.comparingByValue()).getKey());
+    }
   }
 
   public SignOnState signOut(String sha256) {
-    return new SignOnState(
-        registration, Maps.filterKeys(sessions, key -> !key.equals(sha256)), shutOut);
+    return withSessions(Maps.filterKeys(sessions, key -> !key.equals(sha256)));
   }
 
   /** Ends a person's sessions, and refuses new ones. The person need never have signed in. */
@@ -140,15 +165,30 @@ public record SignOnState(
           "%d people are shut out already. Let in some whose accounts the provider has closed."
               .formatted(MAX_SHUT_OUT));
     }
-    var next = new TreeMap<>(shutOut);
-    next.put(name, sessionsOf(name).stream().map(Session::account).distinct().toList());
-    return new SignOnState(registration, sessions, next).keeping(it -> !it.name().equals(name));
+    Stream<String> past = pastNames.keySet().stream().map(key -> key.split(" ", 2)).filter(key -> key[1].equals(name)).map(key -> key[0]);
+    return shuttingOut(name, Stream.concat(sessionsOf(name).stream().map(Session::account), past).toList());
+  }
+
+  /** Shuts out the name, and these accounts besides those that it is known to have had. */
+  public SignOnState shuttingOut(String name, List<String> accounts) {
+    var people = new TreeMap<>(shutOut);
+    people.put(name, Stream.concat(shutOut.getOrDefault(name, List.of()).stream(), accounts.stream()).distinct().limit(MAX_ACCOUNTS_OF_A_NAME).toList());
+    SignOnState next = withShutOut(people);
+    return next.keeping(session -> !next.isShutOut(session.name(), session.account()));
+  }
+
+  private boolean isShutOut(String name, String account) {
+    return shutOut.containsKey(name) || shutOut.values().stream().anyMatch(accounts -> accounts.contains(account));
   }
 
   public SignOnState lettingIn(String name) {
-    return new SignOnState(
-        registration, sessions, Maps.filterKeys(shutOut, key -> !key.equals(name)));
-  }
+    return withShutOut(Maps.filterKeys(shutOut, key -> !key.equals(name))); }
+
+  SignOnState withSessions(Map<String, Session> next) { return new SignOnState(registration, next, shutOut, pastNames); }
+
+  SignOnState withShutOut(Map<String, List<String>> next) { return new SignOnState(registration, sessions, next, pastNames); }
+
+  SignOnState withPastNames(Map<String, Instant> next) { return new SignOnState(registration, sessions, shutOut, next); }
 
   public SignOn.People people(Instant now) {
     SignOnState current = unexpired(now);
@@ -200,6 +240,6 @@ public record SignOnState(
   }
 
   private SignOnState keeping(Predicate<Session> stays) {
-    return new SignOnState(registration, Maps.filterValues(sessions, stays::test), shutOut);
+    return withSessions(Maps.filterValues(sessions, stays::test));
   }
 }

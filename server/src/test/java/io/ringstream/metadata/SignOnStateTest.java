@@ -60,18 +60,14 @@ class SignOnStateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the accounts of stored sessions are shut out",
-      withExceptions = KnownBug.class)
-  void aNewNameDoesNotLetInSomebodyWhoWasShutOutWithoutASession() {
-    signIn("a", "ann", "soc");
-    state = state.signOut("a").shuttingOut("user:ann");
-    var renamed = new VerifiedPerson("user:anne", "ann", List.of("soc"));
+  void onePersonsNewNamesPushOutOnlyTheirOwn() {
+    state = state.remembering(new VerifiedPerson("user:bob", "bob", List.of()), now);
+    for (int name = 0; name <= SignOnState.MAX_PAST_NAMES; name++) {
+      state = state.remembering(new VerifiedPerson("user:" + name, "ann", List.of()), now.plusSeconds(1 + name));
+    }
 
-    KnownBug.showsIn(
-        () ->
-            assertThatThrownBy(() -> state.signIn("b", renamed, SETTINGS, now))
-                .hasMessageContaining("shut out"));
+    assertThat(state.pastNames()).hasSize(1 + SignOnState.MAX_NAMES_OF_AN_ACCOUNT);
+    assertThat(state.shuttingOut("user:bob").shutOut()).containsEntry("user:bob", List.of("bob"));
   }
 
   @Test

@@ -89,9 +89,11 @@ final class OpenIdProvider {
       IDTokenClaimsSet verified = verify(tokens.getIDToken(), attempt);
       var claims = new HashMap<String, Object>(verified.toJSONObject());
       if (metadata.getUserInfoEndpointURI() != null
-          && (claims.get(settings.nameClaim()) == null
+          && (PersonClaims.areNamedByAddress(settings) || claims.get(settings.nameClaim()) == null
               || claims.get(settings.groupsClaim()) == null)) {
-        userInfo(tokens, verified).forEach(claims::putIfAbsent);
+        Map<String, Object> more = userInfo(tokens, verified);
+ more.forEach(claims::putIfAbsent);
+ if (PersonClaims.hasUnverifiedAddress(more)) { claims.put(PersonClaims.EMAIL_VERIFIED, false); }
       }
       return claims;
     } catch (ParseException _) {

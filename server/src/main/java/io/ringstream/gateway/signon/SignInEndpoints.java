@@ -1,5 +1,6 @@
 package io.ringstream.gateway.signon;
 
+import java.util.Map;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.api.Code;
@@ -70,7 +71,7 @@ public final class SignInEndpoints {
                 (provider, settings) ->
                     open(
                         sha256,
-                        PersonClaims.read(provider.finish(attempt, code), settings),
+                        provider.finish(attempt, code),
                         settings));
           }
           return new Outcome(true);
@@ -89,13 +90,13 @@ public final class SignInEndpoints {
         .thenApply(_ -> new Outcome(false));
   }
 
-  private Object open(String sha256, VerifiedPerson person, SignOn.Settings settings) {
+  private Object open(String sha256, Map<String, Object> claims, SignOn.Settings settings) {
     try {
-      return cluster.signOn().signIn(sha256, person, settings).join();
-    } catch (CompletionException failure) {
+      return cluster.signOn().signIn(sha256, PersonClaims.read(claims, settings), settings).join();
+    } catch (CompletionException | Refusal failure) {
       if (RpcException.cause(failure) instanceof Refusal refusal
           && refusal.code() == Code.FORBIDDEN) {
-        cluster.auditForbidden(person.name(), "POST /sign-on/finish");
+        cluster.auditForbidden(PersonClaims.auditedName(claims, settings), "POST /sign-on/finish");
       }
       throw failure;
     }

@@ -114,6 +114,15 @@ class SignInTest extends GatewayFixture {
   }
 
   @Test
+  void anAddressThatOnlyUserInfoCallsUnverifiedIsRefusedAndAudited() throws Exception {
+    provider.discovery.put("userinfo_endpoint", provider.issuer() + "/me");
+    provider.replies.put("/me", Map.of("sub", "7", "email_verified", false));
+
+    assertRefused(finishWith(signedBy(key)), 403, "not verified");
+    assertThat(cluster.forbidden).containsExactly("user:ann@x POST /sign-on/finish");
+  }
+
+  @Test
   void aProviderThatQuotesTheClientSecretIsNotQuoted() throws IOException {
     provider.replies.put("/token", Map.of("error", "invalid_client", "error_description", "hush"));
 

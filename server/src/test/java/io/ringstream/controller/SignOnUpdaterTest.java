@@ -1,0 +1,62 @@
+package io.ringstream.controller;
+
+import java.util.function.UnaryOperator;
+import java.util.List;
+import java.time.Instant;
+import io.ringstream.controller.protocol.SignOnMessages.OpenSession;
+import io.ringstream.service.SignOnApi.VerifiedPerson;
+import io.ringstream.metadata.SignOnState;
+import io.ringstream.api.Token;
+import io.ringstream.api.SignOn;
+import io.ringstream.platform.codec.FeatureLevels;
+import org.junit.jupiter.api.Test;
+import io.ringstream.watch.WatchState;
+import io.ringstream.metadata.TestMetadata;
+import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.controller.state.ControllerState;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class SignOnUpdaterTest {
+  private static final SignOn.Settings SETTINGS = new SignOn.Settings("https://id.example", "ringstream", List.of(new SignOn.Grant("soc", Token.Role.ANALYST, null)));
+
+  private final NextControllerState state = new NextControllerState(new ControllerState(1,
+     TestMetadata.founding(1).withFeatureLevel(FeatureLevels.SECOND).withSignOn(SignOnState.OFF.withSettings(SETTINGS, "hush")),
+     ControllerState.Ledger.empty(1), List.of(), WatchState.EMPTY));
+
+  @Test
+  void aNewNameDoesNotLetInSomebodyWhoWasShutOutWithoutASession() {
+    assertThat(signInAs("user:ann")).isTrue();
+    change(it -> it.signOut("user:ann").shuttingOut("user:ann"));
+
+    assertThatThrownBy(() -> signInAs("user:anne")).hasMessageContaining("shut out");
+  }
+
+  @Test
+  void anAccountThatWasRefusedIsKnownUnderItsNextName() {
+    change(it -> it.shuttingOut("user:ann"));
+
+    assertThat(signInAs("user:ann")).isFalse();
+    assertThatThrownBy(() -> signInAs("user:anne")).hasMessageContaining("shut out");
+  }
+
+  @Test
+  void shuttingOutEndsTheAccountsSessionsUnderOtherNames() {
+    assertThat(signInAs("user:ann")).isTrue();
+    assertThat(signInAs("user:anne")).isTrue();
+
+    change(it -> it.shuttingOut("user:ann"));
+
+    assertThat(state.metadata().signOn().sessions()).isEmpty();
+  }
+
+  /** All names have one account, and each stands for the hash of its session's secret. */
+  private boolean signInAs(String name) {
+    var person = new VerifiedPerson(name, "7", List.of("soc"));
+    return SignOnUpdater.open(state, new OpenSession(name, person, SETTINGS, Instant.EPOCH));
+  }
+
+  private void change(UnaryOperator<SignOnState> change) {
+    state.revise(state.metadata().withSignOn(change.apply(state.metadata().signOn())));
+  }
+}
