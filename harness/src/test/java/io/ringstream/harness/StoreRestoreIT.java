@@ -181,7 +181,7 @@ class StoreRestoreIT {
         .isTrue();
   }
 
-  /** The second backup shares the pages of the first, which hold links that have been cut since. */
+  /** Between the two backups, links of the first are tagged, muted and cut. */
   private History fillAndBackUpTwice(LocalCluster old) {
     try (var recorder = new Recorder(old.client(), workload)) {
       recorder.sendUpTo(0.8, Pace.of(100_000).withoutProbes());

@@ -37,8 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardUpload implements ShardTask {
   private static final int PAGE_BYTES = 4 << 20;
 
-  /** This bounds how long new backups keep the bytes of a dropped link in the store. */
-  static final Duration MAX_AGE_OF_DROPPED = Duration.ofDays(45);
+  
 
   private final ShardTask.UploadShard order;
   private final Supplier<ClusterMetadata> whileRunning;
@@ -143,12 +142,8 @@ final class ShardUpload implements ShardTask {
     }
   }
 
-  /** The page with this backup's edits, or empty if its links should be written again. */
-  private Optional<PageIndex.Entry> share(PageIndex.Entry old) {
-    long droppedSince = old.droppedSinceMillis();
-    if (droppedSince > 0 && order.startedMillis() - droppedSince >= MAX_AGE_OF_DROPPED.toMillis()) {
-      return Optional.empty();
-    } else if (!hasJobsSinceBase) {
+  /** The page with the tags that it has gained. Empty if its file has a link that a cut has dropped. */
+ private Optional<PageIndex.Entry> share(PageIndex.Entry old) { if (old.links() < old.storedLinks()) { return Optional.empty(); } else if (!hasJobsSinceBase) {
       return Optional.of(old);
     }
 
@@ -158,10 +153,10 @@ final class ShardUpload implements ShardTask {
       changes.add(next);
       from = next.reached();
     }
-    if (changes.isTooLarge() || changes.links() * 2 < old.storedLinks()) {
+    if (changes.isTooLarge() || changes.links() < old.storedLinks()) {
       return Optional.empty();
     }
-    boolean hasDropped = changes.links() < old.storedLinks();
+    
     return Optional.of(
         new PageIndex.Entry(
             old.key(),
@@ -170,8 +165,8 @@ final class ShardUpload implements ShardTask {
             old.storedLinks(),
             old.taggingsThrough(),
             changes.links(),
-            hasDropped || changes.hasTags() ? writeEdits(changes.build(), old.edits()) : null,
-            hasDropped && droppedSince == 0 ? order.startedMillis() : droppedSince));
+            changes.hasTags() ? writeEdits(changes.build(), old.edits()) : null,
+            0));
   }
 
   private String writeEdits(PageEdits edits, @Nullable String lastKey) {

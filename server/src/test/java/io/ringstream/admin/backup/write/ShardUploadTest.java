@@ -1,5 +1,8 @@
 package io.ringstream.admin.backup.write;
 
+import io.ringstream.backup.format.PageIndex;
+import io.ringstream.backup.format.PackedPositions;
+import io.ringstream.backup.format.PageEdits;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -117,7 +120,7 @@ class ShardUploadTest {
   }
 
   @Test
-  void aDayAndAWeeklyCutUploadUnderATenthThoughLateLinksAreInEveryPage() {
+  void aDayAndATaggingUploadUnderATenthThoughTaggedLinksAreInEveryPage() {
     IntStream.range(0, 37)
         .forEach(
             day -> {
@@ -126,16 +129,12 @@ class ShardUploadTest {
             });
     save(37, 4_000);
     tag("case", "src.endsWith('77')", link -> link.src().endsWith("77"));
-    Instant limit = DAY_0.plus(Duration.ofDays(7));
-    cut(
-        "time < timestamp('" + limit + "') && !('case' in tags)",
-        link -> link.time().isBefore(limit) && !link.tags().contains("case"));
     purge();
 
     BackupManifest backup = finish(begin());
 
     BackupManifest.Shard shard = backup.shards().getFirst();
-    assertThat(shard.droppedLinks()).isPositive();
+    
     assertThat(shard.uploadedBytes()).isLessThan(shard.bytes() / 10);
     assertThat(restored(backup)).isEqualTo(model);
   }
@@ -155,15 +154,38 @@ class ShardUploadTest {
   }
 
   @Test
-  void theBytesOfADroppedLinkLeaveNewBackupsInTheEnd() {
+  void noFileOfABackupHasALinkThatWasDroppedBeforeIt() {
+    save(0, 1_000);
+    BackupManifest first = finish(begin());
+    cut("sensor == 's1'", link -> link.sensor().equals("s1"));
+
+    finish(begin());
+    delete(first);
+
+    assertThat(pageKeys().stream().flatMap(key -> files.read(key, BackupPage.class).chunks().stream()).flatMap(chunk -> Chunks.linksOf(chunk).stream()).toList()).isEqualTo(model);
+  }
+
+  @Test
+  void aPageFromWhichACutDropsNothingIsStillShared() {
     save(0, 1_000);
     finish(begin());
-    cut("sensor == 's1'", link -> link.sensor().equals("s1"));
-    assertThat(finish(begin()).shards().getFirst().droppedLinks()).isPositive();
+    save(1, 1_000);
+    finish(begin());
+    Instant day1 = DAY_0.plus(Duration.ofDays(1));
+    cut("sensor == 's1' && time >= timestamp('" + day1 + "')", link -> link.sensor().equals("s1") && !link.time().isBefore(day1));
 
-    nowMillis += ShardUpload.MAX_AGE_OF_DROPPED.toMillis();
+    assertThat(restored(finish(begin()))).isEqualTo(model);
+    assertThat(pageKeys()).hasSize(3);
+  }
 
-    assertThat(finish(begin()).shards().getFirst().droppedLinks()).isZero();
+  @Test
+  void editsOfVersion030StillLeaveOutDroppedLinks() {
+    save(0, 3);
+    finish(begin());
+    files.write("old.edits", new PageEdits(PackedPositions.of(new long[] {0, 2}), List.of()));
+    var page = new PageIndex.Entry(pageKeys().getFirst(), 0, 3, 3, 0, 2, "old.edits", 1);
+
+    assertThat(files.links(page)).flatMap(Chunks::linksOf).containsExactly(model.get(0), model.get(2));
   }
 
   @Test
@@ -178,10 +200,7 @@ class ShardUploadTest {
 
   @ParameterizedTest
   @ValueSource(strings = {".page", ".edits", ".index"})
-  void aDamagedFileIsNotShared(String extension) {
-    save(0, 1_000);
-    finish(begin());
-    cut("sensor == 's1'", link -> link.sensor().equals("s1"));
+  void aDamagedFileIsNotShared(String extension) { save(0, 1_000); finish(begin()); tag("case", "sensor == 's1'", link -> link.sensor().equals("s1"));
     finish(begin());
     keys(extension).forEach(this::flipABit);
 
