@@ -139,9 +139,10 @@ record BackupUpdater(Supplier<ActiveController> controller) {
     for (var named : policies.entrySet()) {
       if (named.getValue().policy() instanceof Policy.Backup policy
           && newest.belongsTo(named.getKey(), policy)) {
-        List<BackupRecord> own =
+        List<BackupRecord> inherited = catalog.inherited();
+List<BackupRecord> own =
             catalog.inState(BackupRecord.Done.class).reversed().stream()
-                .filter(it -> it.belongsTo(named.getKey(), policy))
+                .filter(it -> it.belongsTo(named.getKey(), policy) && !inherited.contains(it))
                 .toList();
         return own.stream()
             .filter(it -> !it.isDatedAfter(nowMillis))

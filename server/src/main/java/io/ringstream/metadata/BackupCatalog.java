@@ -41,6 +41,12 @@ public record BackupCatalog(
     return inState(BackupRecord.Running.class).stream().findFirst();
   }
 
+  /** The finished backups that may belong to a cluster of which this one is a copy. */
+  public List<BackupRecord> inherited() {
+    List<BackupRecord> done = inState(BackupRecord.Done.class);
+    return done.stream().filter(it -> it.wasCopiedBefore(done.getLast())).toList();
+  }
+
   /** The number of the last job that may be purged, as far as backups are concerned. */
   int pinnedJobs() {
     return !all.isEmpty() && all.getLast().state() instanceof BackupRecord.Running running

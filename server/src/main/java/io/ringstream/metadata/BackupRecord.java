@@ -1,5 +1,6 @@
 package io.ringstream.metadata;
 
+import java.util.Collections;
 import io.ringstream.api.Policy;
 import io.ringstream.api.StoredBackup;
 import io.ringstream.backup.format.BackupManifest;
@@ -49,13 +50,14 @@ public record BackupRecord(
     }
   }
 
-  public record Done(
+  /** {@code dataFolders} stand for the folders on which the cluster ran. Empty before feature level 2. */
+public record Done(
       long endedMillis,
       long watermark,
       long links,
       long bytes,
       long uploadedBytes,
-      long droppedLinks)
+      long droppedLinks, @Since(FeatureLevels.SECOND) List<Integer> dataFolders)
       implements State {}
 
   public record Failed(long endedMillis, String reason, boolean hasFiles) implements State {}
@@ -76,6 +78,11 @@ public record BackupRecord(
 
   public BackupRecord in(State next) {
     return new BackupRecord(id, to, full, by, startedMillis, next);
+  }
+
+  /** Whether all data folders were copied between the two. The originals may still be in use. */
+  public boolean wasCopiedBefore(BackupRecord later) {
+    return state instanceof Done then && later.state instanceof Done now && !then.dataFolders().isEmpty() && Collections.disjoint(then.dataFolders(), now.dataFolders());
   }
 
   public boolean isOfAPolicy() {

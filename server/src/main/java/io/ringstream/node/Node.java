@@ -1,5 +1,6 @@
 package io.ringstream.node;
 
+import io.ringstream.admin.backup.write.DataFolderIds;
 import io.ringstream.admin.AuditService;
 import io.ringstream.admin.IngestFileService;
 import io.ringstream.admin.MembershipService;
@@ -282,6 +283,7 @@ public final class Node implements ClusterApi {
                 this, groupQueries, main, metadataCache, controller, world.backupStores(), clock),
             dispatch,
             replicaHandle::isActive);
+    DataFolderIds.serve(main, config.self(), config.data());
     startBackups(main);
     controller.startHeartbeats(this::nodeReport, clock);
   }

@@ -29,7 +29,9 @@ class BackupUpdaterTest {
   private static final Author ANN = Author.cluster("ann");
   private static final long HOUR = Duration.ofHours(1).toMillis();
   private static final long NOON = Instant.parse("2026-03-01T12:00:00Z").toEpochMilli();
-  private static final BackupRecord.Done DONE = new BackupRecord.Done(0, 1, 1, 1, 1, 0);
+  private static final BackupRecord.Done DONE = new BackupRecord.Done(0, 1, 1, 1, 1, 0, List.of());
+
+private List<Integer> dataFolders = List.of(1, 2, 3);
 
   private TimeTrust time = new TimeTrust(TimeTrust.Level.CONFIRMED, NOON);
   private ClusterMetadata metadata =
@@ -66,6 +68,21 @@ class BackupUpdaterTest {
     end(DONE);
 
     assertThat(states()).isEqualTo("[DONE, DELETING, DONE, DONE]");
+  }
+
+  @Test
+  void aCopyOfTheClusterDeletesOnlyTheBackupsThatItHasMadeItself() {
+    backUpDailyOn(List.of(List.of(1, 2), List.of(1, 2), List.of(4, 5), List.of(4, 5), List.of(4, 5)));
+
+    assertThat(states()).isEqualTo("[DONE, DONE, DELETING, DONE, DONE]");
+    assertThat(new BackupHealth(metadata, time.seenMillis()).warnings()).singleElement().asString().contains("If this cluster is a copy");
+  }
+
+  @Test
+  void aClusterThatReplacesSomeNodesIsNoCopy() {
+    backUpDailyOn(List.of(List.of(1, 2, 3), List.of(2, 3), List.of(3, 4, 5)));
+
+    assertThat(states()).isEqualTo("[DELETING, DONE, DONE]");
   }
 
   @Test
@@ -149,6 +166,14 @@ class BackupUpdaterTest {
     assertThat(metadata.backups().all()).hasSize(200);
   }
 
+  private void backUpDailyOn(List<List<Integer>> foldersByDay) {
+    for (int day = 0; day < foldersByDay.size(); day++) {
+      dataFolders = foldersByDay.get(day);
+      tick(NOON + day * 24 * HOUR);
+      end(DONE);
+    }
+  }
+
   private void start(String id) {
     commit(BackupUpdater.start(metadata, new StartBackup(id, STORE, false, NOON, ANN)));
   }
@@ -168,7 +193,7 @@ class BackupUpdaterTest {
   private void end(BackupRecord.State state) {
     BackupRecord running = metadata.backups().running().orElseThrow();
     BackupRecord.State dated =
-        state == DONE ? new BackupRecord.Done(time.seenMillis(), 1, 1, 1, 1, 0) : state;
+        state == DONE ? new BackupRecord.Done(time.seenMillis(), 1, 1, 1, 1, 0, dataFolders) : state;
     commit(BackupUpdater.advance(metadata, new AdvanceBackup(running, dated), time));
   }
 

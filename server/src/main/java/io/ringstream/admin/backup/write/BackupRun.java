@@ -32,13 +32,16 @@ final class BackupRun {
   /** How often a backup uploads again what its store has lost meanwhile. */
   private static final int MAX_REPAIRS = 3;
 
+  /** Such a failure has no files of its own, so deleting it deletes none. */
+  private static final String FINISHED_ELSEWHERE = "The store has it already, from before this cluster's disks were copied or went back. It stays there, and can be restored.";
+
   private final BackupContext context;
   private final LongSupplier nowMillis;
   private final long startedMillis;
   private @Nullable ShardTasks uploads;
   private long totalWork = 1;
   private long steps;
-  private int repairs;
+  private int repairs; private boolean isKnownToBeUnfinished;
   private long advancedMillis;
   private long reportedMillis;
   private @Nullable BackupProblem problem;
@@ -75,6 +78,10 @@ final class BackupRun {
 
   private Optional<BackupRecord.State> nextState(
       BackupCatalog catalog, BackupRecord backup, BackupRecord.Running state) {
+    if (!isKnownToBeUnfinished && state.shards().isEmpty() && hasManifest(backup)) {
+      return Optional.of(new BackupRecord.Failed(context.calendar().millis(), FINISHED_ELSEWHERE, false));
+    }
+    isKnownToBeUnfinished = true;
     String settings = state.settings();
     if (settings == null) {
       return Optional.of(state.withSettings(writeSettings(catalog, backup)));
@@ -86,6 +93,12 @@ final class BackupRun {
     }
     uploads.poll();
     return uploads.areDone() ? Optional.of(state.withShards(uploads.written())) : Optional.empty();
+  }
+
+  private boolean hasManifest(BackupRecord backup) {
+    try (BackupRepository files = context.open(backup.to())) {
+      return files.store().get(BackupRepository.manifestKey(context.cluster(), startedMillis)).isPresent();
+    }
   }
 
   /** The watermark is read after the pin was committed, so no replica has purged beyond it. */
@@ -205,7 +218,7 @@ final class BackupRun {
           manifest.links(),
           shards.stream().mapToLong(BackupManifest.Shard::bytes).sum(),
           shards.stream().mapToLong(BackupManifest.Shard::uploadedBytes).sum(),
-          shards.stream().mapToLong(BackupManifest.Shard::droppedLinks).sum());
+          shards.stream().mapToLong(BackupManifest.Shard::droppedLinks).sum(), DataFolderIds.ofCluster(context));
     }
   }
 

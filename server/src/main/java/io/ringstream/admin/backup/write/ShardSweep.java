@@ -27,7 +27,7 @@ final class ShardSweep implements ShardTask {
         garbage(
             files,
             BackupRepository.shardFolder(order.cluster(), order.shard()),
-            order.throughMillis(),
+            order.throughMillis(), order.sparedStarts(),
             order.indexes(),
             key ->
                 files
@@ -42,7 +42,7 @@ final class ShardSweep implements ShardTask {
   static List<String> garbage(
       BackupRepository files,
       String folder,
-      long throughMillis,
+      long throughMillis, List<Long> sparedStarts,
       List<String> roots,
       Function<String, Optional<List<String>>> neededBy) {
     var needed = new HashSet<>(roots);
@@ -56,14 +56,14 @@ final class ShardSweep implements ShardTask {
     }
     long afterMillis = sparedThroughMillis;
     return files.store().list(folder).keySet().stream()
-        .filter(key -> !needed.contains(key))
+        .filter(key -> !needed.contains(key) && !sparedStarts.contains(writerOf(folder, key)))
         .filter(
             key -> afterMillis < writerOf(folder, key) && writerOf(folder, key) <= throughMillis)
         .toList();
   }
 
   /** The start of the backup that wrote the file. A foreign file counts as newer than all. */
-  private static long writerOf(String folder, String key) {
+  static long writerOf(String folder, String key) {
     Matcher name = FILE_NAME.matcher(key.startsWith(folder) ? key.substring(folder.length()) : "");
     return name.matches() ? Long.parseLong(name.group(1)) : Long.MAX_VALUE;
   }

@@ -1,5 +1,7 @@
 package io.ringstream.admin.backup.write;
 
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
 import io.ringstream.backup.format.BackupManifest;
 import io.ringstream.platform.rpc.RpcRequest;
 import java.util.List;
@@ -35,9 +37,9 @@ interface ShardTask {
 
   /**
    * Asks any node to delete those files of a shard that none of the {@code indexes} needs. The
-   * files of backups that started after {@code throughMillis} stay.
+   * files of backups that started after {@code throughMillis}, or at one of the {@code sparedStarts}, stay.
    */
-  record SweepShard(String to, String cluster, int shard, long throughMillis, List<String> indexes)
+  record SweepShard(String to, String cluster, int shard, long throughMillis, List<String> indexes, @Since(FeatureLevels.SECOND) List<Long> sparedStarts)
       implements Order, RpcRequest<Report> {}
 
   /** {@code work} grows as the task advances. A finished upload has {@code written}. */

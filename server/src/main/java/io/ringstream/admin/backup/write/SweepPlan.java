@@ -1,5 +1,9 @@
 package io.ringstream.admin.backup.write;
 
+import com.google.common.collect.Sets;
+import java.util.Set;
+import java.time.Duration;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.backup.format.BackupManifest;
 import io.ringstream.backup.format.BackupRepository;
 import io.ringstream.backup.format.BackupSettings;
@@ -19,8 +23,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Works out which of a cluster's files in the store {@code to} must stay. */
-record SweepPlan(BackupRepository files, String cluster, BackupCatalog catalog, String to) {
+record SweepPlan(BackupRepository files, String cluster, BackupCatalog catalog, String to, int featureLevel) {
   private static final Logger LOG = LoggerFactory.getLogger(SweepPlan.class);
+
+/** An older backup that has no manifest, and is not listed, counts as abandoned. */
+static final Duration LONGEST_BACKUP = Duration.ofDays(7);
 
   /** Deletes the manifests and the settings, and returns what is left to do for each shard. */
   List<ShardTask.SweepShard> begin(int shardCount) {
@@ -57,9 +64,22 @@ record SweepPlan(BackupRepository files, String cluster, BackupCatalog catalog, 
     kept.keySet().removeAll(doomed);
 
     files.store().delete(doomed.stream().map(this::manifestKey).toList());
-    deleteSettings(kept);
+    List<Long> spared = runningElsewhere(Sets.union(kept.keySet(), doomed));
+ deleteSettings(kept, spared);
     files.requireMounted(cluster);
-    return IntStream.range(0, shardCount).mapToObj(shard -> order(kept, shard)).toList();
+    return IntStream.range(0, shardCount).mapToObj(shard -> order(kept, spared, shard)).toList(); }
+
+  /** A cluster and its copy write into the same folders, and each backup writes its settings first. */
+  private List<Long> runningElsewhere(Set<Long> ended) {
+    if (featureLevel < FeatureLevels.SECOND) { return List.of(); }
+    String folder = BackupRepository.settingsFolder(cluster);
+    return files.store().list(folder).keySet().stream()
+        .filter(key -> key.endsWith(".settings"))
+        .map(key -> ShardSweep.writerOf(folder, key))
+        .filter(start -> start > catalog.lastStartedMillis() - LONGEST_BACKUP.toMillis())
+        .filter(start -> !ended.contains(start))
+        .filter(start -> catalog.all().stream().noneMatch(it -> it.startedMillis() == start))
+        .toList();
   }
 
   /** A manifest is sent only after the indexes. A full store must not prevent the deleting. */
@@ -87,19 +107,18 @@ record SweepPlan(BackupRepository files, String cluster, BackupCatalog catalog, 
     }
   }
 
-  private void deleteSettings(Map<Long, Optional<BackupManifest>> kept) {
+  private void deleteSettings(Map<Long, Optional<BackupManifest>> kept, List<Long> spared) {
     String folder = BackupRepository.settingsFolder(cluster);
     List<String> garbage =
         ShardSweep.garbage(
             files,
             folder,
-            catalog.lastStartedMillis(),
-            roots(kept, folder, ".settings", manifest -> Stream.of(manifest.settings())),
+            catalog.lastStartedMillis(), spared, roots(kept, folder, ".settings", manifest -> Stream.of(manifest.settings())),
             key -> files.readIfSound(key, BackupSettings.class).map(BackupSettings::parts));
     files.store().delete(garbage);
   }
 
-  private ShardTask.SweepShard order(Map<Long, Optional<BackupManifest>> kept, int shard) {
+  private ShardTask.SweepShard order(Map<Long, Optional<BackupManifest>> kept, List<Long> spared, int shard) {
     List<String> indexes =
         roots(
             kept,
@@ -107,7 +126,7 @@ record SweepPlan(BackupRepository files, String cluster, BackupCatalog catalog, 
             ".index",
             manifest ->
                 manifest.shards().stream().skip(shard).limit(1).map(BackupManifest.Shard::index));
-    return new ShardTask.SweepShard(to, cluster, shard, catalog.lastStartedMillis(), indexes);
+    return new ShardTask.SweepShard(to, cluster, shard, catalog.lastStartedMillis(), indexes, spared);
   }
 
   /** The files in that folder that the kept manifests name. */

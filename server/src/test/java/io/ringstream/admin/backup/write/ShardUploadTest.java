@@ -1,5 +1,6 @@
 package io.ringstream.admin.backup.write;
 
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.backup.format.PageIndex;
 import io.ringstream.backup.format.PackedPositions;
 import io.ringstream.backup.format.PageEdits;
@@ -315,6 +316,37 @@ class ShardUploadTest {
   }
 
   @Test
+  void aSweepSparesTheBackupThatACopyOfTheClusterIsWriting() {
+    save(0, 1_000);
+    ShardTask.UploadShard foreign = begin();
+    complete(upload(foreign));
+    catalog.removeLast();
+    List<String> written = keys("");
+
+    delete(finish(begin()));
+    assertThat(keys("")).isEqualTo(written);
+
+    nowMillis += SweepPlan.LONGEST_BACKUP.toMillis();
+    delete(finish(begin()));
+    assertThat(keys("")).isEmpty();
+  }
+
+  @Test
+  void aControllerThatHasGoneBackSweepsNoBackupThatItHasForgotten() {
+    save(0, 1_000);
+    BackupManifest known = finish(begin());
+    save(1, 1_000);
+    BackupManifest forgotten = finish(begin());
+    catalog.removeLast();
+    nowMillis += SweepPlan.LONGEST_BACKUP.toMillis();
+
+    delete(finish(begin()));
+    delete(known);
+
+    assertThat(restored(forgotten)).isEqualTo(model);
+  }
+
+  @Test
   void aFolderThatIsNotSharedIsRefused() {
     ShardTask.UploadShard order = begin();
     files.store().delete(List.of(order.settings()));
@@ -437,7 +469,7 @@ class ShardUploadTest {
             List.of(shard),
             List.of());
     files.write(BackupRepository.manifestKey(CLUSTER, order.startedMillis()), manifest);
-    catalog.add(catalog.removeLast().in(new BackupRecord.Done(0, 0, 0, 0, 0, 0)));
+    catalog.add(catalog.removeLast().in(new BackupRecord.Done(0, 0, 0, 0, 0, 0, List.of())));
     hearCatalog();
     return manifest;
   }
@@ -451,7 +483,7 @@ class ShardUploadTest {
     catalog.replaceAll(it -> isDoomed.test(it) ? it.in(new BackupRecord.Deleting(null, true)) : it);
     hearCatalog();
     catalog.removeIf(isDoomed);
-    return new SweepPlan(files, CLUSTER, cache.metadata().backups(), STORE).begin(1).getFirst();
+    return new SweepPlan(files, CLUSTER, cache.metadata().backups(), STORE, FeatureLevels.SECOND).begin(1).getFirst();
   }
 
   private static ShardTask.Report complete(ShardTask task) {

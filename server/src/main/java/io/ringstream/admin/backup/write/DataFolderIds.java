@@ -1,0 +1,62 @@
+package io.ringstream.admin.backup.write;
+
+import io.ringstream.api.Refusal;
+import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
+import java.util.List;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import com.google.common.hash.Hashing;
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.rpc.RpcRequest;
+import io.ringstream.platform.config.NodeAddress;
+
+/**
+ * Tells a cluster from a copy of it, which has the same id and lists the same backups. A copy of a data folder has another inode, and a node on a snapshot of a volume needs another address.
+ */
+public final class DataFolderIds {
+  private static final long TIMEOUT_MILLIS = 2_000;
+
+  /** Only from feature level 2 on. */
+  record ReadDataFolderId() implements RpcRequest<DataFolderId> {}
+
+  record DataFolderId(int hash) {}
+
+  private DataFolderIds() {}
+
+  public static void serve(LoopRpc endpoint, NodeAddress self, Path data) {
+    DataFolderId id = of(self, data);
+    endpoint.answer(ReadDataFolderId.class, _ -> id);
+  }
+
+  static DataFolderId of(NodeAddress self, Path data) {
+    try {
+      String place = self.address() + " " + Files.getAttribute(data, "unix:ino");
+      return new DataFolderId(Hashing.sha256().hashUnencodedChars(place).asInt());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Those of the controller's members that reply. Empty before feature level 2. It blocks. */
+  static List<Integer> ofCluster(BackupContext context) {
+    ClusterMetadata metadata = context.metadataCache().metadata();
+    if (metadata.featureLevel() < FeatureLevels.SECOND) {
+      return List.of();
+    }
+    List<CompletableFuture<Optional<Integer>>> replies = metadata.control().holders().stream().map(node -> ask(context, node)).toList();
+    List<Integer> ids = replies.stream().flatMap(reply -> reply.join().stream()).toList();
+    if (ids.isEmpty()) {
+      throw Refusal.unavailable("No member of the controller has replied.");
+    }
+    return ids;
+  }
+
+  private static CompletableFuture<Optional<Integer>> ask(BackupContext context, int node) {
+    return context.peers().call(node, new ReadDataFolderId(), TIMEOUT_MILLIS).handle((id, _) -> Optional.ofNullable(id).map(DataFolderId::hash));
+  }
+}
