@@ -2206,8 +2206,9 @@ paths:
               properties:
                 from: {type: string, maxLength: 300, description: "`s3://bucket/prefix`, or `file:///path` for a folder that all nodes share."}
                 backup: {type: [string, "null"], maxLength: 300, description: Its id. The default is the newest.}
-                with_tokens: {type: boolean, description: "Bring back the backup's tokens, even those that were revoked after it."}
-                without_webhooks: {type: boolean, description: Restore the watches so that they post their alerts nowhere.}
+                with_tokens: {type: boolean, description: "Bring back the backup's tokens, except those that the store knows to be revoked."}
+                without_webhooks: {type: boolean, description: Restore the watches so that they post their alerts nowhere. A resumed restore keeps this.}
+                with_webhooks: {type: boolean, description: "With `resume`, add the webhooks that were left out."}
                 resume: {type: boolean, description: "Go on after a failure, or with other options."}
             example: {"from": "s3://backups/desk"}
       responses:
@@ -2230,8 +2231,8 @@ paths:
       tags: [cluster]
       summary: Begin the next step of a restore whose backup the client sends
       description: >
-        Report `preparing` to a cluster without links, and set the holds and mutes. Report `links`, and send
-        the pages. Report `forest`, and wait until `GET /v1/restore` shows `finishing`. Until then, questions and
+        Report `preparing` to a cluster without links, and set the holds and mutes. Report `links` with the
+        backup's `safeguards`, and send the pages. Report `forest`, and wait until `GET /v1/restore` shows `finishing`. Until then, questions and
         jobs get 503. Set the views and watches, and report `finished`. To resume, go on from `links`.
       requestBody:
         required: true
@@ -2246,6 +2247,7 @@ paths:
                 step: {enum: [preparing, links, forest, finished]}
                 complete: {type: boolean, description: "With `finished`, whether no setting was left out."}
                 without_webhooks: {type: boolean, description: The client leaves out the watches' webhooks.}
+                safeguards: {$ref: "#/components/schemas/BackupSafeguards"}
             example: {"backup": "0b1c6f0e-5a54-4d0c-9c53-7f1d2e9a8b10", "links": 400000, "step": "preparing"}
       responses:
         "200":
@@ -2263,31 +2265,16 @@ paths:
   /v1/restore/backup:
     put:
       deprecated: true
-      description: It holds back no answers while the links arrive. Use `/v1/restore/progress`, which does.
+      description: It is refused with 422, because the cluster would answer from a part of the links. Use `/v1/restore/progress`.
       operationId: beginRestore
       tags: [cluster]
-      summary: Record in the audit log which backup a cluster without links is about to be given
+      summary: Tell a client of version 0.3.0 or earlier that it cannot restore
       requestBody:
-        required: true
         content:
           application/json:
-            schema:
-              type: object
-              required: [backup]
-              properties:
-                backup: {type: string}
+            schema: {type: object}
             example: {"backup": "0b1c6f0e-5a54-4d0c-9c53-7f1d2e9a8b10"}
       responses:
-        "200":
-          description: It is recorded as `restore.begun`.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [backup]
-                properties:
-                  backup: {type: string}
-        "409": {$ref: "#/components/responses/Conflict"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
@@ -2996,7 +2983,7 @@ components:
         reason: {type: [string, "null"], description: "Why it has failed, or what it is waiting for."}
         complete: {type: boolean, description: "It is done, and has left out no hold, mute, view, watch or webhook that was asked for."}
         notes: {type: array, maxItems: 50, items: {type: string}, description: What an admin should know of the settings.}
-        without_webhooks: {type: boolean, description: "As last requested. Repeat it when you resume a trial."}
+        without_webhooks: {type: boolean, description: The watches get no webhooks.}
     Site:
       description: The name of a site. It is stored in lower case.
       type: string
@@ -3811,6 +3798,31 @@ components:
               tag: {type: string}
               where: {$ref: "#/components/schemas/Predicate"}
               now_millis: {type: integer}
+        safeguards: {$ref: "#/components/schemas/BackupSafeguards"}
+    BackupSafeguards:
+      type: object
+      description: The jumps of the cluster's clock, and the people who are shut out. Left out until an upgrade from 0.3.0 is finalized.
+      required: [clock_jumps, shut_out]
+      properties:
+        clock_jumps:
+          type: array
+          maxItems: 4
+          items:
+            type: object
+            required: [after_millis, to_millis, ahead_millis]
+            properties:
+              after_millis: {type: integer}
+              to_millis: {type: integer}
+              ahead_millis: {type: integer}
+        shut_out:
+          type: array
+          maxItems: 1000
+          items:
+            type: object
+            required: [name, accounts]
+            properties:
+              name: {type: string, maxLength: 300}
+              accounts: {type: array, maxItems: 8, items: {type: string, maxLength: 300}}
     BackupPage:
       type: object
       required: [reached, links, data]

@@ -502,13 +502,17 @@ class Client:
         backup: "str | None" = None,
         with_tokens: bool = False,
         without_webhooks: bool = False,
+        with_webhooks: bool = False,
         resume: bool = False,
     ) -> dict:
         """Has a cluster without links restore a backup, by default the store's newest. Only an admin may.
 
-        It returns at once. `restore` tells how far the nodes are.
+        It returns at once. `restore` tells how far the nodes are. With `resume`, an earlier
+        `without_webhooks` stays in force until you give `with_webhooks`.
         """
         options = {"with_tokens": with_tokens, "without_webhooks": without_webhooks, "resume": resume}
+        if with_webhooks:
+            options["with_webhooks"] = True
         return self._call("PUT", "/v1/restore", body=_encode({"from": store, "backup": backup, **options}))
 
     def restore(self) -> dict:

@@ -3,6 +3,7 @@ package io.ringstream.api;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The point at which a backup is made. The cluster keeps nothing for it: whoever makes the backup
@@ -17,6 +18,7 @@ import java.util.Map;
  * @param realms the name of each realm in the table
  * @param mappings the text of each stored mapping, by name
  * @param assets the list of assets, or the empty string
+ * @param safeguards null if the cluster was below feature level 2
  */
 public record Backup(
     long watermark,
@@ -27,7 +29,8 @@ public record Backup(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Tagging> unfinishedTaggings,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> realms,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> mappings,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) String assets) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) String assets,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Safeguards safeguards) {
   /** A client sends this header with {@link #FORMAT} to say that it keeps all the settings. */
   public static final String FORMAT_HEADER = "Ringstream-Backup-Format";
 
@@ -48,10 +51,17 @@ public record Backup(
   /** {@code now} in its predicate is {@code nowMillis}. */
   public record Tagging(String id, String tag, String where, long nowMillis) {}
 
-  /** The id of the backup that an empty cluster is about to be given. */
-  public record Restoring(String backup) {
-    public static final String AUDIT_ACTION = "restore.begun";
-  }
+  /** What keeps a restored cluster from deleting links early, and from letting people back in. */
+  public record Safeguards(List<Jump> clockJumps, List<ShutOut> shutOut) {}
+
+  /**
+   * Links that were received before {@code afterMillis} may be {@code aheadMillis} younger than
+   * their dates say.
+   */
+  public record Jump(long afterMillis, long toMillis, long aheadMillis) {}
+
+  /** A person who is shut out, with the hashes of their accounts at the provider. */
+  public record ShutOut(String name, List<String> accounts) {}
 
   /** A shard's surviving links up to the position {@code reached}, packed as nodes pack them. */
   public record Page(long reached, int links, byte[] data) {}

@@ -1,5 +1,6 @@
 package io.ringstream.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,9 @@ public record Restore(
     List<String> notes,
     boolean withoutWebhooks) {
 
+  /** The audit log's entry for the beginning of a restore. */
+  public static final String AUDIT_ACTION = "restore.begun";
+
   public enum State {
     RUNNING,
     DONE,
@@ -51,15 +55,22 @@ public record Restore(
    * @param step the one that begins now. The nodes go from {@code FOREST} to the next by
    *     themselves.
    * @param complete with {@code FINISHED}, whether no setting was left out
+   * @param safeguards with {@code LINKS}, those of the backup
    */
   public record Report(
-      String backup, long links, Step step, boolean complete, boolean withoutWebhooks) {}
+      String backup,
+      long links,
+      Step step,
+      boolean complete,
+      boolean withoutWebhooks,
+      @JsonInclude(JsonInclude.Include.NON_NULL) Backup.@Nullable Safeguards safeguards) {}
 
   /**
    * What an admin asks for.
    *
    * @param from {@code s3://bucket/prefix}, or {@code file:///path} for a folder that nodes share
    * @param backup its id, or null for the newest
+   * @param withoutWebhooks a resumed restore keeps this once it is set
    * @param resume go on after a failure, or with other options
    */
   public record Options(

@@ -70,17 +70,6 @@ public final class Backups {
     return transport.call(request, Backup.class, timeout);
   }
 
-  /**
-   * Has the audit log record the backup's id. Refused with {@code CONFLICT} if there are links. It
-   * holds back no answers, as {@link Restores#report} does.
-   */
-  public void beginRestore(String id) {
-    transport.call(
-        new Request("PUT", "/v1/restore/backup").json(new Backup.Restoring(id)),
-        Backup.Restoring.class,
-        timeout);
-  }
-
   /** Refused with {@code CONFLICT} once a cut has taken effect after the backup's watermark. */
   public Backup.Page page(Backup backup, int shard, long from) {
     Request request =

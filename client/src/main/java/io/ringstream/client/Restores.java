@@ -1,5 +1,7 @@
 package io.ringstream.client;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.ringstream.api.Json;
 import io.ringstream.api.Restore;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -19,6 +21,13 @@ public final class Restores {
   /** Returns once the restore has begun. Repeating it changes nothing. */
   public Restore start(Restore.Options options) {
     return transport.call(new Request("PUT", PATH).json(options), Restore.class, timeout);
+  }
+
+  /** Like {@link #start}, but a trial that it resumes gets the webhooks that were left out. */
+  public Restore startWithWebhooks(Restore.Options options) {
+    ObjectNode body = Json.MAPPER.valueToTree(options);
+    return transport.call(
+        new Request("PUT", PATH).json(body.put("with_webhooks", true)), Restore.class, timeout);
   }
 
   /** For a client that sends a backup itself. From {@code PREPARING} on, questions are refused. */

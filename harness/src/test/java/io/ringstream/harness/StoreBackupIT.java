@@ -86,13 +86,17 @@ class StoreBackupIT {
       assertThat(restoredCounts(store)).isEqualTo(beforeTheCut);
 
       for (String earlier : List.of("the first", "the one after the cut")) {
-  String id = list(client).getFirst().id();
-  Script.run("backup", "--to", BUCKET, "--dir", old.dir()).requireSuccess();
-  Script.run("backups", "delete", id, "--dir", old.dir()).requireSuccess();
-  assertThat(Await.until("the deletion of " + earlier, () -> list(client), all -> all.size() == 1)).extracting(StoredBackup::droppedLinks).containsExactly(0L);
- }
- StoredBackup third = list(client).getFirst();
- assertThat(third.uploadedBytes()).isLessThan(requireNonNull(third.bytes()) / 2);
+        String id = list(client).getFirst().id();
+        Script.run("backup", "--to", BUCKET, "--dir", old.dir()).requireSuccess();
+        Script.run("backups", "delete", id, "--dir", old.dir()).requireSuccess();
+        assertThat(
+                Await.until(
+                    "the deletion of " + earlier, () -> list(client), all -> all.size() == 1))
+            .extracting(StoredBackup::droppedLinks)
+            .containsExactly(0L);
+      }
+      StoredBackup third = list(client).getFirst();
+      assertThat(third.uploadedBytes()).isLessThan(requireNonNull(third.bytes()) / 2);
       assertThat(restoredCounts(store)).isEqualTo(counts(client));
       IntStream.range(0, 3)
           .forEach(

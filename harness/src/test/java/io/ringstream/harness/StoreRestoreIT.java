@@ -114,7 +114,13 @@ class StoreRestoreIT {
     LocalCluster old = clusters.start(ClusterSpec.ofNodes(1));
     Path store = Files.createDirectory(dir.resolve("store"));
     fillWithSettings(old.client());
+    put(old.client(), "/v1/tokens/thief", Map.of("role", "viewer", "sha256", "b".repeat(64)));
     Script.run("backup", "--to", "file://" + store, "--dir", old.dir()).requireSuccess();
+    Script.run("token", "revoke", "thief", "--dir", old.dir()).requireSuccess();
+    try (Stream<Path> folders = Files.list(store.resolve("data"))) {
+      Path revocations = folders.findFirst().orElseThrow().resolve("revocations");
+      Await.until("the revocation", () -> Files.exists(revocations), exists -> exists);
+    }
     LocalCluster fresh = clusters.start(ClusterSpec.ofNodes(1));
     Client client = fresh.client();
     Path page = onlyPage(store);
@@ -136,6 +142,7 @@ class StoreRestoreIT {
     Script.run("restore", "--from", store, "--dir", fresh.dir(), "--resume", "--with-tokens")
         .requireSuccess();
 
+    assertThat(get(client, "/v1/tokens").findValuesAsText("name")).containsExactly("admin", "kim");
     for (String same :
         List.of(
             "tokens/kim",

@@ -140,7 +140,7 @@ record BackupUpdater(Supplier<ActiveController> controller) {
       if (named.getValue().policy() instanceof Policy.Backup policy
           && newest.belongsTo(named.getKey(), policy)) {
         List<BackupRecord> inherited = catalog.inherited();
-List<BackupRecord> own =
+        List<BackupRecord> own =
             catalog.inState(BackupRecord.Done.class).reversed().stream()
                 .filter(it -> it.belongsTo(named.getKey(), policy) && !inherited.contains(it))
                 .toList();

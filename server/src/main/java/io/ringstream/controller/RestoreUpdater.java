@@ -11,10 +11,14 @@ import io.ringstream.controller.protocol.RestoreMessages.ReportRestore;
 import io.ringstream.controller.protocol.RestoreMessages.StartRestore;
 import io.ringstream.controller.state.AuditEntryBuilder;
 import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.metadata.ClockJump;
+import io.ringstream.metadata.ClockJumps;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.SignOnState;
 import io.ringstream.metadata.StoredRestore;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.service.Author;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
@@ -68,7 +72,7 @@ record RestoreUpdater(Supplier<ActiveController> controller) {
   static void begin(NextControllerState pendingState, StoredRestore.Request request) {
     var begun = new StoredRestore(request, StoredRestore.Progress.NONE);
     pendingState.revise(pendingState.metadata().withRestore(begun));
-    audit(pendingState, Backup.Restoring.AUDIT_ACTION, request);
+    audit(pendingState, Restore.AUDIT_ACTION, request);
   }
 
   private static void resume(
@@ -109,11 +113,30 @@ record RestoreUpdater(Supplier<ActiveController> controller) {
       // No ring then holds up the links, and a bulk build makes their forest.
       metadata = metadata.withDiscardedForest();
     }
+    Backup.Safeguards safeguards = ask.restored().safeguards();
+    if (safeguards != null) {
+      metadata = withSafeguards(metadata, safeguards);
+    }
     pendingState.revise(
         PolicyUpdater.withPaused(metadata, ask.restored().policies(), after.request())
             .withAccessTokens(metadata.accessTokens().withRestored(ask.restored().tokens()))
             .withRestore(after));
     ask.restored().audit().forEach(pendingState.audit()::restore);
+  }
+
+  private static ClusterMetadata withSafeguards(
+      ClusterMetadata metadata, Backup.Safeguards safeguards) {
+    SignOnState signOn = metadata.signOn();
+    for (Backup.ShutOut person : safeguards.shutOut()) {
+      signOn = signOn.shuttingOut(person.name(), person.accounts());
+    }
+    List<ClockJump> jumps =
+        safeguards.clockJumps().stream()
+            .map(it -> new ClockJump(it.afterMillis(), it.toMillis(), it.aheadMillis()))
+            .toList();
+    return metadata
+        .withSignOn(signOn)
+        .withClockJumps(new ClockJumps(metadata.clockJumps()).withRestored(jumps).all());
   }
 
   private static void audit(

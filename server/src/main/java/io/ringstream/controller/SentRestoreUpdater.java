@@ -42,7 +42,11 @@ final class SentRestoreUpdater {
     } else {
       Progress next = after(known.progress(), ask.report());
       if (!next.equals(known.progress())) {
-        RestoreUpdater.advance(pendingState, new AdvanceRestore(known, next, Restored.NOTHING));
+        Restored restored =
+            known.progress().step() == Step.PREPARING
+                ? Restored.only(ask.report().safeguards())
+                : Restored.NOTHING;
+        RestoreUpdater.advance(pendingState, new AdvanceRestore(known, next, restored));
       }
       if (!options.equals(known.request().options())) {
         var request =

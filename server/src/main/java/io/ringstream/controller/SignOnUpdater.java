@@ -1,9 +1,5 @@
 package io.ringstream.controller;
 
-import io.ringstream.service.SignOnApi.VerifiedPerson;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.List;
-import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.api.Json;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.protocol.SignOnMessages.CloseSession;
@@ -16,12 +12,16 @@ import io.ringstream.controller.state.AuditEntryBuilder;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.SignOnState;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.RpcRequest.Done;
 import io.ringstream.service.Author;
+import io.ringstream.service.SignOnApi.VerifiedPerson;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -67,13 +67,22 @@ record SignOnUpdater(Supplier<ActiveController> controller) {
 
   private CompletableFuture<Done> open(OpenSession ask) {
     var isOpen = new AtomicBoolean();
-    return controller.get().decide(GATEWAY, it -> isOpen.set(open(it, ask))).thenApply(done -> {
-      if (!isOpen.get()) { throw SignOnState.refusalOfShutOut(ask.person()); }
-      return done;
-    });
+    return controller
+        .get()
+        .decide(GATEWAY, it -> isOpen.set(open(it, ask)))
+        .thenApply(
+            done -> {
+              if (!isOpen.get()) {
+                throw SignOnState.refusalOfShutOut(ask.person());
+              }
+              return done;
+            });
   }
 
-  /** Returns false if the name is shut out. Its account may have been unknown, and now is shut out too. */
+  /**
+   * Returns false if the name is shut out. Its account may have been unknown, and now is shut out
+   * too.
+   */
   static boolean open(NextControllerState pendingState, OpenSession ask) {
     SignOnState before = pendingState.metadata().signOn();
     VerifiedPerson person = ask.person();
@@ -94,7 +103,8 @@ record SignOnUpdater(Supplier<ActiveController> controller) {
                   session.grant().group(),
                   session.expiresAt());
       pendingState.audit().record(session.name(), "person.signed-in", session.name(), detail);
-    } return true;
+    }
+    return true;
   }
 
   private static void close(NextControllerState pendingState, CloseSession ask) {

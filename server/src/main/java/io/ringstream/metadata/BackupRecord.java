@@ -1,12 +1,12 @@
 package io.ringstream.metadata;
 
-import java.util.Collections;
 import io.ringstream.api.Policy;
 import io.ringstream.api.StoredBackup;
 import io.ringstream.backup.format.BackupManifest;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.codec.Since;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -50,14 +50,18 @@ public record BackupRecord(
     }
   }
 
-  /** {@code dataFolders} stand for the folders on which the cluster ran. Empty before feature level 2. */
-public record Done(
+  /**
+   * {@code dataFolders} stand for the folders on which the cluster ran. Empty before feature level
+   * 2.
+   */
+  public record Done(
       long endedMillis,
       long watermark,
       long links,
       long bytes,
       long uploadedBytes,
-      long droppedLinks, @Since(FeatureLevels.SECOND) List<Integer> dataFolders)
+      long droppedLinks,
+      @Since(FeatureLevels.SECOND) List<Integer> dataFolders)
       implements State {}
 
   public record Failed(long endedMillis, String reason, boolean hasFiles) implements State {}
@@ -82,7 +86,10 @@ public record Done(
 
   /** Whether all data folders were copied between the two. The originals may still be in use. */
   public boolean wasCopiedBefore(BackupRecord later) {
-    return state instanceof Done then && later.state instanceof Done now && !then.dataFolders().isEmpty() && Collections.disjoint(then.dataFolders(), now.dataFolders());
+    return state instanceof Done then
+        && later.state instanceof Done now
+        && !then.dataFolders().isEmpty()
+        && Collections.disjoint(then.dataFolders(), now.dataFolders());
   }
 
   public boolean isOfAPolicy() {

@@ -5,13 +5,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Works out ages without the jumps of the cluster's time. {@code all} has the oldest first. */
 public record ClockJumps(List<ClockJump> all) {
   public static final ClockJumps NONE = new ClockJumps(List.of());
 
   /** Each one adds to the size of every cut that uses {@code now}. */
-  static final int MAX_JUMPS = 4;
+  public static final int MAX_JUMPS = 4;
 
   /** What the time would be now, for the links that were received before a jump. */
   public record EarlierNow(long receivedBeforeMillis, long nowMillis) {}
@@ -44,6 +45,19 @@ public record ClockJumps(List<ClockJump> all) {
       mergeSmallestIntoNext(next);
     }
     return new ClockJumps(List.copyOf(next));
+  }
+
+  /** Adds the jumps of the cluster whose links this one is given. */
+  public ClockJumps withRestored(List<ClockJump> restored) {
+    ClockJumps merged = NONE;
+    for (ClockJump jump :
+        Stream.concat(restored.stream(), all.stream())
+            .distinct()
+            .sorted(Comparator.comparingLong(ClockJump::afterMillis))
+            .toList()) {
+      merged = merged.with(jump);
+    }
+    return merged;
   }
 
   /** The time has been put back to {@code nowMillis}, which undoes the jumps beyond it. */

@@ -1,9 +1,9 @@
 package io.ringstream.metadata;
 
-import java.time.Instant;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.predicate.ZoneOffsets;
 import io.ringstream.service.SignOnApi.Registration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +67,7 @@ public sealed interface MetadataChange {
 
   record ShutOutPeople(Map<String, List<String>> people) implements MetadataChange {}
 
-record PastName(String key, @Nullable Instant usedAt) implements MetadataChange {}
+  record PastName(String key, @Nullable Instant usedAt) implements MetadataChange {}
 
   record UpgradeTime(long millis) implements MetadataChange {}
 

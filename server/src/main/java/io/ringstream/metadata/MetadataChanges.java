@@ -92,13 +92,14 @@ public final class MetadataChanges {
       case MetadataChange.Backups it -> next.backups = it.catalog();
       case MetadataChange.Tokens it -> next.accessTokens = it.tokens();
       case MetadataChange.SignOnRegistration it ->
-          next.signOn = new SignOnState(it.registration(), signOn.sessions(), signOn.shutOut(), signOn.pastNames());
-      case MetadataChange.SessionOfSecret it ->
           next.signOn =
-              signOn.withSessions(with(signOn.sessions(), it.sha256(), it.session()));
-      case MetadataChange.ShutOutPeople it ->
-          next.signOn = signOn.withShutOut(it.people());
- case MetadataChange.PastName it -> next.signOn = signOn.withPastNames(with(signOn.pastNames(), it.key(), it.usedAt()));
+              new SignOnState(
+                  it.registration(), signOn.sessions(), signOn.shutOut(), signOn.pastNames());
+      case MetadataChange.SessionOfSecret it ->
+          next.signOn = signOn.withSessions(with(signOn.sessions(), it.sha256(), it.session()));
+      case MetadataChange.ShutOutPeople it -> next.signOn = signOn.withShutOut(it.people());
+      case MetadataChange.PastName it ->
+          next.signOn = signOn.withPastNames(with(signOn.pastNames(), it.key(), it.usedAt()));
       case MetadataChange.UpgradeTime it -> next.upgradedMillis = it.millis();
       case MetadataChange.RestoreState it -> next.restore = it.restore();
       case MetadataChange.MigrationState it -> next.migration = it.migration();
@@ -138,7 +139,7 @@ public final class MetadataChanges {
     compareWhole(it -> new MetadataChange.Tokens(it.accessTokens()));
     compareWhole(it -> new MetadataChange.SignOnRegistration(it.signOn().registration()));
     compareById(it -> it.signOn().sessions(), MetadataChange.SessionOfSecret::new);
-compareById(it -> it.signOn().pastNames(), MetadataChange.PastName::new);
+    compareById(it -> it.signOn().pastNames(), MetadataChange.PastName::new);
     compareWhole(it -> new MetadataChange.ShutOutPeople(it.signOn().shutOut()));
     compareWhole(it -> new MetadataChange.UpgradeTime(it.upgradedMillis()));
     compareWhole(it -> new MetadataChange.InheritedJobs(it.inheritedZones(), it.inheritedJobs()));

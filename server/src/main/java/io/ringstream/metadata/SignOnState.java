@@ -1,19 +1,20 @@
 package io.ringstream.metadata;
 
-import java.util.Collections;
-import io.ringstream.platform.codec.FeatureLevels;
-import io.ringstream.platform.codec.Since;
 import static java.util.Comparator.comparing;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
+import io.ringstream.api.Backup;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.SignOn;
 import io.ringstream.api.Token;
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
 import io.ringstream.service.SignOnApi.Registration;
 import io.ringstream.service.SignOnApi.VerifiedPerson;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,12 +31,14 @@ import org.jspecify.annotations.Nullable;
  * @param sessions by the SHA-256 of their secrets
  * @param shutOut by name, the accounts that were signed in under it. They are refused under any
  *     name, because some providers let people rename themselves.
- * @param pastNames when each account last signed in under each name, by the account, a space and the name
+ * @param pastNames when each account last signed in under each name, by the account, a space and
+ *     the name
  */
 public record SignOnState(
     @Nullable Registration registration,
     Map<String, Session> sessions,
-    Map<String, List<String>> shutOut, @Since(FeatureLevels.SECOND) Map<String, Instant> pastNames) {
+    Map<String, List<String>> shutOut,
+    @Since(FeatureLevels.SECOND) Map<String, Instant> pastNames) {
   public static final SignOnState OFF = new SignOnState(null, Map.of(), Map.of(), Map.of());
 
   /** The roles that people can have, each with more rights than the one before. */
@@ -46,13 +49,13 @@ public record SignOnState(
   static final int MAX_SESSIONS = 1_000;
 
   static final int MAX_SESSIONS_OF_A_PERSON = 8;
-  static final int MAX_SHUT_OUT = 500;
- static final int MAX_PAST_NAMES = 2_000;
+  public static final int MAX_SHUT_OUT = 500;
+  static final int MAX_PAST_NAMES = 2_000;
 
-/** So that one person's new names cannot push out those of others. */
- static final int MAX_NAMES_OF_AN_ACCOUNT = 8;
+  /** So that one person's new names cannot push out those of others. */
+  static final int MAX_NAMES_OF_AN_ACCOUNT = 8;
 
- private static final int MAX_ACCOUNTS_OF_A_NAME = 8;
+  public static final int MAX_ACCOUNTS_OF_A_NAME = 8;
 
   /** One sign-in, in a browser or on the command line. */
   public record Session(
@@ -60,7 +63,8 @@ public record SignOnState(
 
   public SignOnState {
     sessions = ImmutableSortedMap.copyOf(sessions);
-    shutOut = ImmutableSortedMap.copyOf(shutOut); pastNames = ImmutableSortedMap.copyOf(pastNames);
+    shutOut = ImmutableSortedMap.copyOf(shutOut);
+    pastNames = ImmutableSortedMap.copyOf(pastNames);
   }
 
   /** A session acts as a token that has the person's name. It may have expired. */
@@ -109,7 +113,9 @@ public record SignOnState(
     if (registration == null || !registration.settings().equals(settings)) {
       throw new Refusal(Code.CONFLICT, "The sign-on settings have just changed. Sign in again.");
     }
-    if (isShutOut(person.name(), person.account())) { throw refusalOfShutOut(person); }
+    if (isShutOut(person.name(), person.account())) {
+      throw refusalOfShutOut(person);
+    }
     if (sessions.containsKey(sha256)) {
       return this;
     }
@@ -128,7 +134,8 @@ public record SignOnState(
     }
     Instant end = Instant.ofEpochSecond(now.getEpochSecond() + settings.sessionSeconds());
     next.put(sha256, new Session(person.name(), person.account(), grant, now, end));
-    return withSessions(next); }
+    return withSessions(next);
+  }
 
   public static Refusal refusalOfShutOut(VerifiedPerson person) {
     return new Refusal(Code.FORBIDDEN, person.name() + " has been shut out by an admin.");
@@ -165,30 +172,54 @@ public record SignOnState(
           "%d people are shut out already. Let in some whose accounts the provider has closed."
               .formatted(MAX_SHUT_OUT));
     }
-    Stream<String> past = pastNames.keySet().stream().map(key -> key.split(" ", 2)).filter(key -> key[1].equals(name)).map(key -> key[0]);
-    return shuttingOut(name, Stream.concat(sessionsOf(name).stream().map(Session::account), past).toList());
+    Stream<String> past =
+        pastNames.keySet().stream()
+            .map(key -> key.split(" ", 2))
+            .filter(key -> key[1].equals(name))
+            .map(key -> key[0]);
+    return shuttingOut(
+        name, Stream.concat(sessionsOf(name).stream().map(Session::account), past).toList());
   }
 
   /** Shuts out the name, and these accounts besides those that it is known to have had. */
   public SignOnState shuttingOut(String name, List<String> accounts) {
     var people = new TreeMap<>(shutOut);
-    people.put(name, Stream.concat(shutOut.getOrDefault(name, List.of()).stream(), accounts.stream()).distinct().limit(MAX_ACCOUNTS_OF_A_NAME).toList());
+    people.put(
+        name,
+        Stream.concat(shutOut.getOrDefault(name, List.of()).stream(), accounts.stream())
+            .distinct()
+            .limit(MAX_ACCOUNTS_OF_A_NAME)
+            .toList());
     SignOnState next = withShutOut(people);
     return next.keeping(session -> !next.isShutOut(session.name(), session.account()));
   }
 
+  public List<Backup.ShutOut> shutOutPeople() {
+    return shutOut.entrySet().stream()
+        .map(it -> new Backup.ShutOut(it.getKey(), it.getValue()))
+        .toList();
+  }
+
   private boolean isShutOut(String name, String account) {
-    return shutOut.containsKey(name) || shutOut.values().stream().anyMatch(accounts -> accounts.contains(account));
+    return shutOut.containsKey(name)
+        || shutOut.values().stream().anyMatch(accounts -> accounts.contains(account));
   }
 
   public SignOnState lettingIn(String name) {
-    return withShutOut(Maps.filterKeys(shutOut, key -> !key.equals(name))); }
+    return withShutOut(Maps.filterKeys(shutOut, key -> !key.equals(name)));
+  }
 
-  SignOnState withSessions(Map<String, Session> next) { return new SignOnState(registration, next, shutOut, pastNames); }
+  SignOnState withSessions(Map<String, Session> next) {
+    return new SignOnState(registration, next, shutOut, pastNames);
+  }
 
-  SignOnState withShutOut(Map<String, List<String>> next) { return new SignOnState(registration, sessions, next, pastNames); }
+  SignOnState withShutOut(Map<String, List<String>> next) {
+    return new SignOnState(registration, sessions, next, pastNames);
+  }
 
-  SignOnState withPastNames(Map<String, Instant> next) { return new SignOnState(registration, sessions, shutOut, next); }
+  SignOnState withPastNames(Map<String, Instant> next) {
+    return new SignOnState(registration, sessions, shutOut, next);
+  }
 
   public SignOn.People people(Instant now) {
     SignOnState current = unexpired(now);

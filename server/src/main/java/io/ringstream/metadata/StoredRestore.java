@@ -1,6 +1,8 @@
 package io.ringstream.metadata;
 
 import io.ringstream.api.Restore;
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -28,12 +30,16 @@ public record StoredRestore(Request request, Progress progress) {
   /** {@code beganMillis} is that of the first try. */
   public record Request(Source source, Restore.Options options, String by, long beganMillis) {}
 
+  /** How many notes the steps before the last have made, and whether they left out a setting. */
+  public record EarlierSteps(int notes, boolean lacksSettings) {}
+
   /**
    * What has been done.
    *
    * @param links all pages up to that many of the backup's links are saved, and maybe later ones
    * @param audit the number of the last entry that was taken from the backup's audit log
    * @param reason why it has failed, or else why it waits
+   * @param earlier what the steps before the last have left. Null before feature level 2.
    */
   public record Progress(
       Restore.Step step,
@@ -42,9 +48,10 @@ public record StoredRestore(Request request, Progress progress) {
       List<String> notes,
       boolean lacksSettings,
       @Nullable String reason,
-      boolean failed) {
+      boolean failed,
+      @Since(FeatureLevels.SECOND) @Nullable EarlierSteps earlier) {
     public static final Progress NONE =
-        new Progress(Restore.Step.PREPARING, 0, 0, List.of(), false, null, false);
+        new Progress(Restore.Step.PREPARING, 0, 0, List.of(), false, null, false, null);
 
     /** Every node is sent the notes with the metadata. */
     private static final int MAX_NOTES = 50;
@@ -52,28 +59,33 @@ public record StoredRestore(Request request, Progress progress) {
     private static final int MAX_NOTE_CHARS = 600;
 
     public Progress at(Restore.Step next) {
-      return new Progress(next, links, audit, notes, lacksSettings, null, false);
+      return new Progress(next, links, audit, notes, lacksSettings, null, false, earlier);
     }
 
     public Progress withLinks(long saved) {
-      return new Progress(step, saved, audit, notes, lacksSettings, reason, failed);
+      return new Progress(step, saved, audit, notes, lacksSettings, reason, failed, earlier);
     }
 
     public Progress withAudit(long number) {
-      return new Progress(step, links, number, notes, lacksSettings, reason, failed);
+      return new Progress(step, links, number, notes, lacksSettings, reason, failed, earlier);
     }
 
     public Progress noting(List<String> more, boolean isComplete) {
       List<String> all =
-          Stream.concat(notes.stream(), more.stream().map(Progress::shortened))
-              .distinct()
-              .limit(MAX_NOTES)
-              .toList();
-      return new Progress(step, links, audit, all, lacksSettings || !isComplete, reason, failed);
+          Stream.concat(notes.stream(), more.stream().map(Progress::shortened)).distinct().toList();
+      if (all.size() > MAX_NOTES) {
+        all =
+            Stream.concat(
+                    all.stream().limit(MAX_NOTES),
+                    Stream.of("Further notes are only in the nodes' logs."))
+                .toList();
+      }
+      return new Progress(
+          step, links, audit, all, lacksSettings || !isComplete, reason, failed, earlier);
     }
 
     public Progress waitingFor(@Nullable String why) {
-      return new Progress(step, links, audit, notes, lacksSettings, why, false);
+      return new Progress(step, links, audit, notes, lacksSettings, why, false, earlier);
     }
 
     /** Once all links are in, a failure must not keep the cluster from serving. */
@@ -81,14 +93,37 @@ public record StoredRestore(Request request, Progress progress) {
       return step == Restore.Step.FINISHING
           ? noting(List.of("Views, watches or the audit log may be missing. " + why), false)
               .at(Restore.Step.FINISHED)
-          : new Progress(step, links, audit, notes, lacksSettings, shortened(why), true);
+          : new Progress(step, links, audit, notes, lacksSettings, shortened(why), true, earlier);
+    }
+
+    /** Keeps what has been noted so far, however often the last step is repeated. */
+    public Progress keepingNotes() {
+      return new Progress(
+          step,
+          links,
+          audit,
+          notes,
+          lacksSettings,
+          reason,
+          failed,
+          new EarlierSteps(notes.size(), lacksSettings));
     }
 
     /** A finished restore repeats its last step, in which other options can add something. */
     public Progress resumed() {
-      return step == Restore.Step.FINISHED
-          ? NONE.withLinks(links).withAudit(audit).at(Restore.Step.FINISHING)
-          : at(step);
+      if (step != Restore.Step.FINISHED) {
+        return at(step);
+      }
+      EarlierSteps kept = earlier == null ? new EarlierSteps(0, false) : earlier;
+      return new Progress(
+          Restore.Step.FINISHING,
+          links,
+          audit,
+          List.copyOf(notes.subList(0, kept.notes())),
+          kept.lacksSettings(),
+          null,
+          false,
+          earlier);
     }
 
     private static String shortened(String text) {

@@ -6,12 +6,16 @@ import io.ringstream.metadata.StoredHold;
 import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.compile.PredicateCompiler;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
 /** A hold is stored as text. This keeps today's meaning of that text from releasing any link. */
-final class OldHolds {
+public final class OldHolds {
+  /** No difference between the two meanings depends on {@code now}. */
+  private static final Instant ANY_TIME = Instant.parse("2026-01-01T00:00:00Z");
+
   private OldHolds() {}
 
   /** Those holds of 0.2.0, each of which also keeps what it kept under that release. */
@@ -19,6 +23,11 @@ final class OldHolds {
     var widened = new TreeMap<>(holds);
     widened.replaceAll((_, hold) -> keptBefore(hold).map(hold::alsoKeeping).orElse(hold));
     return widened;
+  }
+
+  /** Whether a hold with that text may have kept other links under 0.2.0. */
+  public static boolean mayHaveMeantMore(String keep) {
+    return keptBefore(new StoredHold(keep, 0, "", ANY_TIME.toEpochMilli(), List.of())).isPresent();
   }
 
   /**

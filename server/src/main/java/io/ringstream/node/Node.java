@@ -1,6 +1,5 @@
 package io.ringstream.node;
 
-import io.ringstream.admin.backup.write.DataFolderIds;
 import io.ringstream.admin.AuditService;
 import io.ringstream.admin.IngestFileService;
 import io.ringstream.admin.MembershipService;
@@ -14,6 +13,7 @@ import io.ringstream.admin.backup.StoredBackupService;
 import io.ringstream.admin.backup.write.BackupContext;
 import io.ringstream.admin.backup.write.BackupCoordinator;
 import io.ringstream.admin.backup.write.BackupWorker;
+import io.ringstream.admin.backup.write.DataFolderIds;
 import io.ringstream.admin.restore.RestoreContext;
 import io.ringstream.admin.restore.RestoreService;
 import io.ringstream.api.AuditEntry;

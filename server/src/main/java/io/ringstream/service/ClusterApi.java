@@ -414,9 +414,6 @@ public interface ClusterApi extends GraphQueries {
     CompletableFuture<Backup.Page> page(
         int shard, long from, long to, long watermark, long metadataVersion);
 
-    /** Records in the audit log which backup is restored. Refused if the cluster has links. */
-    CompletableFuture<Backup.Restoring> beginRestore(String backup, String by);
-
     /** Saves a page's links, once for each stream and sequence. */
     CompletableFuture<Receipt> restore(String stream, long sequence, byte[] page, String by);
 

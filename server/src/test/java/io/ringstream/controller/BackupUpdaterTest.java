@@ -21,6 +21,7 @@ import io.ringstream.service.Author;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +32,7 @@ class BackupUpdaterTest {
   private static final long NOON = Instant.parse("2026-03-01T12:00:00Z").toEpochMilli();
   private static final BackupRecord.Done DONE = new BackupRecord.Done(0, 1, 1, 1, 1, 0, List.of());
 
-private List<Integer> dataFolders = List.of(1, 2, 3);
+  private List<Integer> dataFolders = List.of(1, 2, 3);
 
   private TimeTrust time = new TimeTrust(TimeTrust.Level.CONFIRMED, NOON);
   private ClusterMetadata metadata =
@@ -72,10 +73,14 @@ private List<Integer> dataFolders = List.of(1, 2, 3);
 
   @Test
   void aCopyOfTheClusterDeletesOnlyTheBackupsThatItHasMadeItself() {
-    backUpDailyOn(List.of(List.of(1, 2), List.of(1, 2), List.of(4, 5), List.of(4, 5), List.of(4, 5)));
+    backUpDailyOn(
+        List.of(List.of(1, 2), List.of(1, 2), List.of(4, 5), List.of(4, 5), List.of(4, 5)));
 
     assertThat(states()).isEqualTo("[DONE, DONE, DELETING, DONE, DONE]");
-    assertThat(new BackupHealth(metadata, time.seenMillis()).warnings()).singleElement().asString().contains("If this cluster is a copy");
+    assertThat(new BackupHealth(metadata, time.seenMillis()).warnings())
+        .singleElement()
+        .asString()
+        .contains("If this cluster is a copy");
   }
 
   @Test
@@ -193,7 +198,9 @@ private List<Integer> dataFolders = List.of(1, 2, 3);
   private void end(BackupRecord.State state) {
     BackupRecord running = metadata.backups().running().orElseThrow();
     BackupRecord.State dated =
-        state == DONE ? new BackupRecord.Done(time.seenMillis(), 1, 1, 1, 1, 0, dataFolders) : state;
+        state == DONE
+            ? new BackupRecord.Done(time.seenMillis(), 1, 1, 1, 1, 0, dataFolders)
+            : state;
     commit(BackupUpdater.advance(metadata, new AdvanceBackup(running, dated), time));
   }
 

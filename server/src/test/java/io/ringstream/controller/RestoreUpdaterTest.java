@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.api.AuditEntry;
+import io.ringstream.api.Backup;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Restore;
 import io.ringstream.api.Token;
@@ -13,6 +14,7 @@ import io.ringstream.controller.protocol.RestoreMessages.Restored;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.AccessTokens;
+import io.ringstream.metadata.ClockJump;
 import io.ringstream.metadata.StoredRestore;
 import io.ringstream.metadata.StoredRestore.Progress;
 import io.ringstream.metadata.TestMetadata;
@@ -25,6 +27,11 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class RestoreUpdaterTest {
+  private static final Backup.Safeguards SAFEGUARDS =
+      new Backup.Safeguards(
+          List.of(new Backup.Jump(10, 50, 40)),
+          List.of(new Backup.ShutOut("user:eve", List.of("7"))));
+
   private final NextControllerState state =
       new NextControllerState(
           new ControllerState(
@@ -100,12 +107,41 @@ class RestoreUpdaterTest {
   }
 
   @Test
+  void theClocksJumpsAndWhoIsShutOutComeBackBeforeTheLinks() {
+    var own = new ClockJump(100, 300, 200);
+    state.revise(state.metadata().withClockJumps(List.of(own)));
+
+    report("monday", Restore.Step.PREPARING);
+    report("monday", Restore.Step.LINKS);
+    report("monday", Restore.Step.LINKS);
+
+    assertThat(state.metadata().clockJumps()).containsExactly(new ClockJump(10, 50, 40), own);
+    assertThat(state.metadata().signOn().shutOutPeople()).isEqualTo(SAFEGUARDS.shutOut());
+  }
+
+  @Test
+  void resumingAFinishedRestoreForgetsOnlyTheNotesOfTheStepThatItRepeats() {
+    start("monday", false);
+    advance(
+        progress().noting(List.of("No hold."), false).at(Restore.Step.FINISHING).keepingNotes());
+    advance(progress().noting(List.of("No tokens."), true).at(Restore.Step.FINISHED));
+
+    start("monday", true);
+    advance(progress().at(Restore.Step.FINISHED));
+
+    assertThat(restore().describe().notes()).containsExactly("No hold.");
+    assertThat(restore().describe().complete()).isFalse();
+  }
+
+  @Test
   void auditEntriesComeOnceWhoeverRepeatsThem() {
     start("monday", false);
     var old = new AuditEntry(9, Instant.ofEpochSecond(5), "kim", "cut.ordered", "old", "true");
     var request =
         new AdvanceRestore(
-            restore(), progress().withAudit(9), new Restored(List.of(), Map.of(), List.of(old)));
+            restore(),
+            progress().withAudit(9),
+            new Restored(List.of(), Map.of(), List.of(old), null));
 
     RestoreUpdater.advance(state, request);
     RestoreUpdater.advance(state, request);
@@ -152,7 +188,7 @@ class RestoreUpdaterTest {
   }
 
   private void report(String backup, Restore.Step step) {
-    var report = new Restore.Report(backup, 1_000, step, true, false);
+    var report = new Restore.Report(backup, 1_000, step, true, false, SAFEGUARDS);
     SentRestoreUpdater.report(state, new ReportRestore(report, 0, Author.cluster("admin")));
   }
 

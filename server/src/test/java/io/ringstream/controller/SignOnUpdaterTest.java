@@ -1,28 +1,40 @@
 package io.ringstream.controller;
 
-import java.util.function.UnaryOperator;
-import java.util.List;
-import java.time.Instant;
-import io.ringstream.controller.protocol.SignOnMessages.OpenSession;
-import io.ringstream.service.SignOnApi.VerifiedPerson;
-import io.ringstream.metadata.SignOnState;
-import io.ringstream.api.Token;
-import io.ringstream.api.SignOn;
-import io.ringstream.platform.codec.FeatureLevels;
-import org.junit.jupiter.api.Test;
-import io.ringstream.watch.WatchState;
-import io.ringstream.metadata.TestMetadata;
-import io.ringstream.controller.state.NextControllerState;
-import io.ringstream.controller.state.ControllerState;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.ringstream.api.SignOn;
+import io.ringstream.api.Token;
+import io.ringstream.controller.protocol.SignOnMessages.OpenSession;
+import io.ringstream.controller.state.ControllerState;
+import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.metadata.SignOnState;
+import io.ringstream.metadata.TestMetadata;
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.service.SignOnApi.VerifiedPerson;
+import io.ringstream.watch.WatchState;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
 
 class SignOnUpdaterTest {
-  private static final SignOn.Settings SETTINGS = new SignOn.Settings("https://id.example", "ringstream", List.of(new SignOn.Grant("soc", Token.Role.ANALYST, null)));
+  private static final SignOn.Settings SETTINGS =
+      new SignOn.Settings(
+          "https://id.example",
+          "ringstream",
+          List.of(new SignOn.Grant("soc", Token.Role.ANALYST, null)));
 
-  private final NextControllerState state = new NextControllerState(new ControllerState(1,
-     TestMetadata.founding(1).withFeatureLevel(FeatureLevels.SECOND).withSignOn(SignOnState.OFF.withSettings(SETTINGS, "hush")),
-     ControllerState.Ledger.empty(1), List.of(), WatchState.EMPTY));
+  private final NextControllerState state =
+      new NextControllerState(
+          new ControllerState(
+              1,
+              TestMetadata.founding(1)
+                  .withFeatureLevel(FeatureLevels.SECOND)
+                  .withSignOn(SignOnState.OFF.withSettings(SETTINGS, "hush")),
+              ControllerState.Ledger.empty(1),
+              List.of(),
+              WatchState.EMPTY));
 
   @Test
   void aNewNameDoesNotLetInSomebodyWhoWasShutOutWithoutASession() {

@@ -684,7 +684,7 @@ public final class FakeCluster
             null,
             false,
             List.of(),
-            false);
+            true);
     return new Restores() {
       @Override
       public CompletableFuture<Restore> start(Restore.Options options, Author author) {
@@ -725,7 +725,10 @@ public final class FakeCluster
             List.of(),
             Map.of("corp.example", "corp"),
             Map.of("vpn", "rules: [{skip: other_kind}]"),
-            "name\npc1\n"),
+            "name\npc1\n",
+            new Backup.Safeguards(
+                List.of(new Backup.Jump(1, 3, 2)),
+                List.of(new Backup.ShutOut("user:eve", List.of("7"))))),
         "begin");
   }
 
@@ -734,11 +737,6 @@ public final class FakeCluster
       int shard, long from, long to, long watermark, long metadataVersion) {
     return answer(
         new Backup.Page(to, 1, new byte[3]), "page", shard, from, to, watermark, metadataVersion);
-  }
-
-  @Override
-  public CompletableFuture<Backup.Restoring> beginRestore(String backup, String by) {
-    return answer(new Backup.Restoring(backup), "beginRestore", backup, by);
   }
 
   @Override

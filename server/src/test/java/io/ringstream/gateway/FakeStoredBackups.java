@@ -12,7 +12,12 @@ import java.util.function.Supplier;
 record FakeStoredBackups(Supplier<CompletableFuture<?>> answer) implements StoredBackups {
   private static final StoredBackup DONE =
       new BackupRecord(
-              "52", "s3://bucket", false, "admin", 1, new BackupRecord.Done(2, 3, 4, 5, 5, 0, List.of()))
+              "52",
+              "s3://bucket",
+              false,
+              "admin",
+              1,
+              new BackupRecord.Done(2, 3, 4, 5, 5, 0, List.of()))
           .describe();
 
   @Override

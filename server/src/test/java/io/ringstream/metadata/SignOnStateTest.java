@@ -3,7 +3,6 @@ package io.ringstream.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ringstream.KnownBug;
 import io.ringstream.api.SignOn.Grant;
 import io.ringstream.api.SignOn.Settings;
 import io.ringstream.api.Token.Role;
@@ -11,7 +10,6 @@ import io.ringstream.service.SignOnApi.VerifiedPerson;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SignOnStateTest {
   private static final Grant STAFF = new Grant("staff", Role.VIEWER, null);
@@ -63,7 +61,9 @@ class SignOnStateTest {
   void onePersonsNewNamesPushOutOnlyTheirOwn() {
     state = state.remembering(new VerifiedPerson("user:bob", "bob", List.of()), now);
     for (int name = 0; name <= SignOnState.MAX_PAST_NAMES; name++) {
-      state = state.remembering(new VerifiedPerson("user:" + name, "ann", List.of()), now.plusSeconds(1 + name));
+      state =
+          state.remembering(
+              new VerifiedPerson("user:" + name, "ann", List.of()), now.plusSeconds(1 + name));
     }
 
     assertThat(state.pastNames()).hasSize(1 + SignOnState.MAX_NAMES_OF_AN_ACCOUNT);

@@ -39,7 +39,13 @@ record FolderRestore(BackupFolder folder, Remote remote) {
             id -> requireNonNull(saved.watches().get(id)),
             withWebhooks);
     try (Ringstream cluster = remote.locate(BackupCommand.TIMEOUT).connect()) {
-      var steps = new FolderRestoreSteps(cluster, contents.id(), contents.links(), !withWebhooks);
+      var steps =
+          new FolderRestoreSteps(
+              cluster,
+              contents.id(),
+              contents.links(),
+              !withWebhooks,
+              contents.point().safeguards());
       steps.begin(resume);
       var settings =
           new SettingsRestore(
@@ -48,7 +54,7 @@ record FolderRestore(BackupFolder folder, Remote remote) {
               contents.point(),
               resume,
               remote.terminal()::note);
-      boolean complete = settings.beforeLinks();
+      boolean complete = settings.beforeLinks(resume);
       if (steps.beginLinks()) {
         forEachPage(contents, "Restored", (slot, data) -> restore(cluster, slot, data));
       }

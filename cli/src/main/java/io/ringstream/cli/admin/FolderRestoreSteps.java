@@ -3,6 +3,7 @@ package io.ringstream.cli.admin;
 import io.ringstream.admin.restore.RestoreHistory;
 import io.ringstream.admin.restore.RestoreTarget;
 import io.ringstream.api.AuditEntry;
+import io.ringstream.api.Backup;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Restore;
@@ -12,14 +13,22 @@ import io.ringstream.client.Ringstream;
 import io.ringstream.metadata.StoredRestore;
 import java.time.Instant;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Tells the cluster how far a {@link FolderRestore} is, so that it never answers from a part. */
-record FolderRestoreSteps(Ringstream cluster, String backup, long links, boolean withoutWebhooks) {
+record FolderRestoreSteps(
+    Ringstream cluster,
+    String backup,
+    long links,
+    boolean withoutWebhooks,
+    Backup.@Nullable Safeguards safeguards) {
   void begin(boolean resume) {
     try {
       cluster
           .restores()
-          .report(new Restore.Report(backup, links, Step.PREPARING, false, withoutWebhooks));
+          .report(
+              new Restore.Report(
+                  backup, links, Step.PREPARING, false, withoutWebhooks, safeguards));
     } catch (Refusal refusal) {
       if (refusal.code() == Code.NOT_FOUND) {
         throw new Failure(
@@ -68,7 +77,9 @@ record FolderRestoreSteps(Ringstream cluster, String backup, long links, boolean
         () ->
             cluster
                 .restores()
-                .report(new Restore.Report(backup, links, step, complete, withoutWebhooks)));
+                .report(
+                    new Restore.Report(
+                        backup, links, step, complete, withoutWebhooks, safeguards)));
   }
 
   private static boolean lacksPages(Optional<Restore> restore) {

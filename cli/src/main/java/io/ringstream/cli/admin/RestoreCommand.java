@@ -46,7 +46,7 @@ public final class RestoreCommand implements Callable<Integer> {
   @Option(
       names = "--with-tokens",
       description =
-          "Bring back the tokens in a store's backup, even those that were revoked after it.")
+          "Bring back the tokens in a store's backup, except those that the store knows to be revoked.")
   private boolean withTokens;
 
   @Option(
@@ -120,7 +120,7 @@ public final class RestoreCommand implements Callable<Integer> {
     var store =
         new StoreRestore(new Restore.Options(url, backup, withTokens, isTrial(), resume), remote);
     if (!check) {
-      return store.run();
+      return store.run(withWebhooks);
     }
     BackupManifest manifest = store.verify();
     return showSound(manifest, manifest.links());

@@ -49,11 +49,14 @@ record StoreRestore(Restore.Options options, Remote remote) {
     }
   }
 
-  int run() throws IOException {
+  int run(boolean withWebhooks) throws IOException {
     Terminal terminal = remote.terminal();
     Restore ended;
     try (Ringstream cluster = remote.locate(BackupCommand.TIMEOUT).connect()) {
-      Restore begun = cluster.restores().start(options);
+      Restore begun =
+          withWebhooks
+              ? cluster.restores().startWithWebhooks(options)
+              : cluster.restores().start(options);
       terminal.note(
           "The nodes restore the backup %s of %s. They go on if this command ends."
               .formatted(begun.backup(), begun.takenAt().truncatedTo(ChronoUnit.SECONDS)));

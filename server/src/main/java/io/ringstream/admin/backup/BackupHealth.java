@@ -56,9 +56,12 @@ public record BackupHealth(ClusterMetadata metadata, long nowMillis) {
               }
             });
     metadata.backups().all().forEach(backup -> warning(backup).ifPresent(warnings::add));
-    List<BackupRecord> inherited = metadata.backups().inherited().stream().filter(BackupRecord::isOfAPolicy).toList();
+    List<BackupRecord> inherited =
+        metadata.backups().inherited().stream().filter(BackupRecord::isOfAPolicy).toList();
     if (!inherited.isEmpty()) {
-      warnings.add("No policy deletes the backups up to %s, because they were made on other data folders or addresses. If this cluster is a copy, take them off its list with \"ringstream backups delete ID --forget\". If it has only moved, delete them when they are no longer needed.".formatted(inherited.getLast().id()));
+      warnings.add(
+          "No policy deletes the backups up to %s, because they were made on other data folders or addresses. If this cluster is a copy, take them off its list with \"ringstream backups delete ID --forget\". If it has only moved, delete them when they are no longer needed."
+              .formatted(inherited.getLast().id()));
     }
     return warnings;
   }

@@ -24,6 +24,7 @@ import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.StoredHold;
 import io.ringstream.model.Batch;
 import io.ringstream.model.PackedChunk;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.RpcException;
@@ -39,6 +40,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Serves backups and restores. Any thread may call; the work is done on the scan loop. */
 public record BackupRestoreService(
@@ -84,22 +86,6 @@ public record BackupRestoreService(
                     page.reached(),
                     page.chunks().stream().mapToInt(PackedChunk::links).sum(),
                     BackupPageCodec.encode(page.chunks())));
-  }
-
-  @Override
-  public CompletableFuture<Backup.Restoring> beginRestore(String backup, String by) {
-    metadataCache.metadata().requireNoUnfinishedRestore();
-    return controller
-        .call(new ReadFinalWatermark(), TIMEOUT_MILLIS)
-        .thenCompose(
-            present -> {
-              if (LongStream.of(present.positions()).anyMatch(end -> end > 0)) {
-                throw new Refusal(Code.CONFLICT, "This cluster has links already.");
-              }
-              return controller.call(
-                  new RecordAudit(by, Backup.Restoring.AUDIT_ACTION, backup, ""), TIMEOUT_MILLIS);
-            })
-        .thenApply(_ -> new Backup.Restoring(backup));
   }
 
   @Override
@@ -154,7 +140,19 @@ public record BackupRestoreService(
         Maps.transformValues(IngestFile.mappingsIn(metadata.ingestFiles()), IngestFile::get),
         Optional.ofNullable(metadata.ingestFiles().get(IngestFile.ASSETS))
             .map(IngestFile::get)
-            .orElse(""));
+            .orElse(""),
+        safeguardsOf(metadata));
+  }
+
+  static Backup.@Nullable Safeguards safeguardsOf(ClusterMetadata metadata) {
+    if (metadata.featureLevel() < FeatureLevels.SECOND) {
+      return null;
+    }
+    return new Backup.Safeguards(
+        metadata.clockJumps().stream()
+            .map(it -> new Backup.Jump(it.afterMillis(), it.toMillis(), it.aheadMillis()))
+            .toList(),
+        metadata.signOn().shutOutPeople());
   }
 
   /**

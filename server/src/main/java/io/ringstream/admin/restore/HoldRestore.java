@@ -4,17 +4,28 @@ import io.ringstream.api.Backup;
 import io.ringstream.api.Code;
 import io.ringstream.api.Holds;
 import io.ringstream.api.Refusal;
+import io.ringstream.migration.OldHolds;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/** Sets the holds of a backup. In doubt, a hold keeps more links and never fewer. */
+/**
+ * Sets the holds of a backup. In doubt, a hold keeps more links and never fewer.
+ *
+ * @param keepsOwn an admin has chosen the cluster's holds over those of the backup that differ
+ */
 record HoldRestore(
-    RestoreTarget cluster, RestoreHistory history, boolean resumes, Consumer<String> notes) {
+    RestoreTarget cluster, RestoreHistory history, boolean keepsOwn, Consumer<String> notes) {
+  /** The note of a restore that has stopped for an admin to choose. */
+  static final String ASKED = "The restore has stopped at a hold that differs from the backup's.";
+
+  private static final String EVERY_LINK = "true";
+
   /** Returns whether all are set as they were. */
   boolean run(String backup, Backup point) {
     var taggingHold = TaggingHold.of(backup, point);
-    boolean all = restoreHolds(point.holds(), taggingHold.id());
+    boolean all = restoreHolds(point, taggingHold.id());
     return taggingHold.set(cluster, notes) && all;
   }
 
@@ -22,37 +33,71 @@ record HoldRestore(
    * Never replaces a hold of the cluster's own, which may be the newer and the stronger one. One
    * that was lifted is set again, since it may have been lifted for that, and this loses nothing.
    */
-  private boolean restoreHolds(Map<String, String> holds, String taggingHold) {
-    var missing = new TreeMap<>(holds);
+  private boolean restoreHolds(Backup point, String taggingHold) {
+    var missing = new TreeMap<>(point.holds());
+    var differences = new TreeMap<String, String>();
+    boolean all = true;
     for (Map.Entry<String, Holds.Hold> own : cluster.holds().holds().entrySet()) {
       String id = own.getKey();
       String keep = missing.remove(id);
       if (keep == null && !id.equals(taggingHold)) {
         notes.accept("This cluster has the hold " + id + ", which the backup lacks. It stays.");
+      } else if (keep != null
+          && !keep.equals(EVERY_LINK)
+          && own.getValue().keep().equals(EVERY_LINK)
+          && history.hasSetHold(id)) {
+        noteThatItKeepsEverything(id, keep, "An earlier try could not set that.");
+        all = false;
       } else if (keep != null && !keep.equals(own.getValue().keep())) {
         String difference =
             "This cluster's hold %s keeps %s, and the backup's keeps %s."
                 .formatted(id, own.getValue().keep(), keep);
-        if (!resumes) {
-          throw new Refusal(
-              Code.CONFLICT,
-              difference + " Lift it to get the backup's, or add --resume to keep this one.");
+        if (keepsOwn) {
+          notes.accept(difference + " This cluster's stays.");
+        } else {
+          differences.put(id, difference);
         }
-        notes.accept(difference + " This cluster's stays.");
       }
     }
-    boolean all = true;
+    requireNone(differences);
     for (Map.Entry<String, String> hold : missing.entrySet()) {
       if (history.hasLiftedHold(hold.getKey())) {
         notes.accept("The hold " + hold.getKey() + " had been lifted, and is set again.");
       }
-      all &= restoreHold(hold.getKey(), hold.getValue());
+      all &= restoreHold(hold.getKey(), hold.getValue(), point);
     }
     return all;
   }
 
-  /** A hold that no longer compiles, or no longer fits, spares every link instead. */
-  private boolean restoreHold(String id, String keep) {
+  private void requireNone(NavigableMap<String, String> differences) {
+    if (!differences.isEmpty()) {
+      notes.accept(ASKED);
+      String several =
+          differences.size() == 1
+              ? ""
+              : "These holds differ: " + String.join(", ", differences.keySet()) + ". ";
+      throw new Refusal(
+          Code.CONFLICT,
+          several
+              + differences.firstEntry().getValue()
+              + " Lift it to get the backup's, or add --resume to keep this one.");
+    }
+  }
+
+  /**
+   * A hold that no longer compiles or fits, or that may have meant more, spares every link instead.
+   */
+  private boolean restoreHold(String id, String keep, Backup point) {
+    // A backup with safeguards marks each hold that has an earlier meaning, so that it does not
+    // compile.
+    if (point.safeguards() == null && OldHolds.mayHaveMeantMore(keep)) {
+      keepEverything(id);
+      noteThatItKeepsEverything(
+          id,
+          keep,
+          "Version 0.2.0 gave that another meaning, and the backup does not say which one it had.");
+      return false;
+    }
     try {
       cluster.setHold(id, keep);
       return true;
@@ -61,16 +106,20 @@ record HoldRestore(
         throw refusal;
       }
       keepEverything(id);
-      notes.accept(
-          "The hold %s keeps every link until you set it again. It was %s. %s"
-              .formatted(id, keep, refusal.detail()));
+      noteThatItKeepsEverything(id, keep, refusal.detail());
       return false;
     }
   }
 
+  private void noteThatItKeepsEverything(String id, String keep, String why) {
+    notes.accept(
+        "The hold %s keeps every link until you set it again. It was %s. %s"
+            .formatted(id, keep, why));
+  }
+
   private void keepEverything(String id) {
     try {
-      cluster.setHold(id, "true");
+      cluster.setHold(id, EVERY_LINK);
     } catch (Refusal refusal) {
       if (refusal.code() != Code.CONFLICT) {
         throw refusal;

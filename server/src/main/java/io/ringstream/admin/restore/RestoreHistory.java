@@ -2,6 +2,7 @@ package io.ringstream.admin.restore;
 
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Backup;
+import io.ringstream.api.Restore;
 import io.ringstream.api.Watch;
 import io.ringstream.controller.state.AuditEntryBuilder;
 import java.util.List;
@@ -28,7 +29,7 @@ public record RestoreHistory(List<AuditEntry> log, long since) {
     return new RestoreHistory(
         log,
         log.stream()
-            .filter(entry -> is(entry, Backup.Restoring.AUDIT_ACTION, backup))
+            .filter(entry -> is(entry, Restore.AUDIT_ACTION, backup))
             .mapToLong(AuditEntry::number)
             .reduce((earlier, later) -> resumes ? earlier : later)
             .orElse(0));
@@ -36,7 +37,7 @@ public record RestoreHistory(List<AuditEntry> log, long since) {
 
   public static Optional<AuditEntry> lastBeginning(RestoreTarget cluster) {
     return auditOf(cluster)
-        .filter(entry -> entry.action().equals(Backup.Restoring.AUDIT_ACTION))
+        .filter(entry -> entry.action().equals(Restore.AUDIT_ACTION))
         .reduce((_, later) -> later);
   }
 
@@ -54,6 +55,10 @@ public record RestoreHistory(List<AuditEntry> log, long since) {
     return recent()
         .dropWhile(entry -> !is(entry, "view.created", id))
         .anyMatch(entry -> is(entry, "view.deleted", id));
+  }
+
+  boolean hasSetHold(String id) {
+    return recent().anyMatch(entry -> is(entry, "hold.set", id));
   }
 
   boolean hasLiftedHold(String id) {

@@ -5,23 +5,23 @@ import static io.ringstream.admin.backup.BlockingCalls.call;
 
 import io.ringstream.admin.backup.SettingsBackup;
 import io.ringstream.api.AuditEntry;
+import io.ringstream.api.Backup;
 import io.ringstream.api.Code;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Restore;
-import io.ringstream.api.Token;
 import io.ringstream.backup.format.BackupManifest;
 import io.ringstream.backup.format.BackupRepository;
 import io.ringstream.controller.protocol.ControllerMessages.AuditPage;
 import io.ringstream.controller.protocol.ControllerMessages.ReadAudit;
 import io.ringstream.controller.protocol.RestoreMessages.AdvanceRestore;
 import io.ringstream.controller.protocol.RestoreMessages.Restored;
-import io.ringstream.metadata.AccessTokens;
 import io.ringstream.metadata.ClockJumps;
 import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.metadata.StoredRestore;
 import io.ringstream.metadata.StoredRestore.Progress;
 import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.service.FencingToken;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -87,10 +87,10 @@ final class RestoreRunner {
       while (progress.step() != Restore.Step.FINISHED) {
         LOG.info("The restore of {} is at the step {}", request.source().id(), progress.step());
         switch (progress.step()) {
-          case PREPARING -> prepare(backup.settings().head());
+          case PREPARING -> prepare(backup);
           case LINKS -> loadLinks(backup);
           case FOREST -> awaitForest();
-          case FINISHING -> finish(backup.settings());
+          case FINISHING -> finish(backup);
           case FINISHED -> {}
         }
       }
@@ -98,9 +98,14 @@ final class RestoreRunner {
     }
   }
 
-  private void prepare(SettingsBackup.Head head) {
-    boolean complete = settingsRestore(head).beforeLinks();
-    commit(progress.noting(notes, complete).at(Restore.Step.LINKS), tokensAndPolicies(head));
+  private void prepare(StoredBackupReader backup) {
+    SettingsBackup.Head head = backup.settings().head();
+    Restored restored = restoredFirst(access(backup, head), head);
+    // Every failure asks for --resume, so that alone is no choice between two holds.
+    boolean keepsOwnHolds =
+        request.options().resume() && progress.notes().contains(HoldRestore.ASKED);
+    boolean complete = settingsRestore(head).beforeLinks(keepsOwnHolds);
+    commit(progress.noting(notes, complete).at(Restore.Step.LINKS), restored);
   }
 
   private void loadLinks(StoredBackupReader backup) throws InterruptedException {
@@ -143,10 +148,12 @@ final class RestoreRunner {
     } else if (more > 0) {
       note("The cluster also has " + more + " links that are not from the backup.");
     }
-    commit(progress.noting(notes, true).at(Restore.Step.FINISHING));
+    Progress built = progress.noting(notes, true).at(Restore.Step.FINISHING);
+    commit(isFinalized() ? built.keepingNotes() : built);
   }
 
-  private void finish(SettingsBackup settings) throws InterruptedException {
+  private void finish(StoredBackupReader backup) throws InterruptedException {
+    SettingsBackup settings = backup.settings();
     SettingsBackup.Head head = settings.head();
     var watches =
         new WatchRestore(
@@ -158,34 +165,35 @@ final class RestoreRunner {
     for (int page = 0; page < head.auditPages(); page++) {
       restoreAudit(settings.auditPage(page));
     }
+    AccessRestore access = access(backup, head);
     if (request.options().resume()) {
-      commit(progress, new Restored(tokensAndPolicies(head).tokens(), Map.of(), List.of()));
+      commit(progress, new Restored(access.tokensToAdd(), Map.of(), List.of(), null));
     }
-    noteTokensAndPolicies(head);
+    complete &= access.report(call(context.node().tokens()::list), this::note);
+    notePolicies(head);
     commit(progress.noting(notes, complete).at(Restore.Step.FINISHED));
   }
 
-  private Restored tokensAndPolicies(SettingsBackup.Head head) {
-    return new Restored(
-        request.options().withTokens() ? head.tokens() : List.of(), head.policies(), List.of());
+  private AccessRestore access(StoredBackupReader backup, SettingsBackup.Head head) {
+    return new AccessRestore(
+        head.tokens(),
+        backup.store().revocations(backup.manifest().cluster()).orElse(null),
+        request.options().withTokens());
   }
 
-  private void noteTokensAndPolicies(SettingsBackup.Head head) {
-    List<Token> tokens = call(context.node().tokens()::list);
-    List<String> missing =
-        head.tokens().stream()
-            .filter(token -> tokens.stream().noneMatch(own -> own.accepts(token.sha256())))
-            .map(Token::name)
-            .filter(name -> !name.equals(AccessTokens.FIRST))
-            .toList();
-    if (!missing.isEmpty()) {
-      note(
-          (request.options().withTokens()
-                  ? "This cluster has revoked these tokens, has others of their names, or has no room for them: "
-                  : "These tokens come back only with --resume --with-tokens: ")
-              + String.join(", ", missing)
-              + ".");
+  private Restored restoredFirst(AccessRestore access, SettingsBackup.Head head) {
+    Backup.Safeguards safeguards = access.safeguards(head.point().safeguards());
+    if (safeguards != null && !isFinalized()) {
+      throw Refusal.unavailable("It waits until this cluster's upgrade is finalized.");
     }
+    return new Restored(access.tokensToAdd(), head.policies(), List.of(), safeguards);
+  }
+
+  private boolean isFinalized() {
+    return context.metadata().metadata().featureLevel() >= FeatureLevels.SECOND;
+  }
+
+  private void notePolicies(SettingsBackup.Head head) {
     Map<String, StoredPolicy> policies = context.metadata().metadata().policies();
     head.policies()
         .forEach(
@@ -212,7 +220,9 @@ final class RestoreRunner {
         bytes += CborCodec.encode(some.getLast()).length;
       }
       awaitArchives();
-      commit(progress.withAudit(some.getLast().number()), new Restored(List.of(), Map.of(), some));
+      commit(
+          progress.withAudit(some.getLast().number()),
+          new Restored(List.of(), Map.of(), some, null));
     }
   }
 

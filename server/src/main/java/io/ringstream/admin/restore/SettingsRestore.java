@@ -1,5 +1,6 @@
 package io.ringstream.admin.restore;
 
+import io.ringstream.admin.backup.BlockingCalls;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Code;
 import io.ringstream.api.Job;
@@ -12,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -25,11 +27,17 @@ import java.util.function.Consumer;
 public record SettingsRestore(
     RestoreTarget cluster, String backup, Backup point, boolean resumes, Consumer<String> notes) {
 
-  /** Mutes cost nothing before the links, and the forest may not fit without them. */
-  public boolean beforeLinks() {
+  private static final long POLL_MILLIS = 200;
+
+  /**
+   * Mutes cost nothing before the links, and the forest may not fit without them.
+   *
+   * @param keepsOwnHolds otherwise a hold that differs from the backup's stops the restore
+   */
+  public boolean beforeLinks(boolean keepsOwnHolds) {
     RestoreHistory history = history();
-    boolean complete = new HoldRestore(cluster, history, resumes, notes).run(backup, point);
-    // A differing hold must be the first failure, since resuming after any failure accepts it.
+    boolean complete = new HoldRestore(cluster, history, keepsOwnHolds, notes).run(backup, point);
+    // A differing hold must be the first failure, since a command that resumes accepts it.
     requireNoOtherMutes();
     restoreIngestFiles();
     restoreRealms();
@@ -43,7 +51,7 @@ public record SettingsRestore(
     return complete;
   }
 
-  /** Creates the views, and then the watches. */
+  /** Creates the views and the watches, and waits until the views are built. */
   public boolean afterLinks(Map<String, View.Definition> views, WatchRestore watches) {
     RestoreHistory history = history();
     List<String> inForce = mutesInForce();
@@ -67,9 +75,10 @@ public record SettingsRestore(
       }
     }
     complete &= watches.run(cluster, history, notes);
-    for (View view : cluster.views()) {
-      if (view.state() == View.State.FAILED && views.containsKey(view.id())) {
-        notes.accept("The view %s has failed. %s".formatted(view.id(), view.reason()));
+    for (View view : awaitViews(views.keySet())) {
+      if (view.state() != View.State.READY && views.containsKey(view.id())) {
+        String state = view.state() == View.State.FAILED ? "has failed" : "is held up";
+        notes.accept("The view %s %s. %s".formatted(view.id(), state, view.reason()));
         complete = false;
       } else if (views.containsKey(view.id())
           && view.refreshSeconds() == null
@@ -81,6 +90,21 @@ public record SettingsRestore(
       }
     }
     return complete;
+  }
+
+  /** A view that gives a reason may be waiting for an admin, and must not hold up backups. */
+  private List<View> awaitViews(Set<String> ids) {
+    List<View> all = cluster.views();
+    while (all.stream()
+        .anyMatch(
+            it ->
+                ids.contains(it.id())
+                    && it.state() == View.State.BUILDING
+                    && it.reason() == null)) {
+      BlockingCalls.sleep(POLL_MILLIS);
+      all = cluster.views();
+    }
+    return all;
   }
 
   private RestoreHistory history() {

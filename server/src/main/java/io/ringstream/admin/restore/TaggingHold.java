@@ -23,9 +23,18 @@ record TaggingHold(String id, List<Backup.Tagging> taggings) {
    * one that an admin can lift, though a backup's id may be longer and have a tilde.
    */
   static TaggingHold of(String backup, Backup point) {
-    int excess = Math.max(0, PREFIX.length() + backup.length() - MAX_ID_CHARS);
-    String id = PREFIX + backup.substring(excess).replace('~', '-');
+    String id = idFor(backup);
+    for (int generation = 2;
+        !point.unfinishedTaggings().isEmpty() && point.holds().containsKey(id);
+        generation++) {
+      id = idFor(backup + "-" + generation);
+    }
     return new TaggingHold(id, point.unfinishedTaggings());
+  }
+
+  private static String idFor(String backup) {
+    int excess = Math.max(0, PREFIX.length() + backup.length() - MAX_ID_CHARS);
+    return PREFIX + backup.substring(excess).replace('~', '-');
   }
 
   /** Returns false if there is no room for it. */

@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * manifests/CLUSTER/START                          {@link BackupManifest}
  * cancelled/CLUSTER/START                          empty: that backup's manifest may yet land
+ * data/CLUSTER/revocations                         {@link Revocations}
  * data/CLUSTER/settings/START-HASH.settings        {@link BackupSettings}
  * data/CLUSTER/settings/START-HASH.part            {@link BackupSettings.Part}
  * data/CLUSTER/shard-N/START-HASH.index            {@link PageIndex}
@@ -60,6 +61,10 @@ public record BackupRepository(BackupStore store) implements AutoCloseable {
 
   public static String tombstoneKey(String cluster, long startedMillis) {
     return "cancelled/" + cluster + "/" + startedMillis;
+  }
+
+  public static String revocationsKey(String cluster) {
+    return "data/" + cluster + "/revocations";
   }
 
   public static String settingsFolder(String cluster) {
@@ -127,6 +132,23 @@ public record BackupRepository(BackupStore store) implements AutoCloseable {
 
   public BackupSettings settings(BackupManifest manifest) {
     return read(manifest.settings(), BackupSettings.class);
+  }
+
+  /** Empty if the file is there, and cannot be read. */
+  public Optional<Revocations> revocations(String cluster) {
+    String key = revocationsKey(cluster);
+    return readIfSound(key, Revocations.class)
+        .or(() -> isMissing(key) ? Optional.of(Revocations.NONE) : Optional.empty());
+  }
+
+  /** Writes only if the store lacks something of them. */
+  public void update(String cluster, Revocations current) {
+    requireMounted(cluster);
+    Optional<Revocations> stored = revocations(cluster);
+    Revocations next = current.after(stored.orElse(Revocations.NONE));
+    if (!stored.equals(Optional.of(next))) {
+      write(revocationsKey(cluster), next);
+    }
   }
 
   public byte[] part(String key) {

@@ -15,7 +15,8 @@ public record PageIndex(List<Entry> pages) {
    * @param taggingsThrough its file has the tags of the taggings up to this number
    * @param links how many of them belong to this backup, which is at least one
    * @param edits the key of its {@link PageEdits}, if cuts or taggings have changed it since
-   * @param droppedSinceMillis 0, except in a backup of version 0.3.0 that left out some of its links
+   * @param droppedSinceMillis 0, except in a backup of version 0.3.0 that left out some of its
+   *     links
    */
   public record Entry(
       String key,

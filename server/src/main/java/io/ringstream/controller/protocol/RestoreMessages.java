@@ -1,11 +1,14 @@
 package io.ringstream.controller.protocol;
 
 import io.ringstream.api.AuditEntry;
+import io.ringstream.api.Backup;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Restore;
 import io.ringstream.api.Token;
 import io.ringstream.controller.protocol.ControllerMessages.Change;
 import io.ringstream.metadata.StoredRestore;
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.service.Author;
 import java.util.List;
@@ -32,8 +35,16 @@ public final class RestoreMessages {
       implements RpcRequest<CurrentRestore> {}
 
   /** The parts of a backup that no user's request could set as they were. */
-  public record Restored(List<Token> tokens, Map<String, Policy> policies, List<AuditEntry> audit) {
-    public static final Restored NOTHING = new Restored(List.of(), Map.of(), List.of());
+  public record Restored(
+      List<Token> tokens,
+      Map<String, Policy> policies,
+      List<AuditEntry> audit,
+      @Since(FeatureLevels.SECOND) Backup.@Nullable Safeguards safeguards) {
+    public static final Restored NOTHING = only(null);
+
+    public static Restored only(Backup.@Nullable Safeguards safeguards) {
+      return new Restored(List.of(), Map.of(), List.of(), safeguards);
+    }
   }
 
   public record ReadRestore() implements RpcRequest<CurrentRestore> {}

@@ -1,11 +1,17 @@
 package io.ringstream.gateway.endpoints;
 
+import io.ringstream.api.Backup;
 import io.ringstream.api.Code;
+import io.ringstream.api.Link;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Restore;
 import io.ringstream.gateway.request.AdmittedRequest;
 import io.ringstream.gateway.request.JsonBody;
 import io.ringstream.gateway.request.StrictDecoding;
+import io.ringstream.metadata.ClockJumps;
+import io.ringstream.metadata.SignOnState;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import java.util.concurrent.CompletableFuture;
 
@@ -13,8 +19,13 @@ import java.util.concurrent.CompletableFuture;
 public record RestoreEndpoints(ClusterApi cluster) {
   private static final int MAX_ID_BYTES = 300;
 
+  /** A restore adds to the people who are shut out, also beyond the limit for admins. */
+  private static final int MAX_SHUT_OUT = 2 * SignOnState.MAX_SHUT_OUT;
+
   public CompletableFuture<Restore> start(AdmittedRequest call) {
-    JsonBody body = call.json().only("from", "backup", "with_tokens", "without_webhooks", "resume");
+    JsonBody body =
+        call.json()
+            .only("from", "backup", "with_tokens", "without_webhooks", "with_webhooks", "resume");
     var options =
         new Restore.Options(
             body.text("from"),
@@ -24,11 +35,37 @@ public record RestoreEndpoints(ClusterApi cluster) {
             body.isOn("with_tokens"),
             body.isOn("without_webhooks"),
             body.isOn("resume"));
-    return cluster.restores().start(options, call.author());
+    boolean withWebhooks = body.isOn("with_webhooks");
+    if (withWebhooks && options.withoutWebhooks()) {
+      throw StrictDecoding.invalid("with_webhooks", "cannot go with without_webhooks");
+    }
+    Author author = call.author();
+    if (withWebhooks || !options.resume()) {
+      return cluster.restores().start(options, author);
+    }
+    // A trial that is resumed stays one, or its alerts would reach the real cluster's receivers.
+    var trial =
+        new Restore.Options(options.from(), options.backup(), options.withTokens(), true, true);
+    return isTrial()
+        .thenCompose(isTrial -> cluster.restores().start(isTrial ? trial : options, author));
+  }
+
+  private CompletableFuture<Boolean> isTrial() {
+    return cluster
+        .restores()
+        .find()
+        .thenApply(Restore::withoutWebhooks)
+        .exceptionallyCompose(
+            failure ->
+                RpcException.cause(failure) instanceof Refusal refusal
+                        && refusal.code() == Code.NOT_FOUND
+                    ? CompletableFuture.completedFuture(false)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   public CompletableFuture<Restore> report(AdmittedRequest call) {
-    JsonBody body = call.json().only("backup", "links", "step", "complete", "without_webhooks");
+    JsonBody body =
+        call.json().only("backup", "links", "step", "complete", "without_webhooks", "safeguards");
     Restore.Step step =
         switch (body.text("step")) {
           case "preparing" -> Restore.Step.PREPARING;
@@ -45,7 +82,34 @@ public record RestoreEndpoints(ClusterApi cluster) {
             body.whole("links", 0, StrictDecoding.MAX_WHOLE),
             step,
             body.isOn("complete"),
-            body.isOn("without_webhooks"));
+            body.isOn("without_webhooks"),
+            body.has("safeguards") ? safeguards(body.object("safeguards")) : null);
     return cluster.restores().report(report, call.author());
+  }
+
+  private static Backup.Safeguards safeguards(JsonBody body) {
+    body.only("clock_jumps", "shut_out");
+    return new Backup.Safeguards(
+        body.objects("clock_jumps", ClockJumps.MAX_JUMPS).stream()
+            .map(RestoreEndpoints::jump)
+            .toList(),
+        body.objects("shut_out", MAX_SHUT_OUT).stream().map(RestoreEndpoints::shutOut).toList());
+  }
+
+  private static Backup.Jump jump(JsonBody body) {
+    body.only("after_millis", "to_millis", "ahead_millis");
+    return new Backup.Jump(
+        body.whole("after_millis", 0, Link.MAX_TIME_MILLIS),
+        body.whole("to_millis", 0, Link.MAX_TIME_MILLIS),
+        body.whole("ahead_millis", 0, Link.MAX_TIME_MILLIS));
+  }
+
+  private static Backup.ShutOut shutOut(JsonBody body) {
+    body.only("name", "accounts");
+    return new Backup.ShutOut(
+        StrictDecoding.name("name", body.text("name"), 1, MAX_ID_BYTES),
+        body.texts("accounts", SignOnState.MAX_ACCOUNTS_OF_A_NAME).stream()
+            .map(it -> StrictDecoding.name("accounts", it, 1, MAX_ID_BYTES))
+            .toList());
   }
 }

@@ -121,6 +121,13 @@ public final class JsonBody {
     return list.valueStream().map(JsonBody::new).toList();
   }
 
+  public JsonBody object(String field) {
+    if (!object.path(field).isObject()) {
+      throw StrictDecoding.invalid(field, "must be an object");
+    }
+    return new JsonBody(object.path(field));
+  }
+
   public boolean isOn(String field) {
     if (has(field) && !object.path(field).isBoolean()) {
       throw StrictDecoding.invalid(field, "must be true or false");

@@ -89,11 +89,14 @@ final class OpenIdProvider {
       IDTokenClaimsSet verified = verify(tokens.getIDToken(), attempt);
       var claims = new HashMap<String, Object>(verified.toJSONObject());
       if (metadata.getUserInfoEndpointURI() != null
-          && (PersonClaims.areNamedByAddress(settings) || claims.get(settings.nameClaim()) == null
+          && (PersonClaims.areNamedByAddress(settings)
+              || claims.get(settings.nameClaim()) == null
               || claims.get(settings.groupsClaim()) == null)) {
         Map<String, Object> more = userInfo(tokens, verified);
- more.forEach(claims::putIfAbsent);
- if (PersonClaims.hasUnverifiedAddress(more)) { claims.put(PersonClaims.EMAIL_VERIFIED, false); }
+        more.forEach(claims::putIfAbsent);
+        if (PersonClaims.hasUnverifiedAddress(more)) {
+          claims.put(PersonClaims.EMAIL_VERIFIED, false);
+        }
       }
       return claims;
     } catch (ParseException _) {

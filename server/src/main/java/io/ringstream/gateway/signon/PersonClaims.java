@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 
 /** Reads a person's name and groups from the provider's claims. */
 final class PersonClaims {
- static final String EMAIL_VERIFIED = "email_verified";
+  static final String EMAIL_VERIFIED = "email_verified";
 
   /** With its prefix, a name must fit a link's sender. */
   private static final int MAX_NAME_BYTES = 100;
@@ -50,13 +50,20 @@ final class PersonClaims {
         prefixed(name), account.substring(0, ACCOUNT_DIGITS), groups(claims, settings));
   }
 
-  static boolean areNamedByAddress(SignOn.Settings settings) { return settings.nameClaim().equals("email"); }
+  static boolean areNamedByAddress(SignOn.Settings settings) {
+    return settings.nameClaim().equals("email");
+  }
 
-  static boolean hasUnverifiedAddress(Map<String, Object> claims) { return String.valueOf(claims.get(EMAIL_VERIFIED)).equals("false"); }
+  static boolean hasUnverifiedAddress(Map<String, Object> claims) {
+    return String.valueOf(claims.get(EMAIL_VERIFIED)).equals("false");
+  }
 
   /** What the audit log calls a person who is refused, whose claims may have no valid name. */
   static String auditedName(Map<String, Object> claims, SignOn.Settings settings) {
-    return prefixed(claims.get(settings.nameClaim()) instanceof String name && isName(name) ? name : "(no valid name)");
+    return prefixed(
+        claims.get(settings.nameClaim()) instanceof String name && isName(name)
+            ? name
+            : "(no valid name)");
   }
 
   /** A name as an admin gives it: with or without its prefix, and in any case. */

@@ -1,6 +1,5 @@
 package io.ringstream.gateway.signon;
 
-import java.util.Map;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.api.Code;
@@ -14,10 +13,10 @@ import io.ringstream.gateway.request.StrictDecoding;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.service.SignOnApi.Registration;
-import io.ringstream.service.SignOnApi.VerifiedPerson;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -68,11 +67,7 @@ public final class SignInEndpoints {
           // A code works once, so a retry whose first try succeeded must not go to the provider.
           if (cluster.tokens().confirm(sha256).join().isEmpty()) {
             withProvider(
-                (provider, settings) ->
-                    open(
-                        sha256,
-                        provider.finish(attempt, code),
-                        settings));
+                (provider, settings) -> open(sha256, provider.finish(attempt, code), settings));
           }
           return new Outcome(true);
         });

@@ -3,7 +3,6 @@ package io.ringstream.admin.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
-import io.ringstream.KnownBug;
 import io.ringstream.admin.backup.SettingsBackup;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Holds;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores the view "logons" of ann into a cluster in which kim has it. */
 class SettingsRestoreTest {
@@ -25,6 +23,7 @@ class SettingsRestoreTest {
   private final List<String> notes = new ArrayList<>();
   private final List<Object> written = new ArrayList<>();
   private String where = LOGONS.where();
+  private int readsWhileBuilding;
 
   @Test
   void aViewThatIsThereKeepsItsOwner() {
@@ -65,17 +64,33 @@ class SettingsRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(value = "An older backup has only a hold's text", withExceptions = KnownBug.class)
   void aHoldThatMeantMoreToTheVersionThatBackedItUpKeepsEveryLink() {
-    Backup point =
-        Json.MAPPER.convertValue(
-            Map.of("watermark", 0, "plan_version", 0, "holds", Map.of("h", "src < '～'")),
-            Backup.class);
+    assertThat(restoreHolds(Map.of("h", "src < '～'", "plain", "src < 'b'"), null)).isFalse();
+    assertThat(written).containsExactly("true", "src < 'b'");
+  }
 
-    new HoldRestore(cluster(View.State.READY), new RestoreHistory(List.of(), 0), false, notes::add)
+  @Test
+  void aHoldWithOnlyTodaysMeaningComesBackAsItWas() {
+    assertThat(restoreHolds(Map.of("h", "src < '～'"), new Backup.Safeguards(List.of(), List.of())))
+        .isTrue();
+    assertThat(written).containsExactly("src < '～'");
+  }
+
+  @Test
+  void aViewThatFailsWhileItIsBuiltIsNamed() {
+    readsWhileBuilding = 3;
+
+    assertThat(restore(View.State.FAILED, List.of())).isFalse();
+    assertThat(notes).containsExactly("The view logons has failed. No memory.");
+  }
+
+  private boolean restoreHolds(Map<String, String> holds, Backup.Safeguards safeguards) {
+    var point =
+        new Backup(
+            0, 0, List.of(), List.of(), holds, List.of(), Map.of(), Map.of(), "", safeguards);
+    return new HoldRestore(
+            cluster(View.State.READY), new RestoreHistory(List.of(), 0), false, notes::add)
         .run("monday", point);
-
-    KnownBug.showsIn(() -> assertThat(written).containsExactly("true"));
   }
 
   private View view(View.State state) {
@@ -93,7 +108,7 @@ class SettingsRestoreTest {
         0,
         1,
         null,
-        "No memory.",
+        state == View.State.FAILED ? "No memory." : null,
         "kim");
   }
 
@@ -102,7 +117,7 @@ class SettingsRestoreTest {
         RestoreTarget.class,
         (_, method, arguments) ->
             switch (method.getName()) {
-              case "views" -> List.of(view(state));
+              case "views" -> List.of(view(readsWhileBuilding-- > 0 ? View.State.BUILDING : state));
               case "watch" -> Optional.empty();
               case "holds" -> new Holds(Map.of(), List.of());
               case "setHold", "createView", "setWatch" -> written.add(arguments[1]);
@@ -111,7 +126,8 @@ class SettingsRestoreTest {
   }
 
   private boolean restore(View.State state, List<String> watches) {
-    var point = new Backup(0, 0, List.of(), List.of(), Map.of(), List.of(), Map.of(), Map.of(), "");
+    var point =
+        new Backup(0, 0, List.of(), List.of(), Map.of(), List.of(), Map.of(), Map.of(), "", null);
     var watch =
         Json.MAPPER.convertValue(Map.of("a", List.of("x"), "view", "gone"), Watch.Definition.class);
     return new SettingsRestore(cluster(state), "monday", point, true, notes::add)

@@ -15,8 +15,27 @@ class TaggingHoldTest {
     assertThat(acceptedId("n".repeat(128) + "~1772330400")).endsWith("n-1772330400");
   }
 
+  @Test
+  void theHoldOfAnEarlierBackupWithTheSameIdDoesNotStandInForIt() {
+    var point =
+        new Backup(
+            0,
+            0,
+            List.of(),
+            List.of(),
+            Map.of("taggings-of-b", "src == 'old'"),
+            List.of(new Backup.Tagging("t", "case", "src == 'new'", 0)),
+            Map.of(),
+            Map.of(),
+            "",
+            null);
+
+    assertThat(TaggingHold.of("b", point).id()).isEqualTo("taggings-of-b-2");
+  }
+
   private static String acceptedId(String backup) {
-    var point = new Backup(0, 0, List.of(), List.of(), Map.of(), List.of(), Map.of(), Map.of(), "");
+    var point =
+        new Backup(0, 0, List.of(), List.of(), Map.of(), List.of(), Map.of(), Map.of(), "", null);
     return AdmittedRequest.requireId("id", TaggingHold.of(backup, point).id());
   }
 }

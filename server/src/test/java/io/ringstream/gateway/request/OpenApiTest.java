@@ -123,7 +123,11 @@ class OpenApiTest extends GatewayFixture {
       }
       Response reply = sendExample(operation);
 
-      assertThat(reply.status()).as("%s: %s", operation.example(), reply).isLessThan(300);
+      if (operation.path().equals("/v1/restore/backup")) {
+        assertThat(reply.json().path("detail").asText()).contains("Upgrade the command");
+      } else {
+        assertThat(reply.status()).as("%s: %s", operation.example(), reply).isLessThan(300);
+      }
       assertDescribed(operation, reply);
     }
   }

@@ -22,6 +22,16 @@ import java.util.stream.Stream;
  * class before the first space is only a label; what follows it is in the encoded bytes.
  */
 final class Schema {
+  /**
+   * The module of the API cannot use {@link Since}. These fields are left out while they are null.
+   */
+  private static final Map<String, Integer> LEVELS_IN_THE_API =
+      Map.of(
+          "Backup safeguards",
+          FeatureLevels.SECOND,
+          "Restore.Report safeguards",
+          FeatureLevels.SECOND);
+
   private static final ObjectMapper MAPPER = CborCodec.newMapper();
 
   private final SortedSet<String> lines = new TreeSet<>();
@@ -93,7 +103,11 @@ final class Schema {
       String line = label + " field " + field.getName() + " " + visit(field.getPrimaryType());
       lines.add(line);
       Since since = field.getPrimaryMember().getAnnotation(Since.class);
-      levelsOfFields.put(line, since == null ? FeatureLevels.FIRST : since.value());
+      levelsOfFields.put(
+          line,
+          since == null
+              ? LEVELS_IN_THE_API.getOrDefault(label + " " + field.getName(), FeatureLevels.FIRST)
+              : since.value());
       JsonAlias former = field.getPrimaryMember().getAnnotation(JsonAlias.class);
       if (former != null) {
         Stream.of(former.value()).forEach(name -> retired.add(label + " " + name));

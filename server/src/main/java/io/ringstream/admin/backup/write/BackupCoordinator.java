@@ -33,6 +33,7 @@ public final class BackupCoordinator {
   private final BackupContext context;
   private final Supplier<EventLoop> loop;
   private final BooleanSupplier leads;
+  private final RevocationWriter revocations;
   private final AtomicBoolean isStarted = new AtomicBoolean();
 
   // Both are by the URL of the store.
@@ -46,6 +47,7 @@ public final class BackupCoordinator {
     this.context = context;
     this.loop = Suppliers.memoize(newLoop::get);
     this.leads = leads;
+    this.revocations = new RevocationWriter(context);
   }
 
   /** Starts its loop once the cluster has a backup, or a policy for them. */
@@ -70,6 +72,7 @@ public final class BackupCoordinator {
         work();
       } else {
         forget();
+        revocations.forget();
       }
     } catch (RuntimeException failure) {
       LOG.debug("Backups wait. {}", BackupProblem.of(failure).sentence());
@@ -86,6 +89,7 @@ public final class BackupCoordinator {
   /** Sweeps are planned before a policy starts its next backup, so that they get their turn. */
   private void work() {
     ClusterMetadata metadata = context.metadataCache().metadata();
+    revocations.step(metadata, loop.get().nowMillis());
     BackupCatalog known = metadata.backups();
     if (known.running().isEmpty() && known.inState(BackupRecord.Deleting.class).isEmpty()) {
       forget();

@@ -33,7 +33,8 @@ final class BackupRun {
   private static final int MAX_REPAIRS = 3;
 
   /** Such a failure has no files of its own, so deleting it deletes none. */
-  private static final String FINISHED_ELSEWHERE = "The store has it already, from before this cluster's disks were copied or went back. It stays there, and can be restored.";
+  private static final String FINISHED_ELSEWHERE =
+      "The store has it already, from before this cluster's disks were copied or went back. It stays there, and can be restored.";
 
   private final BackupContext context;
   private final LongSupplier nowMillis;
@@ -41,7 +42,8 @@ final class BackupRun {
   private @Nullable ShardTasks uploads;
   private long totalWork = 1;
   private long steps;
-  private int repairs; private boolean isKnownToBeUnfinished;
+  private int repairs;
+  private boolean isKnownToBeUnfinished;
   private long advancedMillis;
   private long reportedMillis;
   private @Nullable BackupProblem problem;
@@ -79,7 +81,8 @@ final class BackupRun {
   private Optional<BackupRecord.State> nextState(
       BackupCatalog catalog, BackupRecord backup, BackupRecord.Running state) {
     if (!isKnownToBeUnfinished && state.shards().isEmpty() && hasManifest(backup)) {
-      return Optional.of(new BackupRecord.Failed(context.calendar().millis(), FINISHED_ELSEWHERE, false));
+      return Optional.of(
+          new BackupRecord.Failed(context.calendar().millis(), FINISHED_ELSEWHERE, false));
     }
     isKnownToBeUnfinished = true;
     String settings = state.settings();
@@ -97,7 +100,10 @@ final class BackupRun {
 
   private boolean hasManifest(BackupRecord backup) {
     try (BackupRepository files = context.open(backup.to())) {
-      return files.store().get(BackupRepository.manifestKey(context.cluster(), startedMillis)).isPresent();
+      return files
+          .store()
+          .get(BackupRepository.manifestKey(context.cluster(), startedMillis))
+          .isPresent();
     }
   }
 
@@ -218,7 +224,8 @@ final class BackupRun {
           manifest.links(),
           shards.stream().mapToLong(BackupManifest.Shard::bytes).sum(),
           shards.stream().mapToLong(BackupManifest.Shard::uploadedBytes).sum(),
-          shards.stream().mapToLong(BackupManifest.Shard::droppedLinks).sum(), DataFolderIds.ofCluster(context));
+          shards.stream().mapToLong(BackupManifest.Shard::droppedLinks).sum(),
+          DataFolderIds.ofCluster(context));
     }
   }
 

@@ -1,22 +1,23 @@
 package io.ringstream.admin.backup.write;
 
-import io.ringstream.api.Refusal;
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
-import java.util.List;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.UncheckedIOException;
-import java.io.IOException;
 import com.google.common.hash.Hashing;
-import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.api.Refusal;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.RpcRequest;
-import io.ringstream.platform.config.NodeAddress;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
- * Tells a cluster from a copy of it, which has the same id and lists the same backups. A copy of a data folder has another inode, and a node on a snapshot of a volume needs another address.
+ * Tells a cluster from a copy of it, which has the same id and lists the same backups. A copy of a
+ * data folder has another inode, and a node on a snapshot of a volume needs another address.
  */
 public final class DataFolderIds {
   private static final long TIMEOUT_MILLIS = 2_000;
@@ -48,7 +49,8 @@ public final class DataFolderIds {
     if (metadata.featureLevel() < FeatureLevels.SECOND) {
       return List.of();
     }
-    List<CompletableFuture<Optional<Integer>>> replies = metadata.control().holders().stream().map(node -> ask(context, node)).toList();
+    List<CompletableFuture<Optional<Integer>>> replies =
+        metadata.control().holders().stream().map(node -> ask(context, node)).toList();
     List<Integer> ids = replies.stream().flatMap(reply -> reply.join().stream()).toList();
     if (ids.isEmpty()) {
       throw Refusal.unavailable("No member of the controller has replied.");
@@ -57,6 +59,9 @@ public final class DataFolderIds {
   }
 
   private static CompletableFuture<Optional<Integer>> ask(BackupContext context, int node) {
-    return context.peers().call(node, new ReadDataFolderId(), TIMEOUT_MILLIS).handle((id, _) -> Optional.ofNullable(id).map(DataFolderId::hash));
+    return context
+        .peers()
+        .call(node, new ReadDataFolderId(), TIMEOUT_MILLIS)
+        .handle((id, _) -> Optional.ofNullable(id).map(DataFolderId::hash));
   }
 }

@@ -27,7 +27,8 @@ final class ShardSweep implements ShardTask {
         garbage(
             files,
             BackupRepository.shardFolder(order.cluster(), order.shard()),
-            order.throughMillis(), order.sparedStarts(),
+            order.throughMillis(),
+            order.sparedStarts(),
             order.indexes(),
             key ->
                 files
@@ -42,7 +43,8 @@ final class ShardSweep implements ShardTask {
   static List<String> garbage(
       BackupRepository files,
       String folder,
-      long throughMillis, List<Long> sparedStarts,
+      long throughMillis,
+      List<Long> sparedStarts,
       List<String> roots,
       Function<String, Optional<List<String>>> neededBy) {
     var needed = new HashSet<>(roots);

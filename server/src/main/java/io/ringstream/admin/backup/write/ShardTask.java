@@ -1,8 +1,8 @@
 package io.ringstream.admin.backup.write;
 
+import io.ringstream.backup.format.BackupManifest;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.codec.Since;
-import io.ringstream.backup.format.BackupManifest;
 import io.ringstream.platform.rpc.RpcRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +37,16 @@ interface ShardTask {
 
   /**
    * Asks any node to delete those files of a shard that none of the {@code indexes} needs. The
-   * files of backups that started after {@code throughMillis}, or at one of the {@code sparedStarts}, stay.
+   * files of backups that started after {@code throughMillis}, or at one of the {@code
+   * sparedStarts}, stay.
    */
-  record SweepShard(String to, String cluster, int shard, long throughMillis, List<String> indexes, @Since(FeatureLevels.SECOND) List<Long> sparedStarts)
+  record SweepShard(
+      String to,
+      String cluster,
+      int shard,
+      long throughMillis,
+      List<String> indexes,
+      @Since(FeatureLevels.SECOND) List<Long> sparedStarts)
       implements Order, RpcRequest<Report> {}
 
   /** {@code work} grows as the task advances. A finished upload has {@code written}. */

@@ -13,7 +13,6 @@ import io.ringstream.metadata.JobRecord;
 import io.ringstream.model.PackedChunk;
 import io.ringstream.shard.protocol.ShardMessages.Export;
 import io.ringstream.shard.read.BackupSource;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,8 +35,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardUpload implements ShardTask {
   private static final int PAGE_BYTES = 4 << 20;
-
-  
 
   private final ShardTask.UploadShard order;
   private final Supplier<ClusterMetadata> whileRunning;
@@ -142,8 +139,13 @@ final class ShardUpload implements ShardTask {
     }
   }
 
-  /** The page with the tags that it has gained. Empty if its file has a link that a cut has dropped. */
- private Optional<PageIndex.Entry> share(PageIndex.Entry old) { if (old.links() < old.storedLinks()) { return Optional.empty(); } else if (!hasJobsSinceBase) {
+  /**
+   * The page with the tags that it has gained. Empty if its file has a link that a cut has dropped.
+   */
+  private Optional<PageIndex.Entry> share(PageIndex.Entry old) {
+    if (old.links() < old.storedLinks()) {
+      return Optional.empty();
+    } else if (!hasJobsSinceBase) {
       return Optional.of(old);
     }
 
@@ -156,7 +158,7 @@ final class ShardUpload implements ShardTask {
     if (changes.isTooLarge() || changes.links() < old.storedLinks()) {
       return Optional.empty();
     }
-    
+
     return Optional.of(
         new PageIndex.Entry(
             old.key(),

@@ -24,7 +24,14 @@ final class StoreSweep {
     try (BackupRepository files = context.open(to)) {
       this.shards =
           new ShardTasks(
-              context, new SweepPlan(files, context.cluster(), catalog, to, context.metadataCache().metadata().featureLevel()).begin(shardCount));
+              context,
+              new SweepPlan(
+                      files,
+                      context.cluster(),
+                      catalog,
+                      to,
+                      context.metadataCache().metadata().featureLevel())
+                  .begin(shardCount));
     }
   }
 

@@ -1,9 +1,6 @@
 package io.ringstream.admin.backup.write;
 
 import com.google.common.collect.Sets;
-import java.util.Set;
-import java.time.Duration;
-import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.backup.format.BackupManifest;
 import io.ringstream.backup.format.BackupRepository;
 import io.ringstream.backup.format.BackupSettings;
@@ -11,9 +8,12 @@ import io.ringstream.backup.format.ManifestFile;
 import io.ringstream.backup.store.BackupStoreException;
 import io.ringstream.metadata.BackupCatalog;
 import io.ringstream.metadata.BackupRecord;
+import io.ringstream.platform.codec.FeatureLevels;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -23,11 +23,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Works out which of a cluster's files in the store {@code to} must stay. */
-record SweepPlan(BackupRepository files, String cluster, BackupCatalog catalog, String to, int featureLevel) {
+record SweepPlan(
+    BackupRepository files, String cluster, BackupCatalog catalog, String to, int featureLevel) {
   private static final Logger LOG = LoggerFactory.getLogger(SweepPlan.class);
 
-/** An older backup that has no manifest, and is not listed, counts as abandoned. */
-static final Duration LONGEST_BACKUP = Duration.ofDays(7);
+  /** An older backup that has no manifest, and is not listed, counts as abandoned. */
+  static final Duration LONGEST_BACKUP = Duration.ofDays(7);
 
   /** Deletes the manifests and the settings, and returns what is left to do for each shard. */
   List<ShardTask.SweepShard> begin(int shardCount) {
@@ -65,13 +66,21 @@ static final Duration LONGEST_BACKUP = Duration.ofDays(7);
 
     files.store().delete(doomed.stream().map(this::manifestKey).toList());
     List<Long> spared = runningElsewhere(Sets.union(kept.keySet(), doomed));
- deleteSettings(kept, spared);
+    deleteSettings(kept, spared);
+    if (kept.isEmpty()) {
+      files.store().delete(List.of(BackupRepository.revocationsKey(cluster)));
+    }
     files.requireMounted(cluster);
-    return IntStream.range(0, shardCount).mapToObj(shard -> order(kept, spared, shard)).toList(); }
+    return IntStream.range(0, shardCount).mapToObj(shard -> order(kept, spared, shard)).toList();
+  }
 
-  /** A cluster and its copy write into the same folders, and each backup writes its settings first. */
+  /**
+   * A cluster and its copy write into the same folders, and each backup writes its settings first.
+   */
   private List<Long> runningElsewhere(Set<Long> ended) {
-    if (featureLevel < FeatureLevels.SECOND) { return List.of(); }
+    if (featureLevel < FeatureLevels.SECOND) {
+      return List.of();
+    }
     String folder = BackupRepository.settingsFolder(cluster);
     return files.store().list(folder).keySet().stream()
         .filter(key -> key.endsWith(".settings"))
@@ -113,12 +122,15 @@ static final Duration LONGEST_BACKUP = Duration.ofDays(7);
         ShardSweep.garbage(
             files,
             folder,
-            catalog.lastStartedMillis(), spared, roots(kept, folder, ".settings", manifest -> Stream.of(manifest.settings())),
+            catalog.lastStartedMillis(),
+            spared,
+            roots(kept, folder, ".settings", manifest -> Stream.of(manifest.settings())),
             key -> files.readIfSound(key, BackupSettings.class).map(BackupSettings::parts));
     files.store().delete(garbage);
   }
 
-  private ShardTask.SweepShard order(Map<Long, Optional<BackupManifest>> kept, List<Long> spared, int shard) {
+  private ShardTask.SweepShard order(
+      Map<Long, Optional<BackupManifest>> kept, List<Long> spared, int shard) {
     List<String> indexes =
         roots(
             kept,
@@ -126,7 +138,8 @@ static final Duration LONGEST_BACKUP = Duration.ofDays(7);
             ".index",
             manifest ->
                 manifest.shards().stream().skip(shard).limit(1).map(BackupManifest.Shard::index));
-    return new ShardTask.SweepShard(to, cluster, shard, catalog.lastStartedMillis(), indexes, spared);
+    return new ShardTask.SweepShard(
+        to, cluster, shard, catalog.lastStartedMillis(), indexes, spared);
   }
 
   /** The files in that folder that the kept manifests name. */

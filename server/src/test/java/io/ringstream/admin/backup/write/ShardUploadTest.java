@@ -1,9 +1,5 @@
 package io.ringstream.admin.backup.write;
 
-import io.ringstream.platform.codec.FeatureLevels;
-import io.ringstream.backup.format.PageIndex;
-import io.ringstream.backup.format.PackedPositions;
-import io.ringstream.backup.format.PageEdits;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +12,9 @@ import io.ringstream.backup.format.BackupPage;
 import io.ringstream.backup.format.BackupRepository;
 import io.ringstream.backup.format.BackupSettings;
 import io.ringstream.backup.format.ManifestFile;
+import io.ringstream.backup.format.PackedPositions;
+import io.ringstream.backup.format.PageEdits;
+import io.ringstream.backup.format.PageIndex;
 import io.ringstream.backup.store.FolderStore;
 import io.ringstream.forest.ForestMemoryLimits;
 import io.ringstream.metadata.BackupCatalog;
@@ -29,6 +28,7 @@ import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.model.Chunks;
 import io.ringstream.model.PackedChunk;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.ManualRpc;
@@ -135,7 +135,7 @@ class ShardUploadTest {
     BackupManifest backup = finish(begin());
 
     BackupManifest.Shard shard = backup.shards().getFirst();
-    
+
     assertThat(shard.uploadedBytes()).isLessThan(shard.bytes() / 10);
     assertThat(restored(backup)).isEqualTo(model);
   }
@@ -163,7 +163,12 @@ class ShardUploadTest {
     finish(begin());
     delete(first);
 
-    assertThat(pageKeys().stream().flatMap(key -> files.read(key, BackupPage.class).chunks().stream()).flatMap(chunk -> Chunks.linksOf(chunk).stream()).toList()).isEqualTo(model);
+    assertThat(
+            pageKeys().stream()
+                .flatMap(key -> files.read(key, BackupPage.class).chunks().stream())
+                .flatMap(chunk -> Chunks.linksOf(chunk).stream())
+                .toList())
+        .isEqualTo(model);
   }
 
   @Test
@@ -173,7 +178,9 @@ class ShardUploadTest {
     save(1, 1_000);
     finish(begin());
     Instant day1 = DAY_0.plus(Duration.ofDays(1));
-    cut("sensor == 's1' && time >= timestamp('" + day1 + "')", link -> link.sensor().equals("s1") && !link.time().isBefore(day1));
+    cut(
+        "sensor == 's1' && time >= timestamp('" + day1 + "')",
+        link -> link.sensor().equals("s1") && !link.time().isBefore(day1));
 
     assertThat(restored(finish(begin()))).isEqualTo(model);
     assertThat(pageKeys()).hasSize(3);
@@ -186,7 +193,9 @@ class ShardUploadTest {
     files.write("old.edits", new PageEdits(PackedPositions.of(new long[] {0, 2}), List.of()));
     var page = new PageIndex.Entry(pageKeys().getFirst(), 0, 3, 3, 0, 2, "old.edits", 1);
 
-    assertThat(files.links(page)).flatMap(Chunks::linksOf).containsExactly(model.get(0), model.get(2));
+    assertThat(files.links(page))
+        .flatMap(Chunks::linksOf)
+        .containsExactly(model.get(0), model.get(2));
   }
 
   @Test
@@ -201,7 +210,10 @@ class ShardUploadTest {
 
   @ParameterizedTest
   @ValueSource(strings = {".page", ".edits", ".index"})
-  void aDamagedFileIsNotShared(String extension) { save(0, 1_000); finish(begin()); tag("case", "sensor == 's1'", link -> link.sensor().equals("s1"));
+  void aDamagedFileIsNotShared(String extension) {
+    save(0, 1_000);
+    finish(begin());
+    tag("case", "sensor == 's1'", link -> link.sensor().equals("s1"));
     finish(begin());
     keys(extension).forEach(this::flipABit);
 
@@ -436,7 +448,8 @@ class ShardUploadTest {
     hearCatalog();
     String settings = BackupRepository.settingsFolder(CLUSTER) + nowMillis + "-0.settings";
     var point =
-        new Backup(watermark, 0, List.of(), List.of(), Map.of(), List.of(), Map.of(), Map.of(), "");
+        new Backup(
+            watermark, 0, List.of(), List.of(), Map.of(), List.of(), Map.of(), Map.of(), "", null);
     files.write(settings, new BackupSettings(point, List.of()));
     Optional<BackupManifest> base =
         files.manifests().reversed().stream().findFirst().map(ManifestFile::content);
@@ -483,7 +496,9 @@ class ShardUploadTest {
     catalog.replaceAll(it -> isDoomed.test(it) ? it.in(new BackupRecord.Deleting(null, true)) : it);
     hearCatalog();
     catalog.removeIf(isDoomed);
-    return new SweepPlan(files, CLUSTER, cache.metadata().backups(), STORE, FeatureLevels.SECOND).begin(1).getFirst();
+    return new SweepPlan(files, CLUSTER, cache.metadata().backups(), STORE, FeatureLevels.SECOND)
+        .begin(1)
+        .getFirst();
   }
 
   private static ShardTask.Report complete(ShardTask task) {

@@ -1,0 +1,77 @@
+package io.ringstream.admin.backup.write;
+
+import io.ringstream.backup.format.BackupRepository;
+import io.ringstream.backup.format.Revocations;
+import io.ringstream.metadata.BackupRecord;
+import io.ringstream.metadata.ClusterMetadata;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the {@link Revocations} current in each store that has a finished backup. */
+final class RevocationWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(RevocationWriter.class);
+  private static final long RETRY_MILLIS = 15_000;
+
+  private final BackupContext context;
+  private final Map<String, Attempt> lastByStore = new HashMap<>();
+
+  /** Each new backup has the file checked again, since the store may have lost it. */
+  private record Wanted(Revocations revocations, long newestBackup) {}
+
+  private record Attempt(Wanted wanted, long atMillis, CompletableFuture<Boolean> succeeded) {
+    boolean shouldBeFollowedBy(Wanted next, long nowMillis) {
+      return succeeded.isDone()
+          && (!wanted.equals(next) || (!succeeded.join() && nowMillis - atMillis >= RETRY_MILLIS));
+    }
+  }
+
+  RevocationWriter(BackupContext context) {
+    this.context = context;
+  }
+
+  /** Each write has its own thread, so that a store that hangs holds up nothing else. */
+  void step(ClusterMetadata metadata, long nowMillis) {
+    var current =
+        new Revocations(metadata.accessTokens().revoked(), metadata.signOn().shutOutPeople());
+    var wantedByStore = new HashMap<String, Wanted>();
+    for (BackupRecord backup : metadata.backups().inState(BackupRecord.Done.class)) {
+      wantedByStore.put(backup.to(), new Wanted(current, backup.startedMillis()));
+    }
+    lastByStore.keySet().retainAll(wantedByStore.keySet());
+    wantedByStore.forEach(
+        (to, wanted) -> {
+          Attempt last = lastByStore.get(to);
+          if (last == null || last.shouldBeFollowedBy(wanted, nowMillis)) {
+            lastByStore.put(
+                to,
+                new Attempt(
+                    wanted,
+                    nowMillis,
+                    CompletableFuture.supplyAsync(
+                        () -> write(to, current),
+                        Thread.ofPlatform().daemon().name("backup-revocations")::start)));
+          }
+        });
+  }
+
+  /** Another node may write meanwhile. */
+  void forget() {
+    lastByStore.clear();
+  }
+
+  private boolean write(String to, Revocations current) {
+    try (BackupRepository files = context.open(to)) {
+      files.update(context.cluster(), current);
+      return true;
+    } catch (RuntimeException failure) {
+      LOG.warn(
+          "The store {} may lack the latest revocations. {}",
+          to,
+          BackupProblem.of(failure).sentence());
+      return false;
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package io.ringstream.admin.restore;
+
+import io.ringstream.api.Backup;
+import io.ringstream.api.Token;
+import io.ringstream.backup.format.Revocations;
+import io.ringstream.metadata.AccessTokens;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out whom a restored cluster lets in.
+ *
+ * @param tokens those of the backup
+ * @param since what the old cluster has revoked, also after the backup. Null if that cannot be
+ *     read.
+ */
+record AccessRestore(List<Token> tokens, @Nullable Revocations since, boolean withTokens) {
+  List<Token> tokensToAdd() {
+    return withTokens && since != null ? since.stillInForce(tokens) : List.of();
+  }
+
+  /** The backup's, with the people who were shut out after it. Null if there are none. */
+  Backup.@Nullable Safeguards safeguards(Backup.@Nullable Safeguards ofBackup) {
+    var none = new Backup.Safeguards(List.of(), List.of());
+    Backup.Safeguards then = Objects.requireNonNullElse(ofBackup, none);
+    List<Backup.ShutOut> later = since == null ? List.of() : since.shutOut();
+    var all =
+        new Backup.Safeguards(
+            then.clockJumps(),
+            Stream.concat(then.shutOut().stream(), later.stream()).distinct().toList());
+    return all.equals(none) ? null : all;
+  }
+
+  /**
+   * Says what has become of each token, given the cluster's. Returns false if the revocations are
+   * unknown.
+   */
+  boolean report(List<Token> own, Consumer<String> notes) {
+    if (since == null) {
+      notes.accept(
+          "The store's file of revocations cannot be read, so no token comes back, and people who were shut out after the backup are not. To do without it, delete data/*/revocations in the store, and add --resume.");
+      return false;
+    }
+    tokens.stream()
+        .filter(token -> !token.name().equals(AccessTokens.FIRST))
+        .collect(
+            Collectors.groupingBy(
+                token -> outcome(token, own),
+                TreeMap::new,
+                Collectors.mapping(Token::name, Collectors.joining(", "))))
+        .forEach((outcome, names) -> notes.accept(outcome + ": " + names + "."));
+    return true;
+  }
+
+  private String outcome(Token token, List<Token> own) {
+    if (own.stream().anyMatch(it -> it.accepts(token.sha256()))) {
+      return "These tokens work again, with the limits that they had in the backup. Revoke any that was revoked under version 0.3.0, or without this store in reach";
+    } else if (since != null && since.secrets().contains(token.sha256())) {
+      return "These tokens were revoked or rotated after the backup, and do not come back";
+    }
+    return withTokens
+        ? "This cluster has revoked these tokens, has others of their names, or has no room for them"
+        : "These tokens come back only with --resume --with-tokens";
+  }
+}
