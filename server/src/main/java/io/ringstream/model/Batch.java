@@ -26,6 +26,9 @@ public record Batch(
    * The key by which retries are deduplicated. {@code bodyHash} is of the body once decompressed.
    */
   public record Origin(String producer, long sequence, long bodyHash) {
+    /** No token has this name. So any admin can resume a restore, and no sensor can disturb one. */
+    public static final String RESTORER = "(restore)";
+
     /**
      * Each token has producers of its own. It goes by the token's name, which outlasts its secrets.
      */

@@ -2,7 +2,6 @@ package io.ringstream.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.KnownBug;
 import io.ringstream.api.Restore;
 import io.ringstream.api.Status;
 import io.ringstream.controller.protocol.ControllerMessages;
@@ -20,6 +19,7 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
 import io.ringstream.metadata.StoredRestore;
 import io.ringstream.metadata.TestMetadata;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.config.SecurityConfig;
 import io.ringstream.watch.WatchState;
 import java.time.Duration;
@@ -29,7 +29,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Four nodes, each with three shards of 1,000 MB and a margin of 100 MB. */
 class DiskRoomTest {
@@ -98,19 +97,23 @@ class DiskRoomTest {
   }
 
   @Test
-  @ExpectedToFail(value = "No room is promised to a restore", withExceptions = KnownBug.class)
   void sensorsDoNotGetTheRoomThatARestoreStillNeeds() {
-    beat(200 * MB, 0, 1, 2, 3);
-    long all = room().credit(0, DiskCredit.NONE).bytes();
-    var source = new StoredRestore.Source("manifests/c/1", "monday", 1, 5_000_000);
+    var source = new StoredRestore.Source("manifests/c/1", "monday", 1, 1_000_000);
     var options = new Restore.Options("s3://bucket", null, false, false, false);
     var request = new StoredRestore.Request(source, options, "ann", 0);
-
     metadata =
-        metadata.withRestore(
-            new StoredRestore(request, StoredRestore.Progress.NONE.at(Restore.Step.LINKS)));
+        metadata
+            .withFeatureLevel(FeatureLevels.SECOND)
+            .withDiscardedForest()
+            .withRestore(
+                new StoredRestore(request, StoredRestore.Progress.NONE.at(Restore.Step.LINKS)));
+    beat(200 * MB, 0, 1, 2, 3);
+    assertThat(room().credit(0, DiskCredit.NONE).covers(0, 10_000)).isTrue();
 
-    KnownBug.showsIn(() -> assertThat(room().credit(0, DiskCredit.NONE).bytes()).isLessThan(all));
+    savedLinks = 300_000;
+
+    assertThat(room().greatestCredit(0).covers(0, 1)).as("a sensor's link").isFalse();
+    assertThat(room().credit(0, DiskCredit.NONE).covers(4 * MB, 0)).as("a page").isTrue();
   }
 
   @Test

@@ -53,9 +53,6 @@ public record BackupRestoreService(
     implements ClusterApi.Backups {
   private static final long TIMEOUT_MILLIS = 3_000;
 
-  /** No token has this name. So any admin can resume a restore, and no sensor can disturb one. */
-  public static final String RESTORER = "(restore)";
-
   @Override
   public CompletableFuture<Backup> begin(String by) {
     requireFinalLinks(metadataCache.metadata());
@@ -94,7 +91,7 @@ public record BackupRestoreService(
         .submitReadOnly(
             () -> {
               long hash = Hashing.komihash5_0().hashBytesToLong(page);
-              var origin = Batch.Origin.of(RESTORER, stream, sequence, hash);
+              var origin = Batch.Origin.of(Batch.Origin.RESTORER, stream, sequence, hash);
               return completedFuture(
                   new Batch(
                       origin,

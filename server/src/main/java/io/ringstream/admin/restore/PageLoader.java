@@ -1,6 +1,5 @@
 package io.ringstream.admin.restore;
 
-import io.ringstream.admin.backup.BackupRestoreService;
 import io.ringstream.backup.format.PageIndex;
 import io.ringstream.backup.store.BackupStore;
 import io.ringstream.model.Batch;
@@ -45,7 +44,7 @@ final class PageLoader {
 
   /** Each page is a producer, so a shard recognizes it whenever, and from wherever, it comes. */
   private static Batch batch(LoadPage request, List<PackedChunk> chunks) {
-    String restorer = BackupRestoreService.RESTORER;
+    String restorer = Batch.Origin.RESTORER;
     String producer = "page-" + request.offset();
     return new Batch(
         Batch.Origin.of(restorer, producer, 0, request.page().links()),

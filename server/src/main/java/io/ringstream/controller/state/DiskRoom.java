@@ -7,6 +7,8 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.RingCheckpoint;
+import io.ringstream.metadata.StoredRestore;
+import io.ringstream.platform.codec.FeatureLevels;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,9 @@ public final class DiskRoom {
   /** Until the ring has seen a link, both of its entities may be new. */
   private static final long LINK_BYTES = 2 * ENTITY_BYTES;
 
+  /** A generous size for one replica of a stored link, with its index. */
+  private static final long STORED_LINK_BYTES = 64;
+
   private static final double SHARE_TOLERANCE = 1e-9;
 
   /** About the most that a shard's log holds besides its segments. */
@@ -35,6 +40,7 @@ public final class DiskRoom {
   private final ClusterMetadata metadata;
   private final Map<Integer, Account> accounts = new HashMap<>();
   private final ShardSize[] shardSizes;
+  private long linksBesideRestore = Long.MAX_VALUE;
 
   private enum Extent {
     SHARE,
@@ -83,7 +89,33 @@ public final class DiskRoom {
     var room = new DiskRoom(liveness, state.metadata());
     room.countRing(
         ringProgress.progress(serving).orElse(state.checkpoint(serving)), state.ledger().saved());
+    room.countRestore(state.ledger().saved());
     return room;
+  }
+
+  /**
+   * A restore has no forest yet whose size could hold sensors back, and no cut can make room. So
+   * they get only half of the room that the backup's remaining links will leave.
+   */
+  private void countRestore(long savedLinks) {
+    StoredRestore restore = metadata.restore();
+    if (restore == null
+        || !restore.lacksLinks()
+        || metadata.featureLevel() < FeatureLevels.SECOND) {
+      return;
+    }
+    long restored = restore.progress().links();
+    long remaining = restore.request().source().links() - restored;
+    long allowed =
+        accounts.values().stream()
+            .filter(account -> account.shards > 0)
+            .mapToDouble(
+                account -> (double) account.disk.freeBytes() * shardSizes.length / account.shards)
+            .mapToLong(
+                room -> (long) (room - (double) remaining * STORED_LINK_BYTES) / 2 / LINK_BYTES)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    linksBesideRestore = Math.max(0, allowed - Math.max(0, savedLinks - restored));
   }
 
   private void countRing(RingCheckpoint reached, long savedLinks) {
@@ -207,7 +239,13 @@ public final class DiskRoom {
                   shared ? account.shards : 1,
                   DiskCredit.SMALL.bytes()));
     }
-    long links = Long.MAX_VALUE;
+    long links =
+        linksBesideRestore == Long.MAX_VALUE
+            ? Long.MAX_VALUE
+            : share(
+                linksBesideRestore - reserved.links(),
+                shared ? shardSizes.length : 1,
+                DiskCredit.SMALL.links());
     for (Account account : accounts.values()) {
       // Stages retire without a replica that is out of room, and its own shards take no links.
       if (account.forestShare > 0 && !account.runsOutOfRoom) {

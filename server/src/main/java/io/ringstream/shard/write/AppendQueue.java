@@ -34,6 +34,7 @@ public final class AppendQueue {
   private final FairQueue<PendingBatch> queue = new FairQueue<>();
   private final Map<Long, Arriving> arriving = new HashMap<>();
   private long links;
+  private long chargedLinks;
   private long bytes;
 
   /** The memory that all of a node's append queues share. */
@@ -95,6 +96,7 @@ public final class AppendQueue {
             new CompletableFuture<>());
     queue.add(waiting);
     links += waiting.links();
+    chargedLinks += waiting.chargedLinks();
     bytes += waiting.bytes();
     return waiting.reply();
   }
@@ -119,6 +121,7 @@ public final class AppendQueue {
   void release(PendingBatch batch) {
     memoryPool.freeBytes += batch.bytes();
     links -= batch.links();
+    chargedLinks -= batch.chargedLinks();
     bytes -= batch.bytes();
   }
 
@@ -142,6 +145,10 @@ public final class AppendQueue {
   /** The links of all whole batches that have yet to be released. */
   long links() {
     return links;
+  }
+
+  long chargedLinks() {
+    return chargedLinks;
   }
 
   /** A sender's batches may have waited at different gateways, so their deadlines have no order. */

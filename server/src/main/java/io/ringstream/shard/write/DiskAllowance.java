@@ -39,11 +39,11 @@ final class DiskAllowance {
 
   /** Whether the credit covers every batch that the queue has yet to release. */
   boolean coversAll(AppendQueue queue, long nowMillis) {
-    return covers(stored.plus(queue.bytes(), queue.links()), nowMillis);
+    return covers(stored.plus(queue.bytes(), queue.chargedLinks()), nowMillis);
   }
 
   boolean covers(PendingBatch batch, long nowMillis) {
-    return covers(taken.plus(batch.bytes(), batch.links()), nowMillis);
+    return covers(taken.plus(batch.bytes(), batch.chargedLinks()), nowMillis);
   }
 
   /** Notes a batch that the last credit did not cover. */
@@ -51,14 +51,14 @@ final class DiskAllowance {
     largestWaiting =
         new Total(
             Math.max(largestWaiting.bytes(), batch.bytes()),
-            Math.max(largestWaiting.links(), batch.links()));
+            Math.max(largestWaiting.links(), batch.chargedLinks()));
   }
 
   /**
    * Whether even the greatest credit is too little for the batch, which the next report then says.
    */
   boolean refuses(PendingBatch batch, DiskCredit greatest) {
-    boolean refuses = !greatest.covers(batch.bytes(), batch.links());
+    boolean refuses = !greatest.covers(batch.bytes(), batch.chargedLinks());
     refusedLinks = refuses ? Math.max(1, batch.links()) : refusedLinks;
     return refuses;
   }
@@ -75,11 +75,11 @@ final class DiskAllowance {
   }
 
   void noteTaken(PendingBatch batch) {
-    taken = taken.plus(batch.bytes(), batch.links());
+    taken = taken.plus(batch.bytes(), batch.chargedLinks());
   }
 
   void noteStored(PendingBatch batch) {
-    stored = stored.plus(batch.bytes(), batch.links());
+    stored = stored.plus(batch.bytes(), batch.chargedLinks());
   }
 
   private boolean covers(Total total, long nowMillis) {

@@ -1,5 +1,6 @@
 package io.ringstream.shard.write;
 
+import io.ringstream.model.Batch;
 import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.platform.fair.FairQueue;
 import io.ringstream.shard.protocol.BatchFragment;
@@ -24,5 +25,11 @@ record PendingBatch(
 
   long links() {
     return fragments.stream().mapToLong(BatchFragment::links).sum();
+  }
+
+  /** The links that need credit for their forest. That of a restore's pages is built in bulk. */
+  long chargedLinks() {
+    Batch.Origin origin = fragments.getFirst().origin();
+    return origin != null && origin.producer().startsWith(Batch.Origin.RESTORER) ? 0 : links();
   }
 }
