@@ -1,7 +1,7 @@
 # Nodes write incremental backups
 
 - **Decision:** a backup is pages of links, named by their positions. A later backup shares those pages, and adds a file of edits where jobs have changed one. A running backup holds back purges, and not cuts.
-- **Stands:** yes.
+- **Stands:** yes, except that a page from which a cut has dropped a link [is now written again](bugs/backup-after-a-purge-keeps-its-links.md).
 - **Evidence:** the chosen design was measured. The rivals were only reasoned about.
 - **Repeat it:** `experiments/backups/beside-load.sh with --nodes 8 --pin 0 --rate 900k --warm-up 30 --duration 25`, with `BACKUPS_FROM=36`. For the sizes, run `experiments/backups/Nightly.java` on the class path of `bin/bench`.
 

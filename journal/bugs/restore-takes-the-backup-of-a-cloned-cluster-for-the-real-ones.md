@@ -6,8 +6,8 @@
 
 **Cause:** A copy has the cluster's id, and nothing else told two histories apart.
 
-**Fix:** A manifest names the backups that its cluster listed. If the store has an earlier one that the chosen one does not name, the restore shows both and asks. Pausing the policies at a start from copies would also keep a copy from deleting the backups from before it, but would stop the backups of every cluster that has only moved. That was not tried, and this part is open.
+**Fix:** Each backup names the backups that its cluster listed. If the store has an earlier one that the chosen one does not name, the restore shows both and asks. Pausing the policies at a start from copies would also keep a copy from deleting the backups from before it, but would stop the backups of every cluster that has only moved. That was not tried, and this part is open.
 
 **Test:** `StoredBackupReaderTest.theBackupOfACopiedClusterIsNotTakenForTheRealOnes`.
 
-**Cost:** A restore also asks while a forgotten backup is in the store. Version 0.3.0 cannot read the manifests of a cluster at the new feature level.
+**Cost:** A restore also asks while a forgotten backup is in the store.

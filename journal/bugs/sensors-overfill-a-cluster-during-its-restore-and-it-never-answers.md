@@ -1,13 +1,13 @@
-# Sensors can fill a cluster during its restore, which then waits for room (open)
+# Sensors filled a cluster during its restore, which then never ended
 
 **Found by:** an independent test of the operator's tools.
 
 **How it showed:** While a restore waited for a missing page, sensors filled the disk. The resumed restore could save no page, and a cut was refused because the restore had not finished. Nothing was lost.
 
-**Cause:** No room is promised to the backup's remaining links, or to the forest that is built at the end.
+**Cause:** A shard's credit has bytes and links. Without a forest, the links were unlimited.
 
-**Fix:** None yet, and these ways were only reasoned about. Subtracting that room from the shards' credit would stop the restore's own pages too, since they use the same credit. Accepting a cut at that step would apply it to only part of the backup's links. A shard's leader needs two kinds of credit.
+**Fix:** During a restore, the credit of links is half of the room that the backup's remaining links will leave, at two new entities a link. The restore's pages use only the credit of bytes. Lowering that instead would stop the pages too. Promising two entities to each link of the backup would shut sensors out of nearly every real restore.
 
-**Test:** `DiskRoomTest.sensorsDoNotGetTheRoomThatARestoreStillNeeds`, which is expected to fail.
+**Test:** `DiskRoomTest.sensorsDoNotGetTheRoomThatARestoreStillNeeds` and `RestoredPageCreditTest`.
 
-**Cost:** A restore from a backup's own folder now has the same steps, and so the same fault.
+**Cost:** With 150 MB of disk, sensors got 120,000 links in during the restore, where they had got 2.6 million. A backup that by itself nearly fills the disks can still lack room for its forest. In a restore from a plain folder, the pages so far count against the sensors' part.

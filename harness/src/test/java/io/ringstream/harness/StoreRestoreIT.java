@@ -165,6 +165,25 @@ class StoreRestoreIT {
     assertThat(client.status().waitingPolicies()).isEmpty();
   }
 
+  @Test
+  void resumingAfterAnotherFailureDoesNotChooseBetweenTwoHolds() throws IOException {
+    LocalCluster old = clusters.start(ClusterSpec.ofNodes(1));
+    put(old.client(), "/v1/holds/case", Map.of("keep", "src == 'a'"));
+    Script.run("backup", "--to", "file://" + dir, "--dir", old.dir()).requireSuccess();
+    LocalCluster fresh = clusters.start(ClusterSpec.ofNodes(1));
+    put(fresh.client(), "/v1/holds/case", Map.of("keep", "src == 'z'"));
+    Files.move(dir.resolve("data"), dir.resolve("away"));
+    assertThat(Script.run("restore", "--from", dir, "--dir", fresh.dir()).output())
+        .contains("is missing");
+    Files.move(dir.resolve("away"), dir.resolve("data"));
+
+    Command asked = Script.run("restore", "--from", dir, "--dir", fresh.dir(), "--resume");
+
+    assertThat(asked.output()).contains("Lift it to get the backup's");
+    assertThat(asked.exitCode()).isEqualTo(1);
+    Script.run("restore", "--from", dir, "--dir", fresh.dir(), "--resume").requireSuccess();
+  }
+
   private static void fillWithSettings(Client client) {
     String hooks = "http://127.0.0.1:1/hooks/";
     client.save(Handmade.line("a", "b"));

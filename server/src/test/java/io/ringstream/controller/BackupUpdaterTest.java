@@ -3,6 +3,7 @@ package io.ringstream.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.KnownBug;
 import io.ringstream.admin.backup.BackupHealth;
 import io.ringstream.api.Policy;
 import io.ringstream.controller.protocol.BackupMessages.AdvanceBackup;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackupUpdaterTest {
   private static final String STORE = "s3://bucket";
@@ -81,6 +83,16 @@ class BackupUpdaterTest {
         .singleElement()
         .asString()
         .contains("If this cluster is a copy");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Backups from before feature level 2 name no data folders",
+      withExceptions = KnownBug.class)
+  void aCopyKeepsTheBackupsFromBeforeTheUpgrade() {
+    backUpDailyOn(List.of(List.of(), List.of(4, 5), List.of(4, 5)));
+
+    KnownBug.showsIn(() -> assertThat(states()).isEqualTo("[DONE, DONE, DONE]"));
   }
 
   @Test

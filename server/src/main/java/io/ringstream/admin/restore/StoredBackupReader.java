@@ -50,13 +50,16 @@ public record StoredBackupReader(BackupRepository store, BackupManifest manifest
               + ".");
     }
     BackupManifest chosen = newestByCluster.firstEntry().getValue();
-    requireOneHistory(chosen, matching);
+    requireOneHistory(all, chosen, matching);
     requireNoUnreadableRival(chosen, unreadable, id);
     return chosen;
   }
 
-  private static void requireOneHistory(BackupManifest chosen, List<BackupManifest> matching) {
-    List<BackupManifest> strangers = matching.stream().filter(chosen::isUnawareOf).toList();
+  private static void requireOneHistory(
+      List<ManifestFile> all, BackupManifest chosen, List<BackupManifest> matching) {
+    ManifestFile file =
+        all.stream().filter(it -> chosen.equals(it.content())).findFirst().orElseThrow();
+    List<BackupManifest> strangers = matching.stream().filter(file::isUnawareOf).toList();
     if (!strangers.isEmpty()) {
       throw new Refusal(
           Code.CONFLICT,

@@ -1,7 +1,5 @@
 package io.ringstream.backup.format;
 
-import io.ringstream.platform.codec.FeatureLevels;
-import io.ringstream.platform.codec.Since;
 import io.ringstream.platform.codec.StoredFormat;
 import java.util.List;
 
@@ -11,8 +9,6 @@ import java.util.List;
  * @param cluster the id of the cluster that wrote it
  * @param startedMillis no two backups of a cluster share it, so it also names their files
  * @param settings the key of its {@link BackupSettings}
- * @param listedStarts those of the backups that its cluster listed, itself among them. Empty before
- *     feature level 2.
  */
 @StoredFormat
 public record BackupManifest(
@@ -21,8 +17,7 @@ public record BackupManifest(
     long startedMillis,
     long watermark,
     String settings,
-    List<Shard> shards,
-    @Since(FeatureLevels.SECOND) List<Long> listedStarts) {
+    List<Shard> shards) {
 
   /**
    * One shard's part.
@@ -34,16 +29,6 @@ public record BackupManifest(
    */
   public record Shard(
       String index, long links, long bytes, long uploadedBytes, long droppedLinks) {}
-
-  /**
-   * Whether its cluster did not list that earlier backup. A copy of the cluster, which has the same
-   * id, may then have written one of the two.
-   */
-  public boolean isUnawareOf(BackupManifest other) {
-    return !listedStarts.isEmpty()
-        && cluster.equals(other.cluster)
-        && !listedStarts.contains(other.startedMillis);
-  }
 
   public long links() {
     return shards.stream().mapToLong(Shard::links).sum();

@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * manifests/CLUSTER/START                          {@link BackupManifest}
  * cancelled/CLUSTER/START                          empty: that backup's manifest may yet land
+ * data/CLUSTER/listed/START                        the backups that the cluster listed then
  * data/CLUSTER/revocations                         {@link Revocations}
  * data/CLUSTER/settings/START-HASH.settings        {@link BackupSettings}
  * data/CLUSTER/settings/START-HASH.part            {@link BackupSettings.Part}
@@ -55,8 +56,19 @@ public record BackupRepository(BackupStore store) implements AutoCloseable {
   @StoredFormat
   private record NamedFile(String key, byte[] content) {}
 
+  /**
+   * It is no part of the manifest, because version 0.3.0 restores nothing from a store with a
+   * manifest that it cannot read.
+   */
+  @StoredFormat
+  private record Listed(List<Long> starts) {}
+
   public static String manifestKey(String cluster, long startedMillis) {
     return MANIFESTS + cluster + "/" + startedMillis;
+  }
+
+  public static String listedKey(String cluster, long startedMillis) {
+    return "data/" + cluster + "/listed/" + startedMillis;
   }
 
   public static String tombstoneKey(String cluster, long startedMillis) {
@@ -83,7 +95,10 @@ public record BackupRepository(BackupStore store) implements AutoCloseable {
 
   /** The finished backups of all clusters, oldest first. */
   public List<ManifestFile> manifests() {
-    return manifestsIn(MANIFESTS).stream().filter(file -> !wasCancelled(file)).toList();
+    return manifestsIn(MANIFESTS).stream()
+        .filter(file -> !wasCancelled(file))
+        .map(this::withListed)
+        .toList();
   }
 
   /** Oldest first, and with the orphans. */
@@ -184,7 +199,10 @@ public record BackupRepository(BackupStore store) implements AutoCloseable {
   }
 
   /** Writes a manifest, and makes sure that it did not land in an empty mount point. */
-  public void publish(BackupManifest manifest) {
+  public void publish(BackupManifest manifest, List<Long> listedStarts) {
+    if (!listedStarts.isEmpty()) {
+      write(listedKey(manifest.cluster(), manifest.startedMillis()), new Listed(listedStarts));
+    }
     String key = manifestKey(manifest.cluster(), manifest.startedMillis());
     write(key, manifest);
     requireMounted(manifest.cluster());
@@ -222,6 +240,17 @@ public record BackupRepository(BackupStore store) implements AutoCloseable {
   @Override
   public void close() {
     store.close();
+  }
+
+  /** A list that is damaged vouches for no other backup. */
+  private ManifestFile withListed(ManifestFile file) {
+    String key = listedKey(file.cluster(), file.startedMillis());
+    List<Long> starts =
+        readIfSound(key, Listed.class)
+            .map(Listed::starts)
+            .orElseGet(() -> isMissing(key) ? List.of() : List.of(file.startedMillis()));
+    return new ManifestFile(
+        file.cluster(), file.startedMillis(), file.content(), file.problem(), starts);
   }
 
   /** Without a tombstone, an orphan may be a finished backup whose files are lost. */

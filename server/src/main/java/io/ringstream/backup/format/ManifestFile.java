@@ -1,5 +1,6 @@
 package io.ringstream.backup.format;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,6 +8,27 @@ import org.jspecify.annotations.Nullable;
  *
  * @param content null if it cannot be read
  * @param problem a sentence that says why, or else empty
+ * @param listedStarts those of the backups that its cluster listed, itself among them. Empty if
+ *     unknown.
  */
 public record ManifestFile(
-    String cluster, long startedMillis, @Nullable BackupManifest content, String problem) {}
+    String cluster,
+    long startedMillis,
+    @Nullable BackupManifest content,
+    String problem,
+    List<Long> listedStarts) {
+  public ManifestFile(
+      String cluster, long startedMillis, @Nullable BackupManifest content, String problem) {
+    this(cluster, startedMillis, content, problem, List.of());
+  }
+
+  /**
+   * Whether its cluster did not list that earlier backup. A copy of the cluster, which has the same
+   * id, may then have written one of the two.
+   */
+  public boolean isUnawareOf(BackupManifest other) {
+    return !listedStarts.isEmpty()
+        && cluster.equals(other.cluster())
+        && !listedStarts.contains(other.startedMillis());
+  }
+}

@@ -36,10 +36,12 @@ class StoredBackupReaderTest {
 
   @Test
   void theBackupOfACopiedClusterIsNotTakenForTheRealOnes() {
-    BackupManifest real = backup("desk", "nightly", 2, 1L, 2L);
-    List<ManifestFile> all = filesOf(monday, real, backup("desk", "nightly", 3, 1L, 3L));
+    BackupManifest real = backup("desk", "nightly", 2);
+    var own = new ManifestFile("desk", 2, real, "", List.of(1L, 2L));
+    var ofCopy = new ManifestFile("desk", 3, backup("desk", "nightly", 3), "", List.of(1L, 3L));
+    List<ManifestFile> all = List.of(filesOf(monday).getFirst(), own, ofCopy);
 
-    assertThat(StoredBackupReader.choose(filesOf(monday, real), null)).isEqualTo(real);
+    assertThat(StoredBackupReader.choose(all.subList(0, 2), null)).isEqualTo(real);
     assertThatThrownBy(() -> StoredBackupReader.choose(all, null))
         .hasMessageContainingAll("desk/2", "desk/3");
     assertThatThrownBy(() -> StoredBackupReader.choose(all, "nightly"))
@@ -77,9 +79,7 @@ class StoredBackupReaderTest {
         .toList();
   }
 
-  private static BackupManifest backup(
-      String cluster, String id, long startedMillis, Long... listed) {
-    return new BackupManifest(
-        cluster, id, startedMillis, 0, "settings", List.of(), List.of(listed));
+  private static BackupManifest backup(String cluster, String id, long startedMillis) {
+    return new BackupManifest(cluster, id, startedMillis, 0, "settings", List.of());
   }
 }

@@ -43,7 +43,7 @@ final class BackupRun {
   private long totalWork = 1;
   private long steps;
   private int repairs;
-  private boolean isKnownToBeUnfinished;
+  private boolean hasLookedForManifest;
   private long advancedMillis;
   private long reportedMillis;
   private @Nullable BackupProblem problem;
@@ -78,13 +78,13 @@ final class BackupRun {
     reportProgress(backup, state);
   }
 
-  private Optional<BackupRecord.State> nextState(
+  Optional<BackupRecord.State> nextState(
       BackupCatalog catalog, BackupRecord backup, BackupRecord.Running state) {
-    if (!isKnownToBeUnfinished && state.shards().isEmpty() && hasManifest(backup)) {
+    if (!hasLookedForManifest && hasOtherManifest(backup, state)) {
       return Optional.of(
           new BackupRecord.Failed(context.calendar().millis(), FINISHED_ELSEWHERE, false));
     }
-    isKnownToBeUnfinished = true;
+    hasLookedForManifest = true;
     String settings = state.settings();
     if (settings == null) {
       return Optional.of(state.withSettings(writeSettings(catalog, backup)));
@@ -98,11 +98,12 @@ final class BackupRun {
     return uploads.areDone() ? Optional.of(state.withShards(uploads.written())) : Optional.empty();
   }
 
-  private boolean hasManifest(BackupRecord backup) {
+  private boolean hasOtherManifest(BackupRecord backup, BackupRecord.Running state) {
     try (BackupRepository files = context.open(backup.to())) {
       return files
-          .store()
-          .get(BackupRepository.manifestKey(context.cluster(), startedMillis))
+          .readIfSound(
+              BackupRepository.manifestKey(context.cluster(), startedMillis), BackupManifest.class)
+          .filter(manifest -> !manifest.settings().equals(state.settings()))
           .isPresent();
     }
   }
@@ -206,18 +207,12 @@ final class BackupRun {
       long watermark = readPoint(files, settings).watermark();
       var manifest =
           new BackupManifest(
-              context.cluster(),
-              backup.id(),
-              startedMillis,
-              watermark,
-              settings,
-              shards,
-              listedStarts(catalog));
+              context.cluster(), backup.id(), startedMillis, watermark, settings, shards);
       Optional<String> loss = files.findLoss(manifest);
       if (loss.isPresent()) {
         return uploadAgain(state, loss.get());
       }
-      files.publish(manifest);
+      files.publish(manifest, listedStarts(catalog));
       return new BackupRecord.Done(
           context.calendar().millis(),
           watermark,

@@ -65,6 +65,9 @@ record SweepPlan(
     kept.keySet().removeAll(doomed);
 
     files.store().delete(doomed.stream().map(this::manifestKey).toList());
+    files
+        .store()
+        .delete(doomed.stream().map(it -> BackupRepository.listedKey(cluster, it)).toList());
     List<Long> spared = runningElsewhere(Sets.union(kept.keySet(), doomed));
     deleteSettings(kept, spared);
     if (kept.isEmpty()) {

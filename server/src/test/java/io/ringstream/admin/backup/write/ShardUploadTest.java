@@ -286,12 +286,23 @@ class ShardUploadTest {
     BackupManifest late = finish(begin());
     files.store().delete(List.of(manifestKey(late)));
     delete(late);
-    files.publish(late);
+    files.publish(late, List.of(late.startedMillis()));
 
     assertThat(files.manifests()).extracting(ManifestFile::content).containsExactly(sound);
     delete(sound);
     assertThat(files.store().list(""))
         .containsOnlyKeys(BackupRepository.tombstoneKey(CLUSTER, late.startedMillis()));
+  }
+
+  @Test
+  void whatTheClusterListedLeavesTheManifestAsVersion030ReadsIt() {
+    BackupManifest backup = finish(begin());
+    byte[] plain = files.store().get(manifestKey(backup)).orElseThrow();
+
+    files.publish(backup, List.of(7L));
+
+    assertThat(files.store().get(manifestKey(backup)).orElseThrow()).isEqualTo(plain);
+    assertThat(files.manifests().getFirst().listedStarts()).containsExactly(7L);
   }
 
   @Test
@@ -479,8 +490,7 @@ class ShardUploadTest {
             order.startedMillis(),
             order.watermark(),
             order.settings(),
-            List.of(shard),
-            List.of());
+            List.of(shard));
     files.write(BackupRepository.manifestKey(CLUSTER, order.startedMillis()), manifest);
     catalog.add(catalog.removeLast().in(new BackupRecord.Done(0, 0, 0, 0, 0, 0, List.of())));
     hearCatalog();

@@ -1,0 +1,17 @@
+# A copy of a cluster deleted the original's backups
+
+**Found by:** an independent test of backups, from the code.
+
+**How it showed:** Under 0.3.0, a node that was started from `cp -a` of another's folder went on with its policy, and deleted the original's only backup. A unit test also showed its sweep deleting the files of a backup that the original was writing.
+
+**Cause:** A copy has the cluster's id, catalog and policy, and a sweep took every file without a manifest for garbage.
+
+**Fix:** Each finished backup records a hash of the address and the data folder's inode of each member of the controller. A policy deletes no backup that has none in common with its newest. A sweep spares, for a week, any backup that has begun in the store and that the cluster does not list.
+
+Three other ways were only reasoned about. Pausing the policy after a start from copies would stop the backups of a cluster that has only moved, and miss snapshots. A lease in the store goes to whichever cluster runs first, which may be the copy. Stopping at any unlisted manifest comes too late while the original is down, and cannot tell a copy from `--forget`.
+
+Still open: backups from before feature level 2 record nothing, and treating them as foreign would keep them for ever after every upgrade. A copy with the same addresses and inodes is not noticed.
+
+**Test:** `BackupUpdaterTest.aCopyOfTheClusterDeletesOnlyTheBackupsThatItHasMadeItself` and `ShardUploadTest.aSweepSparesTheBackupThatACopyOfTheClusterIsWriting`. `aCopyKeepsTheBackupsFromBeforeTheUpgrade` is expected to fail.
+
+**Cost:** After all of a cluster's folders or addresses have changed, an admin must delete its earlier backups. The status says so.
