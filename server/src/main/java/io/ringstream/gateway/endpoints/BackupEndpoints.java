@@ -36,9 +36,10 @@ public record BackupEndpoints(ClusterApi cluster) {
 
   /** Its callers never say when the last link is in, so the cluster would answer from a part. */
   public CompletableFuture<?> beginRestore(AdmittedRequest call) {
-    throw new Refusal(
-        Code.INVALID_REQUEST,
-        "A restore must tell the cluster when all links are in. Upgrade the command, or have your program call PUT /v1/restore/progress.");
+    return CompletableFuture.failedFuture(
+        new Refusal(
+            Code.INVALID_REQUEST,
+            "A restore must tell the cluster when all links are in. Upgrade the command, or have your program call PUT /v1/restore/progress."));
   }
 
   public CompletableFuture<Backup.Page> page(AdmittedRequest call) {
