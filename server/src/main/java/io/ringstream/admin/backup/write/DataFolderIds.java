@@ -1,5 +1,6 @@
 package io.ringstream.admin.backup.write;
 
+import com.google.common.base.Suppliers;
 import com.google.common.hash.Hashing;
 import io.ringstream.api.Refusal;
 import io.ringstream.metadata.ClusterMetadata;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Tells a cluster from a copy of it, which has the same id and lists the same backups. A copy of a
@@ -30,11 +32,11 @@ public final class DataFolderIds {
   private DataFolderIds() {}
 
   public static void serve(LoopRpc endpoint, NodeAddress self, Path data) {
-    DataFolderId id = of(self, data);
-    endpoint.answer(ReadDataFolderId.class, _ -> id);
+    Supplier<DataFolderId> id = Suppliers.memoize(() -> of(self, data));
+    endpoint.answer(ReadDataFolderId.class, _ -> id.get());
   }
 
-  static DataFolderId of(NodeAddress self, Path data) {
+  private static DataFolderId of(NodeAddress self, Path data) {
     try {
       String place = self.address() + " " + Files.getAttribute(data, "unix:ino");
       return new DataFolderId(Hashing.sha256().hashUnencodedChars(place).asInt());
