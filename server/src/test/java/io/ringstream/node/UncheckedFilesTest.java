@@ -33,18 +33,6 @@ class UncheckedFilesTest {
   }
 
   @Test
-  void aSingleNodeThatIsGrowingIsNotToldThatItsReplicaIsCopiedAgain() throws IOException {
-    ClusterMetadata alone = TestMetadata.founding(1);
-    TestMetadata.metadataCache(
-        data, alone.withPlacement(0, alone.placement(0).towards(List.of(0, 1))).withVersion(9));
-
-    assertThat(DataFolderChecker.of(data).damage())
-        .filteredOn(it -> it.fault().contains("shard-0"))
-        .singleElement()
-        .matches(it -> it.remedy().contains("may be the only complete replica"));
-  }
-
-  @Test
   void soIsOneThatIsMissing() throws IOException {
     Files.delete(data.resolve(ClusterId.FILE));
 
@@ -56,6 +44,18 @@ class UncheckedFilesTest {
     Files.writeString(data.resolve(LastTimeFile.NAME), "0000000176");
 
     assertReported(LastTimeFile.NAME);
+  }
+
+  @Test
+  void aSingleNodeThatIsGrowingIsNotToldThatItsReplicaIsCopiedAgain() throws IOException {
+    ClusterMetadata alone = TestMetadata.founding(1);
+    TestMetadata.metadataCache(
+        data, alone.withPlacement(0, alone.placement(0).towards(List.of(0, 1))).withVersion(9));
+
+    assertThat(DataFolderChecker.of(data).damage())
+        .filteredOn(it -> it.fault().contains("shard-0"))
+        .singleElement()
+        .matches(it -> it.remedy().contains("may be the only complete replica"));
   }
 
   private void assertReported(String name) throws IOException {

@@ -159,8 +159,8 @@ public final class DataFolderChecker {
     if (identity == null || metadata == null) {
       return;
     }
-    // Releases without a feature level did not all write that file.
-    if (metadata.featureLevel() > 0 && Files.notExists(data.resolve(ClusterId.FILE))) {
+    // Releases before 0.3 did not all write that file.
+    if (metadata.migration().hasBegun() && Files.notExists(data.resolve(ClusterId.FILE))) {
       missing(data.resolve(ClusterId.FILE), "Start the node: it repairs that.");
     }
     var expected = new MissingFiles(data, identity.node(), metadata);
