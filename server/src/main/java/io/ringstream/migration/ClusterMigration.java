@@ -14,6 +14,7 @@ import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.Migration;
 import io.ringstream.migration.MigrationMessages.MigrationProgress;
 import io.ringstream.migration.MigrationMessages.ReadMigrationProgress;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.predicate.Formula;
 import java.time.Duration;
@@ -56,6 +57,9 @@ public final class ClusterMigration {
         InheritedJobs.takeOver(pendingState, metadataCache.archive());
         // The old forests have no homes.
         pendingState.revise(pendingState.metadata().withDiscardedForest());
+        // All nodes take this step together, and none can go back, so nothing is left to finalize.
+        pendingState.revise(
+            pendingState.metadata().withFeatureLevel(FeatureLevels.SUPPORTED.newest()));
       }
       case Migration.Comparing comparing -> awaitReplicas(pendingState, comparing, liveness);
       case Migration.Rebuilding(int cut) -> awaitRebuild(pendingState, cut);

@@ -22,6 +22,7 @@ import io.ringstream.migration.ClusterMigration;
 import io.ringstream.model.Chunk;
 import io.ringstream.model.Chunks;
 import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.ManualRpc;
@@ -293,6 +294,15 @@ class UpgradedJobsTest extends JobQueueFixture {
     assertThat(StoredHold.bytesOf(cel, formula(cel))).isLessThan(200);
     assertThat(CborCodec.encode(spec).length).isLessThan(30_000);
     assertThat(ZonePinner.pin(spec.held(), spec.heldZones())).isEqualTo(holds);
+  }
+
+  @Test
+  void theUpgradeNeedsNoFinalizing() {
+    commit(next -> next.revise(next.metadata().withFeatureLevel(FeatureLevels.FIRST)));
+
+    upgrade();
+
+    assertThat(state().metadata().featureLevel()).isEqualTo(FeatureLevels.SUPPORTED.newest());
   }
 
   private void layOutTheForest() {
