@@ -159,8 +159,12 @@ public final class InitCommand implements Callable<Integer> {
     List<NodeAddress> members =
         members(known.values().stream().map(file -> file.config().self()).toList());
     List<NodeAddress> added = members.subList(known.size(), members.size());
-    ConfigFile model = known.lastEntry().getValue().with(ConfigKey.TRUST_DISK, "");
+    ConfigFile last = known.lastEntry().getValue();
+    ConfigFile model = last.with(ConfigKey.TRUST_DISK, "").with(ConfigKey.ZONE, "");
     issue(added.stream().map(member -> settingsOf(member, model, members)).toList(), terminal);
+    if (!last.config().zone().isEmpty()) {
+      terminal.print("Add a line \"zone\" to each new node's settings, which says where it is.");
+    }
     if (known.size() == 1) {
       terminal.print(
           "Copy the line \"members\" from the new settings to those of node %d. That needs no restart."

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ObjectArrays;
 import io.ringstream.cli.Main;
 import io.ringstream.cli.terminal.Exit;
+import io.ringstream.platform.config.ConfigFile;
+import io.ringstream.platform.config.ConfigKey;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -29,6 +31,16 @@ class InitCommandTest {
     Files.delete(dir.resolve("ca.pem"));
     Files.delete(dir.resolve("ca-key.pem"));
     assertThat(init("--renew")).contains("together").doesNotContain("one at a time");
+  }
+
+  @Test
+  void anAddedNodeDoesNotInheritAZone() throws IOException {
+    init("a.example");
+    ConfigFile.load(dir.resolve("node-0/node.conf")).with(ConfigKey.ZONE, "rack-a").write();
+
+    init("--add", "b.example");
+
+    assertThat(ConfigFile.read(dir.resolve("node-1/node.conf")).zone()).isEmpty();
   }
 
   @Test
