@@ -61,6 +61,7 @@ final class ReplicaMaintenance {
   private @Nullable ReplicaPurge purge;
   private boolean isLogErasedForPurge;
   private long nextTidyMillis;
+  private long nextFetchMillis;
   private int lender;
   private boolean isOldLogErased;
   private long replacedDamagedBytes;
@@ -94,6 +95,7 @@ final class ReplicaMaintenance {
         new IndexPurge.Context(
             store, machine.index(), ledger, indexing.seed(), indexing.builderBytes() / 3);
     nextTidyMillis = nowMillis;
+    nextFetchMillis = nowMillis;
     maintenance.loop().execute(this::step);
   }
 
@@ -134,7 +136,10 @@ final class ReplicaMaintenance {
     if (restorable.isPresent()
         && (others.isEmpty() ? room.tryTake(Priority.PURGE, RANGE_BYTES) : takeRoomForRange())) {
       restore(restorable.get());
-    } else if (!gaps.isEmpty() && !others.isEmpty() && takeRoomForRange()) {
+    } else if (!gaps.isEmpty()
+        && !others.isEmpty()
+        && (pendingEnd > 0 || maintenance.loop().nowMillis() >= nextFetchMillis)
+        && takeRoomForRange()) {
       // Each failure moves on to the next source, of which the last is this replica's own disk.
       int sources = others.size() + 1;
       int source = Math.floorMod(lender, sources);
@@ -249,6 +254,8 @@ final class ReplicaMaintenance {
   private void restore(PositionRange gap) {
     List<StoredChunk> chunks = readOwnCopy(gap);
     if (chunks.isEmpty()) {
+      // No source may ever have these links, and the purge and the scrub must not wait for them.
+      nextFetchMillis = maintenance.loop().nowMillis() + IDLE_MILLIS;
       lender++;
       step();
     } else {

@@ -39,6 +39,7 @@ final class ReplicaScrubber {
       nextPassMillis = nowMillis + everyMillis;
       indexes.forEach(IndexScrubber::startPass);
       store.scrubOpenSegment();
+      store.discardDamaged();
     }
     indexes.forEach(IndexScrubber::step);
     if (scrubbedTo < Long.MAX_VALUE) {

@@ -26,11 +26,15 @@ import io.ringstream.platform.raft.RecoveryEpoch;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.raft.ReplicatedStateMachine;
 import io.ringstream.platform.rpc.ManualRpc;
+import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.StringExpr;
 import io.ringstream.shard.index.Indexer;
+import io.ringstream.shard.protocol.ShardMessages.FetchRange;
 import io.ringstream.shard.state.AppendResult;
 import io.ringstream.shard.state.ShardStateMachine;
+import io.ringstream.shard.store.PositionRange;
+import io.ringstream.shard.store.StoredChunk;
 import io.ringstream.shard.store.Stores;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,6 +44,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +57,7 @@ class ReplicaMaintenanceTest {
   private static final long FED_LINKS = 100;
 
   private final ManualEventLoop loop = new ManualEventLoop();
+  private final ManualRpc peers = new ManualRpc();
   private DiskLedger ledger = DiskLedger.unlimited();
   @TempDir private Path folder;
   private RaftReplicaHandle<List<AppendResult>, ShardStateMachine> replicaHandle;
@@ -84,6 +90,36 @@ class ReplicaMaintenanceTest {
     purgeAfter(kind, 1);
 
     assertThat(folder.resolve(RaftReplicaHandle.ASIDE)).isNotEmptyDirectory();
+  }
+
+  @Test
+  void theScrubDeletesADamagedSegmentOnlyOnceItIsReplaced() throws IOException {
+    Path kept = Path.of(saveDamagedSegment() + ".damaged");
+    var scrubber = new ReplicaScrubber(0, machine, Duration.ofMillis(1), 0);
+    LongStream.range(1, 5).forEach(scrubber::step);
+    assertThat(kept).exists();
+
+    PositionRange gap = machine.store().gaps().getFirst();
+    machine.store().fill(gap, List.of(StoredChunk.vacant(gap)));
+    LongStream.range(5, 9).forEach(scrubber::step);
+
+    assertThat(kept).doesNotExist();
+  }
+
+  @Test
+  void aGapThatNoReplicaCanFillDoesNotKeepACutsOtherLinksOnDisk() {
+    holders = List.of(0, 1, 2);
+    Stores.save(machine.store(), 3, 1);
+    machine.store().jumpTo(10);
+
+    careAfter(Job.Kind.CUT, 10);
+    for (int refusals = 0; refusals < 10; refusals++) {
+      peers.fail(FetchRange.class, RpcException.declined("it lacks them too"));
+      loop.runFor(1_000);
+    }
+
+    assertThat(machine.store().gaps()).isNotEmpty();
+    assertThat(machine.store().segments()).isNotEmpty().allMatch(it -> it.links() == 0);
   }
 
   @Test
@@ -238,7 +274,7 @@ class ReplicaMaintenanceTest {
   }
 
   private void maintain(MetadataCache metadataCache) {
-    var maintenance = new LoopRpc(new ManualRpc(), loop);
+    var maintenance = new LoopRpc(peers, loop);
 
     new ReplicaMaintenance(
         0,

@@ -343,7 +343,10 @@ public final class LinkIndex implements AutoCloseable {
     }
   }
 
-  long fileBytes(IndexRun run) throws IOException {
+  synchronized long fileBytes(IndexRun run) throws IOException {
+    if (!runs.contains(run)) {
+      throw new Superseded();
+    }
     long bytes = 0;
     for (Path file : filesOf(run)) {
       bytes += Files.size(file);
