@@ -88,10 +88,9 @@ all that it knows to be committed, and the leader offers it again (`0e43fc3`).
 
 ## Limits
 
-These were found by reading, and are neither reproduced nor mended.
+These were found by reading, and are neither reproduced nor mended. A fourth, [a power cut during the install](bugs/power-cut-in-a-snapshot-install-loses-the-log-and-stops-the-cluster.md), has been both.
 
-- Ratis puts a snapshot in place with two renames, and the folder is synced only a moment later. After a crash between the two, `LogRecovery` takes the older one back. A power loss might leave none,
-  on a file system that saves the log's deletion before the renames. That copy is then fetched again, as after a wipe.
 - A leader that was deposed just now may hold the snapshot's entry without having written it yet. It takes the snapshot in, and if its log goes further, closes and reopens it.
-- A list of members that came with a snapshot counts as settled even if the leader had not committed it, and in probation it can lose to an older list with a later index. We found no way from either to a loss.
-- A member that was handed a deposed leader's entries by an earlier version is not found out by any of this.
+  This costs only time: a log is written in order, so it has written no later entry either, and no commit has counted on them.
+- A list of members that came with a snapshot counts as settled even if the leader had not committed it, and in probation it can lose to an older list with a later index. The first loses nothing: a leader logs the new list alone only after the joint list is committed, so a majority of the new members has every committed entry before an old one deletes its replica. For the second we have neither a way to a loss nor a proof.
+- A member that was handed a deposed leader's entries by an earlier version is not found out by any of this. Only 0.1 could do that. Finding it would take comparing all links of all replicas, and the upgrade compares only those that old jobs could touch.
