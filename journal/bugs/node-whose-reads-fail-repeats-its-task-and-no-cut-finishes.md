@@ -8,6 +8,8 @@
 
 **Fix:** The probe reads back the byte that it has just synced, past the page cache. If that fails for 8 s, the node [withdraws from the cluster](../sick-nodes.md). Other failed reads do not count: a node with one bad sector must stay, to fetch that file again.
 
-**Test:** `SickNodeIT`.
+That was not enough when only the reads of spill files failed: the node repeated 165 tasks in 90 s. So the controller also counts the outputs that each node loses in a build. After three, that node gets only the tasks that no other can run. The cut then took 13 s.
 
-**Cost:** A disk that fails the reads of every new spill file, but not the probe's, would still have its task repeated.
+**Test:** `SickNodeIT` and `OutputLocationsTest`.
+
+**Cost:** A node that loses only spill files says so in its own log, and the status does not name it.

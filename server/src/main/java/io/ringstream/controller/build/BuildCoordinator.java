@@ -16,7 +16,6 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestBase;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.platform.loop.LoopRpc;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -225,11 +225,15 @@ final class BuildCoordinator {
         id.step() == 0
             ? metadata.placement(id.task()).holders()
             : generation.directory().replicas(id.task());
-    return metadata.slowLast(replicas).stream()
-        .filter(node -> workers.containsKey(node) && workers.get(node).isUsable())
-        .sorted(
-            Comparator.comparing(
-                node -> id.step() == 0 && !liveness.hasCompleteReplica(node, id.task())))
+    Map<Boolean, List<Integer>> byHavingInput =
+        metadata.slowLast(replicas).stream()
+            .filter(node -> workers.containsKey(node) && workers.get(node).isUsable())
+            .collect(
+                Collectors.partitioningBy(
+                    node -> id.step() > 0 || liveness.hasCompleteReplica(node, id.task())));
+    return Stream.concat(
+            locations.reliableAmong(requireNonNull(byHavingInput.get(true))).stream(),
+            requireNonNull(byHavingInput.get(false)).stream())
         .toList();
   }
 
@@ -259,12 +263,13 @@ final class BuildCoordinator {
   }
 
   private void list(WorkerClient worker) {
+    List<TaskId> superseded = superseded(worker);
+    // A node also deletes the old output of a task that it runs again.
     worker.list(
-        new ListOutputs(generation.id(), superseded(worker)),
-        outputs -> {
-          locations.forget(worker.node());
-          outputs.forEach(output -> locations.add(worker.node(), output));
-        });
+        new ListOutputs(generation.id(), superseded),
+        outputs ->
+            locations.replace(
+                worker.node(), outputs, id -> superseded.contains(id) || due.contains(id)));
   }
 
   private List<TaskId> superseded(WorkerClient worker) {
