@@ -66,18 +66,21 @@ final class TimeGuard {
 
   /** How far the time is ahead of the last one that is not in doubt. */
   long doubtfulMillis(ControllerState state) {
-    return state.metadata().featureLevel() < FeatureLevels.SECOND
-        ? 0
-        : present(state.timeTrust()).doubtfulMillis();
+    return doubtfulMillis(state.metadata(), state.timeTrust());
+  }
+
+  private long doubtfulMillis(ClusterMetadata metadata, TimeTrust recorded) {
+    return metadata.featureLevel() < FeatureLevels.SECOND ? 0 : present(recorded).doubtfulMillis();
   }
 
   /** Returns the time. It throws the refusal if that is in doubt, or far from {@code nowMillis}. */
   long requireSure(NextControllerState pendingState, long nowMillis) {
     calendar.requireAgreed(nowMillis);
-    if (present(pendingState.timeTrust()).hasDoubt()) {
+    // Version 0.3.0 recorded no start of a doubt, and has moved the views to that time already.
+    if (doubtfulMillis(pendingState.metadata(), pendingState.timeTrust()) > 0) {
       throw new Refusal(
           Code.CONFLICT,
-          "Nobody has confirmed the cluster's time since a long stop, an upgrade or a jump of its clocks. "
+          "Nobody has confirmed the cluster's time since a long stop or a jump of its clocks. "
               + ADVICE);
     }
     return calendar.millis();

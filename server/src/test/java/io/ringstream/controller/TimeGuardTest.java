@@ -250,6 +250,14 @@ class TimeGuardTest {
   }
 
   @Test
+  void aStopUnderTheLastReleaseFreezesNoView() {
+    commit(round -> round.trustTime(new TimeTrust(TimeTrust.Level.INTERRUPTED, now)));
+    pass(60_000);
+
+    assertThatCode(() -> commit(round -> guard.requireSure(round, now))).doesNotThrowAnyException();
+  }
+
+  @Test
   void aViewThatWasMovedAheadIsDueOnceTheClockIsBack() {
     var ahead = new ViewSelection(new Formula.Constant(true), now + FIVE_DAYS);
     var view = new StoredView("time > now", 3600L, "ann", 0, ahead, 1, 0, 0, null, null, "ann");
