@@ -52,7 +52,7 @@ final class TimeGuard {
     } else if (isDue
         && calendar.isCurrent()
         && pendingState.metadata().featureLevel() >= FeatureLevels.SECOND) {
-      moveTo(pendingState, lastSeen(trust), trust.withDisputed(now), true);
+      moveTo(pendingState, lastSeen(trust), trust.withDisputed(now), calendar.hasJumped());
     }
   }
 

@@ -217,6 +217,19 @@ class TimeGuardTest {
   }
 
   @Test
+  void aStartAtWhichMostNodesAreLateIsNoJump() {
+    confirm(now);
+    now += FIVE_DAYS;
+    var restarted = new ClusterClock(() -> Instant.ofEpochMilli(now), () -> 0);
+    restarted.adopt(new ClusterTime(now, false));
+    commit(new TimeGuard(restarted)::observe);
+    pass(10_000);
+    confirm(now);
+
+    assertThat(jumpedMillis()).isEmpty();
+  }
+
+  @Test
   void aJumpThatIsTakenBackLeavesNoTrace() {
     confirm(now);
     jump(FIVE_DAYS);

@@ -57,7 +57,7 @@ public final class ClusterClock implements InstantSource {
       expect(time.millis());
     }
     if (time.agreed() || time.jumped() || !isAgreed()) {
-      origin = new ClusterTime(originMillis, time.agreed());
+      origin = new ClusterTime(originMillis, time.agreed(), time.jumped());
     }
   }
 
@@ -101,6 +101,12 @@ public final class ClusterClock implements InstantSource {
   public boolean isAgreed() {
     ClusterTime known = origin;
     return known != null && known.agreed();
+  }
+
+  /** Whether most clocks were seen to jump. Too few clocks to agree on a time are no jump. */
+  public boolean hasJumped() {
+    ClusterTime known = origin;
+    return known != null && known.jumped();
   }
 
   /** Whether a majority agrees on the time, and this node's clock has not jumped since. */
