@@ -117,6 +117,7 @@ public final class Node implements ClusterApi {
   private final RestoreService restores;
   private final LatencyProbes probes;
   private final PlannedStop plannedStop;
+  private final ClientReadiness readiness = new ClientReadiness();
   private volatile Optional<HealthWatchdog> health = Optional.empty();
   private String lastAdvice = "";
 
@@ -449,7 +450,7 @@ public final class Node implements ClusterApi {
 
   @Override
   public boolean isReady() {
-    return controller.isControllerReachable() && metadataCache.ready().contains(config.id());
+    return controller.isControllerReachable() && readiness.hasCaughtUp();
   }
 
   @Override
@@ -529,6 +530,9 @@ public final class Node implements ClusterApi {
     int purgedThrough = Math.min(purged, cleanThrough);
     List<NodeReport.ReplicaStatus> replicas =
         Stream.concat(replicaHandle.nodeReport().stream(), shards.nodeReport().stream()).toList();
+    if (metadata != null) {
+      readiness.note(metadataCache.ready().contains(config.id()), replicas, metadata);
+    }
     return new NodeReport(
         incarnation,
         metadata == null ? 0 : metadata.version(),
