@@ -19,7 +19,7 @@ Independent tests of watches and of the limits on memory left these suspicions u
 
 | Lead on memory | Result |
 |---|---|
-| A node that missed many taggings fills its heap | The strings that were blamed are now shared, in `MaterializedTags.add` (read). |
+| A node that missed many taggings fills its heap | [Fixed](node-that-missed-many-taggings-hangs-at-every-start.md) |
 | The budget has no share for watches and alerts | [They have one](watches-have-no-share-of-the-memory-budget.md), though the shares add up to more than the heap. |
 | Repairs give the other nodes too many replicas | No node is given over 24 any more. |
 | With a million alerted pairs, a cut's search is slow, and a feed could restart it for ever | The restarts [are bounded](changes-to-a-watch-hold-off-a-cut-for-as-long-as-they-go-on.md). Its speed was left alone. |

@@ -112,7 +112,7 @@ final class WatchCoordinator implements WatchLog {
     this.switchGuard = new WatchSwitchGuard(rounds, evaluators, rings, world.lookup(), loop);
     this.viewWaits = new WatchedViewWaits(evaluators, switchGuard, WARN_AFTER_MILLIS);
     this.writes = new WatchWriteQueue(switchGuard::afterThaw);
-    this.expiries = new WatchExpiries(evaluators, () -> calendar.millis() - doubtfulMillis());
+    this.expiries = new WatchExpiries(evaluators, calendar, doubtfulMillis);
     loop.execute(this::committed);
   }
 

@@ -6,6 +6,7 @@ import io.ringstream.watch.StoredWatch;
 import io.ringstream.watch.WatchLists;
 import io.ringstream.watch.WatchLogRecord;
 import io.ringstream.watch.WatchProgress;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class WatchExpiries {
   private final WatchProgress progress;
-  private final LongSupplier trustedMillis;
+  private final InstantSource calendar;
+  private final LongSupplier doubtfulMillis;
   private final Map<String, Next> nextByWatch = new HashMap<>();
   private final Map<String, Due> dueByWatch = new HashMap<>();
 
@@ -28,10 +30,10 @@ final class WatchExpiries {
   /** All links that were acknowledged by that time are within that watermark. */
   private record Due(long millis, long watermark) {}
 
-  /** {@code trustedMillis} gives the last time that is not in doubt. */
-  WatchExpiries(WatchProgress progress, LongSupplier trustedMillis) {
+  WatchExpiries(WatchProgress progress, InstantSource calendar, LongSupplier doubtfulMillis) {
     this.progress = progress;
-    this.trustedMillis = trustedMillis;
+    this.calendar = calendar;
+    this.doubtfulMillis = doubtfulMillis;
   }
 
   /** Call it in every round, before the watermark advances. */
@@ -42,7 +44,7 @@ final class WatchExpiries {
     List<StoredWatch> tracked =
         watches.values().stream().filter(watch -> isTracked(pendingState, watch.lists())).toList();
     if (!tracked.isEmpty()) {
-      long nowMillis = trustedMillis.getAsLong();
+      long nowMillis = trustedMillis();
       tracked.forEach(watch -> reconcile(pendingState, watch, nowMillis));
     }
   }
@@ -50,7 +52,7 @@ final class WatchExpiries {
   /** Call it after each change of a watch. Names that come already expired are owed no check. */
   void afterPut(
       NextControllerState pendingState, String id, WatchLists lists, @Nullable StoredWatch old) {
-    long nowMillis = trustedMillis.getAsLong();
+    long nowMillis = Math.max(trustedMillis(), old == null ? 0 : old.expiredThroughMillis());
     long owedMillis = old == null ? WatchLists.NEVER : old.nextExpiryMillis();
     if (owedMillis > nowMillis) {
       dueByWatch.remove(id);
@@ -61,9 +63,12 @@ final class WatchExpiries {
   }
 
   private void reconcile(NextControllerState pendingState, StoredWatch watch, long nowMillis) {
-    if (watch.expiredThroughMillis() == 0 || watch.expiredThroughMillis() > nowMillis) {
-      // An earlier release has set it, or the clock has been put back.
+    if (watch.expiredThroughMillis() == 0) {
+      // An earlier release has set the watch.
       expire(pendingState, watch, nowMillis);
+    } else if (watch.expiredThroughMillis() > calendar.millis()) {
+      // The clock has been put back. A mere doubt, as after each restart, revives no name.
+      expire(pendingState, watch, calendar.millis());
     } else if (nextExpiryMillis(watch) > nowMillis) {
       dueByWatch.remove(watch.id());
     } else {
@@ -78,6 +83,10 @@ final class WatchExpiries {
   private void expire(NextControllerState pendingState, StoredWatch watch, long throughMillis) {
     dueByWatch.remove(watch.id());
     pendingState.change(new WatchLogRecord.Expired(watch.id(), throughMillis));
+  }
+
+  private long trustedMillis() {
+    return calendar.millis() - doubtfulMillis.getAsLong();
   }
 
   private long nextExpiryMillis(StoredWatch watch) {

@@ -76,8 +76,7 @@ public record StoredWatch(
   }
 
   boolean hasExpired(int name, long nowMillis) {
-    return lists.expiry(name) <= nowMillis
-        && (expiredThroughMillis == 0 || lists.expiry(name) <= expiredThroughMillis);
+    return lists.expiry(name) <= (expiredThroughMillis == 0 ? nowMillis : expiredThroughMillis);
   }
 
   /** The earliest expiry that must wait for a check before it takes effect. */

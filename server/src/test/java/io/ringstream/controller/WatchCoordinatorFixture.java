@@ -37,6 +37,7 @@ abstract class WatchCoordinatorFixture implements CommitBatcher.Listener, GroupL
   private final ManualLog<Boolean> log = new ManualLog<>(machine);
   final CommitBatcher rounds = new CommitBatcher(log, machine, loop, 0, this);
   final HeadReportTracker rings = new HeadReportTracker(loop::nowMillis);
+  long doubtfulMillis;
   final Set<Long> lostGenerations = new HashSet<>();
   final WatchCoordinator watches =
       new WatchCoordinator(
@@ -44,7 +45,7 @@ abstract class WatchCoordinatorFixture implements CommitBatcher.Listener, GroupL
           new ChangeFence(log, loop.nowMillis()),
           loop,
           () -> Instant.ofEpochMilli(loop.nowMillis()),
-          () -> 0,
+          () -> doubtfulMillis,
           new WatchEnvironment(this, this, null, null, new Random(1)),
           Long.MAX_VALUE,
           new WatchSwitchGuard.RingHealth(rings, this::isLost));

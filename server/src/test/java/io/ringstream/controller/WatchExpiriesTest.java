@@ -42,8 +42,10 @@ class WatchExpiriesTest extends WatchCoordinatorFixture {
   }
 
   @Test
-  void aLinkFromAfterTheExpiryDoesNot() {
+  void aLinkFromAfterTheExpiryDoesNotEvenIfTheTimeThenComesIntoDoubt() {
     runFor(9_500);
+    doubtfulMillis = 8_000;
+    setBoth(List.of("bad", "stale"), 10_000, 5_000);
     saveTheLink();
     runFor(2_000);
 
