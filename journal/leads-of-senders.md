@@ -2,7 +2,7 @@
 
 - **Decision:** fix each lead that loses or misreads a record in silence. Leave those that are already reported.
 - **Stands:** yes.
-- **Evidence:** each fix has a unit test. The leads that were left were judged by reading the code.
+- **Evidence:** each fix of code has a test. The leads that were left were judged by reading the code.
 - **Repeat:** `VendorLayoutsTest`, `NamesInLogsTest`, and the tests of `cli.send` and `cli.kafka`.
 
 Independent tests left these suspicions, most of them seen once.
@@ -25,6 +25,7 @@ Independent tests left these suspicions, most of them seen once.
 | `cloudtrail` links calls with `invokedBy` and four errors, and misses Identity Center. | Each has a rule. |
 | `CEST` and `PDT` are ignored, and the repeated hour is misread. | Six summer zones have their offsets. A winter zone means the second hour. |
 | Two spellings of an account give a self-link, and a short name hides an asset. | [Both are mended](bugs/two-spellings-give-a-self-link-and-a-short-name-spoils-a-whole-one.md). |
+| A saved batch gets 403 if it is sent again after its token got another site. | [It gets its watermark](bugs/retry-after-a-change-of-site-is-called-unsaved.md). |
 | Logstash begins at a file's end, and Vector reads no rotation. | Their configurations in the guide were changed, and not run. |
 
 [Earlier work](records-and-wrappers.md) had ended these: a half-written last line whose writer is visible, Suricata with only `@timestamp`, Fluent Bit's events without names,
@@ -44,7 +45,6 @@ CEF's "Connection denied", Splunk's `index`, Logstash's default index, and Windo
 - An export to a full disk exits with 130. `path --where` does not say that other links may connect the two. Questions take `‹U+202E›` literally.
 - `CET` in summer is read as the region. A device may mean either.
 - An asset's short name holds at every site, as a host's name does.
-- A saved batch that is sent again after its token got another site gets 403 and "Nothing was saved".
 - A realm's reservation stays if its release fails or overtakes it. A realm that arrives meanwhile stays whole, with a warning. `realm remove` or `realm set` ends both.
 - Logstash with a rollover alias stops before it sends. That was only read.
 - The leads about Slack and about S3's listings concern no sender, and were not tried here.

@@ -50,7 +50,8 @@ public record ParseOptions(
     }
     tags.forEach(tag -> requireFits("A tag", tag, Link.MAX_TAG_BYTES));
     extras.forEach(OptionalLinkKind::named);
-    naming.siteFor(declared);
+    // The token's site may have changed since a first try, so the parser checks that.
+    Naming.NONE.siteFor(declared);
     declared.timeZone();
   }
 

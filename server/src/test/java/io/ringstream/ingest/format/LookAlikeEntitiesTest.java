@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.api.Realm;
 import java.io.ByteArrayInputStream;
+import java.io.InputStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -135,7 +136,11 @@ class LookAlikeEntitiesTest {
   @Test
   void aSiteThatCannotApplyIsRefusedOrReported() {
     assertThatThrownBy(() -> at("oslo/2", ZEEK)).hasMessageContaining("A site's name");
-    assertThatThrownBy(() -> at("lima", named("oslo", Map.of()))).hasMessageContaining("oslo");
+    var parser = new BodyParser();
+    ParseOptions elsewhere = at("lima", named("oslo", Map.of()));
+    assertThatThrownBy(() -> parser.read(InputStream.nullInputStream(), null, elsewhere, _ -> {}))
+        .hasMessageContaining("oslo");
+    assertThat(parser.hashOfRefusedBody()).as("by which an earlier try is found").isPresent();
     assertThat(
             parse(at("oslo", Bodies.as(BodyFormat.LINKS)), Bodies.json("{'src':'a','dst':'b'}"))
                 .warnings())
