@@ -24,7 +24,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A ring that is fed less than the senders need, while the shards could take it all. */
 @Tag("long")
@@ -72,9 +71,6 @@ class SlowRingIT {
 
   /** The cluster may throttle the senders, or route round that connection. */
   @Test
-  @ExpectedToFail(
-      value = "A saturated connection stops the ring, and nothing throttles the senders",
-      withExceptions = UnboundedLag.class)
   void lagStaysBoundedBehindASaturatedConnection() {
     assertBoundedLag(floodThrough(SATURATED_BYTES_PER_SECOND));
   }
@@ -112,18 +108,7 @@ class SlowRingIT {
 
   private static void assertBoundedLag(Flooding flooding) {
     long lag = flooding.seen().stream().mapToLong(Status::lagLinks).max().orElseThrow();
-    if (lag >= MAX_LAG_LINKS) {
-      throw new UnboundedLag(lag);
-    }
-  }
-
-  /** A type of its own, so that a known bug cannot excuse any other failure. */
-  private static final class UnboundedLag extends AssertionError {
-    private static final long serialVersionUID = 1;
-
-    UnboundedLag(long links) {
-      super("The ring fell %,d links behind".formatted(links));
-    }
+    assertThat(lag).as("links by which the ring fell behind").isLessThan(MAX_LAG_LINKS);
   }
 
   private static List<Status> watchUntilAllIsSaved(Drill drill, Workload workload) {

@@ -23,6 +23,9 @@ final class OutboundConnection extends FramedConnection {
   @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace.
   static final RpcException BROKEN = RpcException.unknown("the connection was lost");
 
+  @SuppressWarnings("StaticAssignmentOfThrowable") // It has no stack trace.
+  static final RpcException SILENT = RpcException.unknown("the connection fell silent");
+
   // Counted in ticks rather than by the clock, so that our own pause is not held against the peer.
   private static final int PING_AFTER_TICKS = 2;
   private static final int GIVE_UP_AFTER_TICKS = 10;
@@ -144,10 +147,7 @@ final class OutboundConnection extends FramedConnection {
     }
     open = false;
     onClosed.run();
-    RpcException lost =
-        silentTicks < GIVE_UP_AFTER_TICKS
-            ? BROKEN
-            : RpcException.unknown("the connection fell silent");
+    RpcException lost = silentTicks < GIVE_UP_AFTER_TICKS ? BROKEN : SILENT;
     RpcException failure =
         greeted ? lost : RpcException.declined("node " + hello.to() + " is out of reach");
     List<Call> waiting = List.copyOf(calls.values());

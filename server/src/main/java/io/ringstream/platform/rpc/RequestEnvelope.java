@@ -17,6 +17,11 @@ record RequestEnvelope(int to, String name, boolean bulk, long timeoutMillis, En
         EncodedMessage.encode(request));
   }
 
+  /** The request to that node to pass this one on. */
+  RequestEnvelope via(int node) {
+    return of(node, this, timeoutMillis);
+  }
+
   static String nameOf(Class<?> request) {
     return RequestType.of(request).name();
   }

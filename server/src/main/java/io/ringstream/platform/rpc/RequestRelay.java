@@ -7,15 +7,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends envelopes through a third node while the direct connection to their destination is broken,
- * so that nothing above the network has to know of such faults. Only the network's thread touches
- * it.
+ * Sends envelopes through a third node while the direct connection to their destination is broken
+ * or saturated, so that nothing above the network has to know of such faults. Only the network's
+ * thread touches it.
  *
  * <p>A relay is used only once it is proved to help: the node has answered that way, and then
  * failed to answer directly. So requests to a node that is dead fail as soon as they ever did.
@@ -28,9 +29,10 @@ final class RequestRelay {
 
   private final int self;
   private final Set<Integer> members;
-  private final Function<RequestEnvelope, CompletableFuture<EncodedMessage>> post;
+  private final BiFunction<Lane, RequestEnvelope, CompletableFuture<EncodedMessage>> post;
   private final LongSupplier clock;
   private final Counters counters;
+  private final SaturatedLanes saturated;
   private final Map<Integer, RouteState> routes = new HashMap<>();
 
   /** Asks for nothing but a reply. */
@@ -50,12 +52,14 @@ final class RequestRelay {
   RequestRelay(
       int self,
       Set<Integer> members,
-      Function<RequestEnvelope, CompletableFuture<EncodedMessage>> post,
+      BiFunction<Lane, RequestEnvelope, CompletableFuture<EncodedMessage>> post,
+      Consumer<Lane> disconnect,
       LongSupplier clock,
       Counters counters) {
     this.self = self;
     this.members = members;
     this.post = post;
+    this.saturated = new SaturatedLanes(this::thirds, post, disconnect, clock);
     this.clock = clock;
     this.counters = counters;
     counters.add(Metric.PEER_RELAYED_REQUESTS_TOTAL, 0);
@@ -70,23 +74,38 @@ final class RequestRelay {
     if (route != null && clock.getAsLong() >= route.nextProbeMillis) {
       probe(envelope.to(), route);
     }
-    if (route == null || route.via == RpcException.NOBODY) {
-      return post.apply(envelope);
+    Lane lane = Lane.of(envelope);
+    int via = route == null || route.via == RpcException.NOBODY ? saturated.via(lane) : route.via;
+    if (via == RpcException.NOBODY) {
+      CompletableFuture<EncodedMessage> reply = post(envelope);
+      return envelope.name().equals(RequestEnvelope.nameOf(ResumableCalls.ResumableCall.class))
+          ? saturated.watch(lane, reply)
+          : saturated.watchForSilence(lane, reply);
     }
     counters.add(Metric.PEER_RELAYED_REQUESTS_TOTAL, 1);
-    return postVia(route.via, envelope);
+    return postVia(via, envelope);
+  }
+
+  void tick() {
+    saturated.tick();
+  }
+
+  private CompletableFuture<EncodedMessage> post(RequestEnvelope envelope) {
+    return post.apply(Lane.of(envelope), envelope);
+  }
+
+  private List<Integer> thirds(int node) {
+    return members.stream().filter(member -> member != self && member != node).sorted().toList();
   }
 
   private CompletableFuture<EncodedMessage> postVia(int node, RequestEnvelope envelope) {
-    return post.apply(RequestEnvelope.of(node, envelope, envelope.timeoutMillis()))
-        .thenApply(reply -> reply.decode(EncodedMessage.class));
+    return post(envelope.via(node)).thenApply(reply -> reply.decode(EncodedMessage.class));
   }
 
   /** Tries one third node, the same for as long as it serves, and then the direct connection. */
   private void probe(int node, RouteState route) {
     route.nextProbeMillis = Long.MAX_VALUE;
-    List<Integer> thirds =
-        members.stream().filter(member -> member != self && member != node).sorted().toList();
+    List<Integer> thirds = thirds(node);
     if (thirds.isEmpty()) {
       routes.remove(node);
       return;
@@ -95,7 +114,7 @@ final class RequestRelay {
     succeeds(postVia(third, RequestEnvelope.of(node, new RelayPing(), RELAYED_PING_MILLIS)))
         .thenAccept(
             relayWorks ->
-                succeeds(post.apply(RequestEnvelope.of(node, new RelayPing(), DIRECT_PING_MILLIS)))
+                succeeds(post(RequestEnvelope.of(node, new RelayPing(), DIRECT_PING_MILLIS)))
                     .thenAccept(
                         linkWorks ->
                             probed(

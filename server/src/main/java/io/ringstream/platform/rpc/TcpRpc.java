@@ -102,8 +102,6 @@ public final class TcpRpc implements Rpc, AutoCloseable {
 
   private record OwnCall(CompletableFuture<?> reply, long deadlineNanos) {}
 
-  private record Lane(int node, boolean bulk) {}
-
   private record Handler<Q>(Class<Q> type, Function<Q, ? extends CompletableFuture<?>> function) {
     CompletableFuture<?> handle(Object request) {
       try {
@@ -123,6 +121,8 @@ public final class TcpRpc implements Rpc, AutoCloseable {
             self,
             members.keySet(),
             this::post,
+            // Later, since the connection may be amid failing its overdue calls.
+            lane -> network.execute(() -> disconnect(lane)),
             () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
             counters);
     this.resumables =
@@ -271,6 +271,7 @@ public final class TcpRpc implements Rpc, AutoCloseable {
 
   private void tick() {
     resumables.tick();
+    relays.tick();
     List.copyOf(connections.values()).forEach(OutboundConnection::tick);
     unidentified.removeIf(known -> !known.isUnidentified());
     unidentified.forEach(InboundConnection::closeIfOverdue);
@@ -323,6 +324,10 @@ public final class TcpRpc implements Rpc, AutoCloseable {
   }
 
   private CompletableFuture<EncodedMessage> post(RequestEnvelope envelope) {
+    return post(Lane.of(envelope), envelope);
+  }
+
+  private CompletableFuture<EncodedMessage> post(Lane lane, RequestEnvelope envelope) {
     if (isBarred(envelope.name())) {
       return barred();
     }
@@ -330,7 +335,6 @@ public final class TcpRpc implements Rpc, AutoCloseable {
     if (member == null) {
       return failedFuture(RpcException.declined("node " + envelope.to() + " is unknown"));
     }
-    var lane = new Lane(envelope.to(), envelope.bulk());
     OutboundConnection known = connections.get(lane);
     if (known != null) {
       return known.call(envelope);
@@ -383,20 +387,24 @@ public final class TcpRpc implements Rpc, AutoCloseable {
   private void disconnect(int node) {
     network.execute(
         () -> {
-          for (Lane lane : List.of(new Lane(node, false), new Lane(node, true))) {
-            OutboundConnection connection = connections.get(lane);
-            if (connection != null) {
-              connection.close();
-              // The channel reports that later, and the next call must not wait for it.
-              connection.closed();
-            }
+          for (Lane.Kind kind : Lane.Kind.values()) {
+            disconnect(new Lane(node, kind));
           }
         });
   }
 
+  private void disconnect(Lane lane) {
+    OutboundConnection connection = connections.get(lane);
+    if (connection != null) {
+      connection.close();
+      // The channel reports that later, and the next call must not wait for it.
+      connection.closed();
+    }
+  }
+
   private void lost(Lane lane) {
     connections.remove(lane);
-    if (!lane.bulk()) {
+    if (lane.kind() == Lane.Kind.SMALL) {
       certificates.remove(lane.node());
     }
     relays.lostConnection(lane.node());

@@ -23,7 +23,8 @@ class RequestRelayTest {
   private boolean linkIsBroken;
   private long nowMillis;
   private final RequestRelay relays =
-      new RequestRelay(SELF, members, this::post, () -> nowMillis, new Counters());
+      new RequestRelay(
+          SELF, members, (_, envelope) -> post(envelope), _ -> {}, () -> nowMillis, new Counters());
 
   @Test
   void aLinkThatWorksCostsNothingExtra() {
