@@ -24,11 +24,13 @@ import io.ringstream.controller.protocol.ControllerMessages.ListHolds;
 import io.ringstream.controller.protocol.ControllerMessages.ListPolicies;
 import io.ringstream.controller.protocol.ControllerMessages.Policies;
 import io.ringstream.controller.protocol.ControllerMessages.PolicyDecision;
+import io.ringstream.controller.protocol.ControllerMessages.ReadWatermark;
 import io.ringstream.controller.protocol.ControllerMessages.RemovePolicy;
 import io.ringstream.controller.protocol.ControllerMessages.SetHold;
 import io.ringstream.controller.protocol.ControllerMessages.SetPolicy;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
 import io.ringstream.metadata.JobAndAuditArchive;
+import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.RetentionRule;
@@ -312,17 +314,23 @@ public final class JobService implements ClusterApi.Jobs {
             reply ->
                 archive
                     .withRetired(kind, reply)
-                    .thenApply(
-                        all ->
-                            kind == Job.Kind.MUTE
-                                ? JobArchiveReader.withOlderMutesInForce(
-                                    all, metadataCache.metadata())
-                                : all)
+                    .thenCompose(
+                        all -> kind == Job.Kind.MUTE ? withOlderMutes(all) : completedFuture(all))
                     .thenApply(
                         all ->
                             all.stream()
                                 .map(job -> JobDescriptions.describe(job, reply))
                                 .toList()));
+  }
+
+  /** They come from this node's metadata, so that must be as new as the list. */
+  private CompletableFuture<List<JobRecord>> withOlderMutes(List<JobRecord> listed) {
+    EventLoop loop = endpoint.loop();
+    long deadlineMillis = loop.nowMillis() + TIMEOUT_MILLIS;
+    return controller
+        .call(new ReadWatermark(), TIMEOUT_MILLIS)
+        .thenCompose(now -> metadataCache.await(now.metadataVersion(), loop, deadlineMillis))
+        .thenApply(metadata -> JobArchiveReader.withOlderMutesInForce(listed, metadata));
   }
 
   @Override
