@@ -31,6 +31,12 @@ Every cut is a part of the one that 0.3.0 would order, so a wrong guess costs no
 
 **A stretch's length says little about its pace.** The first version missed every sudden flood, because the stretch began with days of ordinary traffic. The pace is now the shortest time in which half of the stretch arrived. It is needed because a token that replaces another takes its whole share.
 
+An independent test then broke the first version in three ways:
+
+- **A weekly export stopped aging for good.** Bursts that have come three times, with ordinary traffic between them, are now a habit.
+- **A retired token was never trimmed,** because it had sent nothing in the period. That bound now holds only if the whole period was brief.
+- **A long tag made its links' sender a flood by size.** A set of tags now counts once for each chunk, as it is stored.
+
 ## Cost
 
 Aging refuses more often: after a large import, or when a new site doubles the traffic, the operator must cut by hand, or the disks fill and senders wait.
@@ -39,5 +45,7 @@ The count draws a second sample of about 65,536 links. It is a new field, so the
 ## What is still weak
 
 - A burst of under about a tenth of the store, or one that does not double the traffic, counts as ordinary. It makes the next cut come sooner. Some such bound is unavoidable, since one link can cross the threshold.
+- A flood in the period's first tenth is taken for the ordinary traffic. Going by the first slow stretch would find it, but then an import at the start would stop aging.
+- A flood that outlasts both a cut and the retention has no beginning on record. It costs others up to what they sent meanwhile.
 - Sizes are counted before compression.
 - Links that arrived in the same second have no order.

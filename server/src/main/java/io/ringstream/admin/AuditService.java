@@ -25,6 +25,9 @@ public final class AuditService {
   private static final Logger LOG = LoggerFactory.getLogger(AuditService.class);
   private static final long TIMEOUT_MILLIS = 2_000;
 
+  /** All nodes may be stopping, so each stays this long for the entries to be committed. */
+  private static final long FLUSH_MILLIS = 500;
+
   private final EventLoop main;
   private final EventLoop reader;
   private final JobAndAuditArchive archive;
@@ -72,12 +75,13 @@ public final class AuditService {
   }
 
   /** Records the sums so far, because the node is about to stop. */
-  public void flush() {
+  public CompletableFuture<?> flush() {
     List<String> tokens;
     synchronized (repeats) {
       tokens = List.copyOf(repeats.keySet());
     }
     tokens.forEach(this::summarize);
+    return tokens.isEmpty() ? completedFuture(true) : main.pause(FLUSH_MILLIS);
   }
 
   private void record(String token, String subject, String detail) {

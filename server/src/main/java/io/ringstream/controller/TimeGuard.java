@@ -118,6 +118,7 @@ final class TimeGuard {
         new ClockJump(
             fromMillis + TimeTrust.TOLERANCE.toMillis(), nowMillis, nowMillis - fromMillis);
     return wasSeenToJump
+            || jump.aheadMillis() > TimeTrust.LONGEST_STOP.toMillis()
             || before.disputedMillis() != 0
             || before.level() != TimeTrust.Level.CONFIRMED
         ? jumps.with(jump).all()

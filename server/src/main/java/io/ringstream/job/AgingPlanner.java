@@ -126,12 +126,12 @@ record AgingPlanner(
             .toList();
     var trims = new ArrayList<SenderTrim>();
     for (SenderLinks sender : liable) {
-      // A sender makes room only for its own links, however long another's flood goes on.
-      long surplus = Math.min(sender.links() - cap, period.linksOf(sender));
+
+      long surplus = Math.min(sender.links() - cap, period.mostToTakeFrom(sender));
       SenderTrim.of(sender, surplus, isPastRetention()).ifPresent(trims::add);
     }
     if (sum(trims) < MIN_YIELD * (1 - aging.keep()) * links) {
-      throw tooLittleToDrop(sum(trims), links, liable.getFirst(), cap, !floods.isEmpty());
+      throw tooLittleToDrop(sum(trims), links, liable.getFirst(), cap, period);
     }
     return Optional.of(cutOf(trims, links));
   }
@@ -204,10 +204,13 @@ record AgingPlanner(
   }
 
   private Refusal tooLittleToDrop(
-      long droppable, long links, SenderLinks largest, long cap, boolean isFlood) {
+      long droppable, long links, SenderLinks largest, long cap, ArrivalPeriod period) {
+    boolean isFlood = !period.floods().isEmpty();
     String reason;
-    if (largest.links() <= cap) {
-      reason = "which is within its share of what is to stay";
+    if (largest.links() - cap < MIN_YIELD * (1 - aging.keep()) * links) {
+      reason = "which is hardly more than its share of what is to stay, if at all";
+    } else if (period.mostToTakeFrom(largest) < largest.links() - cap) {
+      reason = "and has sent few since the last cut, while others have quickly filled the disks";
     } else if (largest.droppable() > largest.links() - cap) {
       reason = "and too many of its oldest have the same time and arrived in the same second";
     } else {

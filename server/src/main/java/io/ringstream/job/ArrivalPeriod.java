@@ -5,6 +5,7 @@ import io.ringstream.shard.protocol.SenderLinks.Arrival;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -16,21 +17,32 @@ import java.util.function.ToLongFunction;
 /**
  * What the senders have sent over a period of which aging has deleted nothing. Aging uses it only
  * to spare links, so real traffic that is taken for a flood costs no link.
- *
- * @param sinceMillis when the period began
  */
-record ArrivalPeriod(List<SenderLinks> senders, long sinceMillis) {
+final class ArrivalPeriod {
   /** The period is split into stretches that each brought this share of what is stored. */
   private static final double STRETCH = 0.1;
 
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+
+  /** Bursts that come this often, with ordinary traffic in between, are a sender's habit. */
+  private static final int HABIT = 3;
+
+  private final List<SenderLinks> senders;
+  private final long sinceMillis;
+  private final List<Stretch> byNumber;
+
+  ArrivalPeriod(List<SenderLinks> senders, long sinceMillis) {
+    this.senders = senders;
+    this.sinceMillis = sinceMillis;
+    this.byNumber = stretches(_ -> 1);
+  }
 
   /**
    * How much each sender sent in some seconds that follow each other.
    *
    * @param halfMillis the shortest time in which half of it arrived
    */
-  private record Stretch(Map<String, Long> sent, long halfMillis) {
+  private record Stretch(Map<String, Long> sent, long halfMillis, long wholeMillis) {
     static Stretch of(List<Map.Entry<Long, Map<String, Long>>> seconds) {
       var sent = new HashMap<String, Long>();
       seconds.forEach(
@@ -46,7 +58,8 @@ record ArrivalPeriod(List<SenderLinks> senders, long sinceMillis) {
           within -= total(seconds.get(first++).getValue());
         }
       }
-      return new Stretch(sent, halfMillis);
+      return new Stretch(
+          sent, halfMillis, seconds.getLast().getKey() - seconds.getFirst().getKey());
     }
 
     double shareOf(List<String> some) {
@@ -71,15 +84,18 @@ record ArrivalPeriod(List<SenderLinks> senders, long sinceMillis) {
 
   /** The senders that have flooded the cluster, with many links or with large ones. */
   SortedSet<String> floods() {
-    var floods = new TreeSet<>(floodsBy(_ -> 1));
-    floods.addAll(floodsBy(Arrival::bytes));
+    var floods = new TreeSet<>(floodsIn(byNumber));
+    floods.addAll(floodsIn(stretches(Arrival::bytes)));
     return floods;
   }
 
-  /** About how many of that sender's links arrived in the period, or all if that is unknown. */
-  long linksOf(SenderLinks sender) {
+  /**
+   * The most links that a sender may lose. A period that was brief throughout may lie within a
+   * flood, so each sender then makes room only for its own links.
+   */
+  long mostToTakeFrom(SenderLinks sender) {
     long recent = sender.arrivals().stream().filter(this::isInPeriod).count();
-    return sender.arrivals().isEmpty()
+    return sender.arrivals().isEmpty() || byNumber.stream().anyMatch(it -> it.keepsThePaceOf(it))
         ? sender.links()
         : Math.round((double) sender.links() * recent / sender.arrivals().size());
   }
@@ -88,12 +104,22 @@ record ArrivalPeriod(List<SenderLinks> senders, long sinceMillis) {
     return link.age().receivedMillis() >= sinceMillis;
   }
 
-  private List<String> floodsBy(ToLongFunction<Arrival> size) {
-    List<Stretch> stretches = stretches(size);
-    return stretches.stream()
-        .filter(stretch -> !stretch.keepsThePaceOf(stretches.getFirst()))
-        .flatMap(stretch -> stretch.crowdingOut(stretches.getFirst()).stream())
-        .toList();
+  private static List<String> floodsIn(List<Stretch> stretches) {
+    var bursts = new HashMap<String, Integer>();
+    var bursting = new HashSet<String>();
+    for (Stretch stretch : stretches) {
+      List<String> crowding =
+          stretch.keepsThePaceOf(stretches.getFirst())
+              ? List.of()
+              : stretch.crowdingOut(stretches.getFirst());
+      if (stretch.wholeMillis() > DAY_MILLIS) {
+        bursting.retainAll(crowding);
+      }
+      crowding.stream()
+          .filter(bursting::add)
+          .forEach(sender -> bursts.merge(sender, 1, Integer::sum));
+    }
+    return bursts.keySet().stream().filter(sender -> bursts.get(sender) < HABIT).toList();
   }
 
   /** No second is split, because the order within it is unknown. */

@@ -8,11 +8,11 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.common.primitives.Longs;
 import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.protocol.ControllerMessages.ClockReading;
+import io.ringstream.controller.state.TimeTrust;
 import io.ringstream.platform.disk.CorruptFileException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -34,9 +34,6 @@ public final class LastTimeFile {
   static final long CHECK_EVERY_MILLIS = 1_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(LastTimeFile.class);
-
-  /** A clock that is this far ahead at a start passes for the time that the node was stopped. */
-  private static final long LONGEST_STOP_MILLIS = Duration.ofDays(7).toMillis();
 
   private final Path file;
   private final ClusterClock clock;
@@ -61,7 +58,7 @@ public final class LastTimeFile {
         last.millis() > last.expectedMillis()
             && !ClusterClock.areClose(last.millis(), last.expectedMillis());
     return stopMillis < 0
-        || stopMillis > LONGEST_STOP_MILLIS
+        || stopMillis > TimeTrust.LONGEST_STOP.toMillis()
         || (wasAhead && nowMillis >= last.millis());
   }
 

@@ -322,8 +322,7 @@ public final class Node implements ClusterApi {
 
   /** Has other nodes take over this one's work. The process should end when this completes. */
   public CompletableFuture<PlannedStop.Outcome> prepareToStop() {
-    audit.flush();
-    return plannedStop.begin();
+    return audit.flush().thenCombine(plannedStop.begin(), (_, outcome) -> outcome);
   }
 
   @Override

@@ -38,6 +38,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A new cluster with three policies, which were set by a client that stated no time. */
 class TimeGuardTest {
@@ -216,17 +218,18 @@ class TimeGuardTest {
     assertThat(jumpedMillis()).containsExactly(FIVE_DAYS);
   }
 
-  @Test
-  void aStartAtWhichMostNodesAreLateIsNoJump() {
+  @ParameterizedTest
+  @CsvSource({"5, 0", "40, 1"})
+  void aStartAtWhichMostNodesAreLateIsAJumpOnlyAfterAWeek(int days, int jumps) {
     confirm(now);
-    now += FIVE_DAYS;
+    now += Duration.ofDays(days).toMillis();
     var restarted = new ClusterClock(() -> Instant.ofEpochMilli(now), () -> 0);
     restarted.adopt(new ClusterTime(now, false));
     commit(new TimeGuard(restarted)::observe);
     pass(10_000);
     confirm(now);
 
-    assertThat(jumpedMillis()).isEmpty();
+    assertThat(jumpedMillis()).hasSize(jumps);
   }
 
   @Test

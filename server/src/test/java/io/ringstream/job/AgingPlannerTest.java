@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.collect.Lists;
+import io.ringstream.KnownBug;
 import io.ringstream.api.Link;
 import io.ringstream.api.Policy;
 import io.ringstream.metadata.ClockJumps;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Counts real links, plans a cut that keeps half with a retention of a week, and applies it. */
 class AgingPlannerTest {
@@ -108,7 +110,9 @@ class AgingPlannerTest {
   void aFewHugeLinksAreAFloodToo() {
     store(100, "flood", 0, 0);
     stored.replaceAll(
-        link -> link.withTags(List.of("x".repeat(128), "y".repeat(128), "z".repeat(128))));
+        link ->
+            link.withTags(
+                List.of("x".repeat(128), "y".repeat(128), link.time().toString().repeat(5))));
     IntStream.range(0, 50).forEach(day -> store(100, "office", day, day));
 
     assertThatThrownBy(this::age).hasMessageContainingAll("may be a flood", "\"flood\"");
@@ -133,6 +137,48 @@ class AgingPlannerTest {
     store(2_000, "flood", 10, 10);
 
     assertThat(age()).containsEntry("office", 4_000L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The first tenth of the arrivals passes for ordinary traffic",
+      withExceptions = KnownBug.class)
+  void aFloodThatCameFirstCostsOthersNothing() {
+    store(4_000, "flood", 50, 50);
+    IntStream.range(8, 48).forEach(day -> store(100, "office", day, day));
+
+    Map<String, Long> left = age();
+
+    KnownBug.showsIn(() -> assertThat(left).containsEntry("office", 4_000L));
+  }
+
+  @Test
+  void aWeeklyExportIsNoFlood() {
+    IntStream.range(8, 36).forEach(day -> store(200, "office", day, day));
+    IntStream.of(8, 15, 22, 29).forEach(day -> store(500, "export", day, day));
+
+    assertThat(age()).isEqualTo(Map.of("office", 1_900L, "export", 1_900L));
+  }
+
+  @Test
+  void aRetiredTokensLinksGoInLaterCutsToo() {
+    IntStream.range(0, 80).forEach(day -> store(100, "old", day, day));
+    age();
+    now = NOW.plus(Duration.ofDays(20));
+    IntStream.range(0, 20).forEach(day -> store(100, "new", day, day));
+
+    assertThat(age()).isEqualTo(Map.of("old", 1_500L, "new", 1_500L));
+  }
+
+  @Test
+  void aLongTagOnSomeLinksDoesNotMakeTheirSenderAFlood() {
+    IntStream.range(10, 16).forEach(day -> store(100, "office", day, 10));
+    stored.replaceAll(link -> link.withTags(List.of("x".repeat(128))));
+    IntStream.range(10, 40).forEach(day -> store(100, "office", day, day));
+    IntStream.range(10, 40).forEach(day -> store(day == 10 ? 700 : 100, "branch", day, day));
+    store(4_000, "flood", 9, 9);
+
+    assertThat(age()).containsEntry("office", 3_600L);
   }
 
   @Test

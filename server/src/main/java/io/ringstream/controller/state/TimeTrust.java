@@ -31,6 +31,9 @@ public record TimeTrust(
   /** Two times that are no further apart than this count as the same. */
   public static final Duration TOLERANCE = Duration.ofMinutes(10);
 
+  /** A clock that is this far ahead at a start passes for the time that the node was stopped. */
+  public static final Duration LONGEST_STOP = Duration.ofDays(7);
+
   /** What is known about the time. */
   public enum Level {
     /** It has run steadily since the first start. Intervals are right, but the date may not be. */

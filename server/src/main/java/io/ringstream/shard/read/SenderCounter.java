@@ -54,6 +54,10 @@ public final class SenderCounter {
   /** Counts those rows of the chunk, of which aging may drop the {@code droppable} ones. */
   public void count(Chunk chunk, BitSet rows, BitSet droppable) {
     var byWord = new Sender[chunk.senders().size()];
+    int[] linksByTagSet = new int[chunk.tagSets().size()];
+    for (int tagSet : chunk.tagSet()) {
+      linksByTagSet[tagSet]++;
+    }
     for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
       int word = chunk.sender()[row];
       if (byWord[word] == null) {
@@ -61,7 +65,8 @@ public final class SenderCounter {
       }
       Sender sender = byWord[word];
       if (sender.links.next() && withArrivals) {
-        sender.arrivals.add(new Arrival(age(chunk, row), bytes(chunk, row), droppable.get(row)));
+        sender.arrivals.add(
+            new Arrival(age(chunk, row), bytes(chunk, row, linksByTagSet), droppable.get(row)));
       }
       if (droppable.get(row) && sender.droppable.next()) {
         sender.sample.add(age(chunk, row));
@@ -73,13 +78,15 @@ public final class SenderCounter {
     return new LinkAge(chunk.timeMillis()[row], chunk.receivedMillis()[row]);
   }
 
-  private static int bytes(Chunk chunk, int row) {
+  /** A chunk stores each set of tags once, so a tagging adds next to nothing. */
+  private static int bytes(Chunk chunk, int row, int[] linksByTagSet) {
     return ROW_BYTES
         + chunk.names().length(chunk.src()[row])
         + chunk.names().length(chunk.dst()[row])
         + chunk.sensors().length(chunk.sensor()[row])
         + chunk.kinds().length(chunk.kind()[row])
-        + chunk.tagSets().get(chunk.tagSet()[row]).stream().mapToInt(String::length).sum();
+        + chunk.tagSets().get(chunk.tagSet()[row]).stream().mapToInt(String::length).sum()
+            / linksByTagSet[chunk.tagSet()[row]];
   }
 
   public List<SenderLinks> result() {

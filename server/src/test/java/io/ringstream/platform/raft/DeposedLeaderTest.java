@@ -100,7 +100,7 @@ class DeposedLeaderTest {
     assertThat(
             synced.stream().map(file -> file.replaceAll("^tmp/.*/snapshot[._\\d]+$", "received")))
         .containsSubsequence(
-            RaftLogVerifier.MEMBERS + ".incoming" + DurableFiles.TEMPORARY_SUFFIX, "received");
+            RaftLogVerifier.MEMBERS + ".checked" + DurableFiles.TEMPORARY_SUFFIX, "received");
   }
 
   /** The state machine's sync may come after the leader has sent further entries. */
