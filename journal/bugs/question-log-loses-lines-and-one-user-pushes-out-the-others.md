@@ -10,4 +10,6 @@
 
 **Test:** `QuestionLogTest.aFloodOfQuestionsLeavesAnotherUsersLine` and `HuntersIT.noQuestionIsAnsweredWithoutItsLine`.
 
+**Faults in the first fix:** An independent test found that a damaged old file kept the node from starting, and that a node whose log hung stayed ready. Both are mended.
+
 **Cost:** Where the log is on, each answer waits up to 5 ms and one sync for each user who is asking.

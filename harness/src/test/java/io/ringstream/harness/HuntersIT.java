@@ -74,7 +74,13 @@ class HuntersIT {
     assertThat(logging.client().sendOnce(Request.get("/v1/summary")).body())
         .contains("cannot write its question log");
 
+    assertThat(logging.client().sendOnce(Request.get("/readyz")).status()).isEqualTo(503);
+
     Files.move(log.resolveSibling("away"), log);
+    Await.until(
+        "readiness",
+        () -> logging.client().sendOnce(Request.get("/readyz")).status(),
+        status -> status == 200);
     assertThat(logging.client().summary().links()).isZero();
   }
 

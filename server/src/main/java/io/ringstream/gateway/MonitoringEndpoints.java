@@ -148,6 +148,10 @@ final class MonitoringEndpoints {
   }
 
   private HttpReply readiness() {
+    if (questions != null && questions.isBlocked()) {
+      return HttpReply.problem(
+          Refusal.unavailable("This node cannot write its question log: check that disk."));
+    }
     if (cluster.isSlow()) {
       return HttpReply.problem(
           Refusal.unavailable("This node is slow or stopping, so use another: see its status."));

@@ -42,7 +42,7 @@ final class ArrivalPeriod {
    *
    * @param halfMillis the shortest time in which half of it arrived
    */
-  private record Stretch(Map<String, Long> sent, long halfMillis, long wholeMillis) {
+  private record Stretch(Map<String, Long> sent, long halfMillis) {
     static Stretch of(List<Map.Entry<Long, Map<String, Long>>> seconds) {
       var sent = new HashMap<String, Long>();
       seconds.forEach(
@@ -58,8 +58,7 @@ final class ArrivalPeriod {
           within -= total(seconds.get(first++).getValue());
         }
       }
-      return new Stretch(
-          sent, halfMillis, seconds.getLast().getKey() - seconds.getFirst().getKey());
+      return new Stretch(sent, halfMillis);
     }
 
     double shareOf(List<String> some) {
@@ -112,8 +111,8 @@ final class ArrivalPeriod {
           stretch.keepsThePaceOf(stretches.getFirst())
               ? List.of()
               : stretch.crowdingOut(stretches.getFirst());
-      if (stretch.wholeMillis() > DAY_MILLIS) {
-        bursting.retainAll(crowding);
+      if (crowding.isEmpty()) {
+        bursting.clear();
       }
       crowding.stream()
           .filter(bursting::add)

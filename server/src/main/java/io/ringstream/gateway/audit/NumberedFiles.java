@@ -3,7 +3,6 @@ package io.ringstream.gateway.audit;
 import static java.nio.file.StandardOpenOption.APPEND;
 
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
 import io.ringstream.api.Json;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -108,7 +107,8 @@ final class NumberedFiles {
     totalBytes += bytes;
   }
 
-  private static String firstUserIn(Path file) throws IOException {
+  /** A file that cannot be read belongs to nobody. */
+  private static String firstUserIn(Path file) {
     try (JsonParser lines = Json.MAPPER.createParser(file.toFile())) {
       while (lines.nextValue() != null) {
         if ("by".equals(lines.currentName())) {
@@ -116,7 +116,7 @@ final class NumberedFiles {
         }
       }
       return "";
-    } catch (JsonProcessingException _) {
+    } catch (IOException _) {
       return "";
     }
   }

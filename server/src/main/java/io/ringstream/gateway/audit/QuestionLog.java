@@ -37,6 +37,7 @@ public final class QuestionLog implements AutoCloseable {
   static final int MAX_WAITING_BYTES = 16 << 20;
   private static final long WRITE_EVERY_MILLIS = 5;
   private static final Duration LAST_WRITE = Duration.ofSeconds(2);
+  private static final Duration OVERDUE = Duration.ofSeconds(5);
 
   private final int node;
   private final NumberedFiles files;
@@ -47,7 +48,8 @@ public final class QuestionLog implements AutoCloseable {
   private final ScheduledExecutorService writer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("question-log").daemon().factory());
-  private boolean isFailing;
+  private volatile boolean isFailing;
+  private volatile long lastTurnNanos = System.nanoTime();
 
   private record Line(AskedQuestion question, CompletableFuture<Boolean> isWritten) {}
 
@@ -102,6 +104,11 @@ public final class QuestionLog implements AutoCloseable {
     return line.isWritten();
   }
 
+  /** Whether writes fail or hang, so that this node answers no question. */
+  public boolean isBlocked() {
+    return isFailing || System.nanoTime() - lastTurnNanos > OVERDUE.toNanos();
+  }
+
   /** Writes what is waiting, unless the disk hangs. */
   @Override
   public void close() {
@@ -119,6 +126,11 @@ public final class QuestionLog implements AutoCloseable {
       byUser.computeIfAbsent(line.question().by(), _ -> new ArrayList<>()).add(line);
     }
     byUser.forEach(this::write);
+    // A load balancer sends no more questions, so only this can show that the disk works again.
+    if (isFailing && byUser.isEmpty()) {
+      write("", List.of());
+    }
+    lastTurnNanos = System.nanoTime();
   }
 
   private void write(String user, List<Line> lines) {

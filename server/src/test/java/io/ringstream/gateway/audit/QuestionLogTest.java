@@ -44,6 +44,19 @@ class QuestionLogTest {
   }
 
   @Test
+  void aDamagedFileOfAnEarlierRunDoesNoHarm() throws IOException {
+    Files.writeString(
+        Files.createDirectory(root.resolve("log")).resolve("questions-000000001.jsonl"),
+        "\0".repeat(512) + "the rest of a line");
+    QuestionLog log = open();
+
+    var isWritten = log.add(question("host:a", 1));
+    log.writeWaiting();
+
+    assertThat(isWritten).isCompletedWithValue(true);
+  }
+
+  @Test
   void aNameCannotForgeALine() throws IOException {
     String name = "é\"]}}\n{\"by\":\"admin\"}\r";
     QuestionLog log = open();
