@@ -5,7 +5,6 @@ import io.ringstream.shard.protocol.SenderLinks.Arrival;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -104,21 +103,22 @@ final class ArrivalPeriod {
   }
 
   private static List<String> floodsIn(List<Stretch> stretches) {
-    var bursts = new HashMap<String, Integer>();
-    var bursting = new HashSet<String>();
+    return stretches.stream()
+        .filter(stretch -> !stretch.keepsThePaceOf(stretches.getFirst()))
+        .flatMap(stretch -> stretch.crowdingOut(stretches.getFirst()).stream())
+        .filter(sender -> burstsOf(sender, stretches) < HABIT)
+        .toList();
+  }
+
+  private static int burstsOf(String sender, List<Stretch> stretches) {
+    int bursts = 0;
+    boolean wasBusy = false;
     for (Stretch stretch : stretches) {
-      List<String> crowding =
-          stretch.keepsThePaceOf(stretches.getFirst())
-              ? List.of()
-              : stretch.crowdingOut(stretches.getFirst());
-      if (crowding.isEmpty()) {
-        bursting.clear();
-      }
-      crowding.stream()
-          .filter(bursting::add)
-          .forEach(sender -> bursts.merge(sender, 1, Integer::sum));
+      boolean isBusy = stretch.shareOf(List.of(sender)) > STRETCH;
+      bursts += isBusy && !wasBusy ? 1 : 0;
+      wasBusy = isBusy;
     }
-    return bursts.keySet().stream().filter(sender -> bursts.get(sender) < HABIT).toList();
+    return bursts;
   }
 
   /** No second is split, because the order within it is unknown. */

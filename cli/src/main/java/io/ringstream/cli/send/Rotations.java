@@ -172,10 +172,10 @@ class Rotations {
   }
 
   /** The log may be a symbolic or a hard link to its newest dated file. */
-  private boolean isLog(Path file) throws IOException {
+  private boolean isLog(Path file) {
     try {
       return Files.isSameFile(file, realLog);
-    } catch (NoSuchFileException amidRotation) {
+    } catch (IOException amidRotation) {
       return false;
     }
   }
@@ -219,6 +219,7 @@ class Rotations {
     PathMatcher archived = matcher(glob);
     return filesIn(realLog.resolveSibling(""), usualNames()).stream()
         .filter(it -> !archived.matches(it.path()) && listing.stream().noneMatch(it::isSameFile))
+        .filter(it -> !isLog(it.path()))
         .toList();
   }
 

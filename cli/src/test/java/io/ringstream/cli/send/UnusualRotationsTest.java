@@ -195,6 +195,19 @@ class UnusualRotationsTest extends FollowedLogFixture {
   }
 
   @Test
+  void aRestartDoesNotWaitForTheLogItselfToBeArchived() throws IOException {
+    Files.createDirectory(dir.resolve("old"));
+    Files.createLink(dir.resolve("log-20260101"), path);
+    nameRotations("old/log*");
+    write("a 1\n");
+    read();
+    write("a 2\n");
+    restart();
+
+    assertThat(read()).containsExactly("a 2");
+  }
+
+  @Test
   void aLogThatIsAHardLinkToItsNewestDatedFileIsResumed() throws IOException {
     Files.createLink(dir.resolve("log-20260101"), path);
     write("a 1\n");

@@ -1,5 +1,7 @@
 package io.ringstream.ingest.format;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.mapping.RecordArrayStream;
 import java.io.IOException;
@@ -27,6 +29,8 @@ final class JsonRecordSplitter {
   /** It begins with space or punctuation, or has a single number or word of an array. */
   private static final Pattern LATER_LINE =
       Pattern.compile("[\\s\"\\[\\]{},:]|[-+.\\w]*+ *+(?:[,\\]}]|\\s*+$)");
+
+  private static final Pattern BETWEEN_OBJECTS = Pattern.compile("}\\s*+\\{\\s*+\"");
 
   private final RecordBuffer window;
   private final RecordFaults faults;
@@ -96,19 +100,27 @@ final class JsonRecordSplitter {
         break;
       }
       line = window.line();
+      ByteBuffer record = null;
       try {
         if (next == '{') {
-          objects.read(item(), reader);
+          record = item();
+          objects.read(record.duplicate(), reader);
         } else {
           punctuation(next);
         }
       } catch (BadRecordException e) {
-        (next == '{' && followsObject ? ofWholeObjects : faults).unreadable(line, e.detail());
+        boolean isWhole = next == '{' && followsObject && !maySpanObjects(record);
+        (isWhole ? ofWholeObjects : faults).unreadable(line, e.detail());
       }
     }
     if (place != Place.OUTSIDE_ARRAY) {
       faults.unreadable(line, "the array has no closing bracket");
     }
+  }
+
+  /** A stray quote hides the end of its object, up to the next stray quote. */
+  private static boolean maySpanObjects(@Nullable ByteBuffer record) {
+    return record != null && BETWEEN_OBJECTS.matcher(ISO_8859_1.decode(record)).find();
   }
 
   private int skipSpace() throws IOException {

@@ -101,13 +101,17 @@ public final class RealmNames {
     if (dot < 0 || !Realm.firstLabel(realm).equals(shortName) || !Realm.canHaveShortName(realm)) {
       return entity;
     }
+    if (table.containsValue(new Realm(shortName, Realm.State.SET))) {
+      return entity;
+    }
+    // A mail domain often has the short name, and its accounts are those of these machines.
     Realm known = table.get(realm);
     boolean fits =
         known == null
             ? newRealms.contains(realm)
                 || (mayBeNew
                     && table.size() < Realm.MAX_COUNT_FOR_LOGONS
-                    && !table.containsValue(new Realm(shortName, Realm.State.SET)))
+                    && table.values().stream().noneMatch(other -> other.name().equals(shortName)))
             : known.name().equals(realm);
     return fits ? entity + realm.substring(shortName.length()) : entity;
   }

@@ -63,6 +63,22 @@ class NamesInLogsTest {
   }
 
   @Test
+  void aComputersDomainTakesNoShortNameFromTheMailDomain() {
+    for (var table :
+        List.of(
+            Map.of("corp.com", new Realm("corp", Realm.State.CLAIMED)),
+            Map.of(
+                "corp.com",
+                new Realm("corp", Realm.State.SET),
+                "corp.two.example",
+                new Realm("corp.two.example", Realm.State.CLAIMED)))) {
+      ParsedBody body = parse("a", table, at("b.corp.two.example", logon("ann", "CORP", 1)));
+
+      assertThat(links(body)).extracting(Link::src).containsOnly("account:ann@corp");
+    }
+  }
+
+  @Test
   void twoSpellingsOfOneAccountGiveNoLink() {
     var format =
         BodyFormat.mapped("m", () -> "rules: [{links: [{src: account(r.a), dst: account(r.b)}]}]");

@@ -9,6 +9,7 @@ import static io.ringstream.ingest.format.Bodies.triples;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.api.Link;
 import java.time.Instant;
@@ -259,6 +260,21 @@ class VendorLayoutsTest {
       assertThat(body.links()).isEqualTo(2);
       assertThat(body.skipped()).isEqualTo(Map.of("unreadable", 1L));
     }
+  }
+
+  @Test
+  void theCollectorConfirmsNoEventsThatStrayQuotesHaveHidden() {
+    String broken = "{'event':{'x':'a 5' disk'}}";
+    String events =
+        json(
+            broken
+                + "{'event':{'src':'a','dst':'b'}}"
+                + broken
+                + "{'event':{'src':'c','dst':'d'}}");
+
+    assertThatThrownBy(
+            () -> read(new CollectorBody(BodyFormat::find, ""), events.getBytes(ISO_8859_1)))
+        .hasMessageContaining("JSON");
   }
 
   @Test
