@@ -119,6 +119,11 @@ record LogFile(
     return next == first;
   }
 
+  /** Whether that file begins at the same entry, and has all the sound entries of this one. */
+  boolean isBeginningOf(LogFile other) {
+    return first == other.first && next <= other.next && (isEmpty() || term == other.term);
+  }
+
   /** Whether it is closed, and lacks entries that its name promises. */
   boolean isShort() {
     return !isOpen() && next < promisedEndOf(path);

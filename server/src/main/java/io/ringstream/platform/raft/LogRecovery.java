@@ -159,6 +159,8 @@ public final class LogRecovery {
       LogFile file = LogFile.read(path);
       if (file.isEmpty() && file.isOpen() && file.tail() == LogFile.Tail.CLEAN) {
         needless.add(path);
+      } else if (!kept.isEmpty() && isLeftByAnEarlierCopy(file, kept.getLast())) {
+        needless.add(path);
       } else if (!kept.isEmpty() && beyondTheEnd.isEmpty() && follows(kept.getLast(), file)) {
         kept.add(file);
       } else if (file.first() <= snapshot.getIndex() + 1) {
@@ -173,6 +175,17 @@ public final class LogRecovery {
         beyondTheEnd.add(file);
       }
     }
+  }
+
+  /**
+   * A folder that was copied twice to one place has a file both as it was while open, and closed.
+   * So has one that an older copy has overwritten, but its other files have gone back, as its mark
+   * shows.
+   */
+  private boolean isLeftByAnEarlierCopy(LogFile file, LogFile closed) {
+    return file.isOpen()
+        && file.isBeginningOf(closed)
+        && mark.orElse(-1) >= Math.max(file.next(), closed.next() - 1);
   }
 
   private static boolean follows(LogFile earlier, LogFile file) {

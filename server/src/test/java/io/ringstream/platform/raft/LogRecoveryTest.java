@@ -307,6 +307,30 @@ class LogRecoveryTest {
     assertThat(textAfterARestart()).isEqualTo(FIRST + LAST + "b");
   }
 
+  @ParameterizedTest(name = "copied in the middle of a write: {0}")
+  @ValueSource(booleans = {true, false})
+  void anOpenFileThatAnEarlierCopyLeftBehindIsDeleted(boolean torn) throws Exception {
+    byte[] copied = Arrays.copyOf(Files.readAllBytes(open), startOfLast + (torn ? PAGE : 0));
+    textAfterARestart();
+    append("b");
+    log.close();
+    Files.write(open, copied);
+
+    assertThat(textAfterARestart()).isEqualTo(FIRST + LAST + "b");
+    assertThat(open).doesNotExist();
+  }
+
+  @Test
+  void theLogEndsWithThatFileIfTheOlderCopyCameLast() throws Exception {
+    byte[] copied = Arrays.copyOf(Files.readAllBytes(open), startOfLast);
+    textAfterARestart();
+    log.close();
+    Files.write(open, copied);
+    Files.write(own.resolve(SyncMark.FILE), markBeforeLast);
+
+    assertThat(LogRecovery.plan(own, true).lastIndex()).isEqualTo(LogFile.read(open).next() - 1);
+  }
+
   @Test
   void aCrashBetweenTheRenamesOfASnapshotLeavesTheOlderOne() throws Exception {
     String text = trimTheLog();
