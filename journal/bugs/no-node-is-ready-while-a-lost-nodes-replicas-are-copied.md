@@ -10,4 +10,4 @@
 
 **Test:** `ClientReadinessTest`.
 
-**What remains:** Within the cluster, such a node still counts as unfit to lead, so a node that stops meanwhile may find nobody to hand its shards to. They then elect a leader as after a crash.
+The cluster made [the same mistake about who may lead](no-node-may-take-over-a-shard-during-a-repair.md).

@@ -6,6 +6,7 @@ import io.ringstream.controller.protocol.ControllerMessages.AskIncarnation;
 import io.ringstream.controller.protocol.ControllerMessages.ClusterTime;
 import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
 import io.ringstream.controller.protocol.ControllerMessages.HeartbeatResponse;
+import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.AuditEntryBuilder;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.NextControllerState;
@@ -13,6 +14,7 @@ import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataUpdate;
 import io.ringstream.metadata.NodeCertificates;
+import io.ringstream.metadata.Readiness;
 import io.ringstream.metadata.Zones;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.config.NodeAddress;
@@ -47,7 +49,7 @@ final class Heartbeats {
   private final Map<Integer, Long> displaced = new HashMap<>();
   private final Map<Integer, Heartbeat> latest = new HashMap<>();
   private final Map<Integer, String> certificates = new HashMap<>();
-  private Set<Integer> ready = Set.of();
+  private Readiness readiness = Readiness.of(Set.of());
 
   /** Which incarnation answered a probe that was sent after a heartbeat of {@code sender}. */
   private record Probe(long sender, long answerer) {}
@@ -86,9 +88,12 @@ final class Heartbeats {
             ? MetadataUpdate.pageFor(beat.node().id(), state.metadata(), beat.endedJobs())
             : null,
         state.mark(committed),
-        ready,
+        readiness.ready(),
         // A node serves once it has the time, and must know by then when the oldest links arrived.
-        state.metadata().upgradedMillis() == 0 ? null : time(state.metadata()).orElse(null));
+        state.metadata().upgradedMillis() == 0 ? null : time(state.metadata()).orElse(null),
+        state.metadata().featureLevel() >= FeatureLevels.SECOND && !readiness.catchingUp().isEmpty()
+            ? readiness.catchingUp()
+            : null);
   }
 
   /** Records the members' zones, and which are stopping. A member not yet heard stays as it was. */
@@ -129,12 +134,27 @@ final class Heartbeats {
 
   /** Works out what all replies share. */
   void reconcile(ClusterMetadata metadata) {
-    List<Integer> members = metadata.memberIds();
     int lastPurgedCut = metadata.lastPurgedCut();
-    ready =
-        members.stream()
-            .filter(node -> liveness.isReady(node) && liveness.hasPurged(node, lastPurgedCut))
-            .collect(Collectors.toUnmodifiableSet());
+    var ready = new HashSet<Integer>();
+    var catchingUp = new HashMap<Integer, Set<Integer>>();
+    for (int node : metadata.memberIds()) {
+      if (!liveness.hasPurged(node, lastPurgedCut)) {
+        continue;
+      }
+      if (liveness.isReady(node)) {
+        ready.add(node);
+      } else {
+        liveness.nodeReport(node).ifPresent(report -> catchingUp.put(node, completeGroups(report)));
+      }
+    }
+    readiness = new Readiness(Set.copyOf(ready), Map.copyOf(catchingUp));
+  }
+
+  private static Set<Integer> completeGroups(NodeReport report) {
+    return report.copies().stream()
+        .filter(NodeReport.ReplicaStatus::complete)
+        .map(NodeReport.ReplicaStatus::group)
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   ClockVote clocks() {

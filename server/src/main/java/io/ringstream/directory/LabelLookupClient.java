@@ -65,12 +65,11 @@ public record LabelLookupClient(LoopRpc endpoint, MetadataCache metadataCache, b
 
   /** The replicas of a partition, in the order in which to ask them. */
   public List<Integer> replicas(ForestGeneration generation, int partition) {
-    Set<Integer> ready = metadataCache.ready();
     HomeAssignment homes = generation.ring().homes();
     return metadataCache.metadata().slowLast(generation.directory().replicas(partition)).stream()
         .sorted(
             Comparator.comparing((Integer node) -> homes != null && node != homes.node(partition))
-                .thenComparing(node -> !ready.contains(node)))
+                .thenComparing(metadataCache.readiness().bestFirst()))
         .toList();
   }
 

@@ -201,7 +201,10 @@ public final class BatchRouter implements ClusterApi.Links {
     return IntStream.range(first, first + shards)
         .map(turn -> open.get(turn % shards))
         .filter(
-            shard -> metadataCache.ready().contains(metadata.placement(shard).target().getFirst()))
+            shard ->
+                metadataCache
+                    .readiness()
+                    .isReadyIn(shard, metadata.placement(shard).target().getFirst()))
         .findFirst()
         .orElse(open.get(first));
   }

@@ -293,9 +293,9 @@ public record ClusterMetadata(
   }
 
   /** A shard's replicas in the order in which to read them: ready ones first, slow ones last. */
-  public List<Integer> readersOf(int shard, Set<Integer> ready) {
+  public List<Integer> readersOf(int shard, Readiness readiness) {
     return slowLast(placement(shard).holders()).stream()
-        .sorted(Comparator.comparing(node -> !ready.contains(node)))
+        .sorted(readiness.bestFirstIn(shard))
         .toList();
   }
 

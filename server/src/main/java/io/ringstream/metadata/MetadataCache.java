@@ -40,7 +40,7 @@ public final class MetadataCache {
   private final AuditMark auditMark;
   private final List<Consumer<ClusterMetadata>> listeners = new CopyOnWriteArrayList<>();
   private volatile @Nullable ClusterMetadata metadata;
-  private volatile Set<Integer> ready = Set.of();
+  private volatile Readiness readiness = Readiness.of(Set.of());
 
   /** The jobs that have ended. Partial updates bring them ahead of the metadata. */
   private volatile List<JobRecord> ended = List.of();
@@ -138,14 +138,18 @@ public final class MetadataCache {
 
   /** The members that were up and caught up, when the controller last said. */
   public Set<Integer> ready() {
-    return ready;
+    return readiness.ready();
   }
 
-  /** The members of that group that are fit to lead it: those that are ready and not slow. */
+  public Readiness readiness() {
+    return readiness;
+  }
+
+  /** The members of that group that are fit to lead it: those that are ready in it and not slow. */
   public List<Integer> fitToLead(int group) {
     ClusterMetadata known = metadata();
     return known.placement(group).target().stream()
-        .filter(node -> ready.contains(node) && !known.isSlow(node))
+        .filter(node -> readiness.isReadyIn(group, node) && !known.isSlow(node))
         .toList();
   }
 
@@ -217,8 +221,8 @@ public final class MetadataCache {
     }
   }
 
-  public void noteReady(Set<Integer> members) {
-    ready = members;
+  public void noteReady(Readiness members) {
+    readiness = members;
   }
 
   /**

@@ -116,7 +116,7 @@ record WatchedLinkLookup(LoopRpc endpoint, MetadataCache metadataCache) implemen
       return failedFuture(RpcException.declined("this node has yet to hear of that shard"));
     }
     return endpoint.callAny(
-        metadataCache.metadata().readersOf(request.scope().shard(), metadataCache.ready()),
+        metadataCache.metadata().readersOf(request.scope().shard(), metadataCache.readiness()),
         request,
         timeoutMillis);
   }

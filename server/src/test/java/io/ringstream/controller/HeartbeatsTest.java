@@ -1,5 +1,6 @@
 package io.ringstream.controller;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,13 +11,19 @@ import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
 import io.ringstream.controller.protocol.ControllerMessages.HeartbeatResponse;
 import io.ringstream.controller.protocol.ControllerMessages.Incarnation;
 import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.protocol.NodeReport.ReplicaStatus;
 import io.ringstream.controller.protocol.WitnessMessages.Testimony;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.MetadataUpdate;
+import io.ringstream.metadata.Readiness;
 import io.ringstream.metadata.TestMetadata;
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
@@ -24,8 +31,11 @@ import io.ringstream.platform.raft.LogEntryId;
 import io.ringstream.platform.rpc.ManualRpc;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.watch.WatchState;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class HeartbeatsTest {
   private static final NodeAddress ELSEWHERE = new NodeAddress(1, "elsewhere", 1, 2);
@@ -36,6 +46,7 @@ class HeartbeatsTest {
   private final Heartbeats heartbeats =
       new Heartbeats(new LoopRpc(peers, loop), liveness, loop::nowMillis);
   private ClusterMetadata metadata = TestMetadata.founding(2);
+  private List<ReplicaStatus> replicas = List.of();
 
   @Test
   void aMachineThatAMemberHasLeftCannotSpeakForIt() {
@@ -104,6 +115,43 @@ class HeartbeatsTest {
     assertThat(beat(metadata.members().get(1), 7, 1).ready()).containsExactly(1);
   }
 
+  @Test
+  void aNodeThatTakesOnAReplicaIsFitToLeadItsOtherShards(@TempDir Path data) {
+    var cache = new MetadataCache(data.resolve("plan"));
+    cache.adopt(MetadataUpdate.of(metadata, 0));
+
+    cache.noteReady(replyToANodeThatLacksShardOne().readiness());
+
+    assertThat(cache.fitToLead(0)).containsExactly(1);
+    assertThat(cache.fitToLead(1)).isEmpty();
+  }
+
+  @Test
+  void aReplicaThatIsBehindIsAskedBeforeASilentOne() {
+    replicas = List.of(ReplicaStatus.closed(0));
+
+    Readiness readiness = beat(metadata.members().get(1), 7, 0).readiness();
+
+    assertThat(metadata.placement(0).holders()).containsExactly(0, 1);
+    assertThat(metadata.readersOf(0, readiness)).containsExactly(1, 0);
+  }
+
+  @Test
+  void nodesOfTheFirstFeatureLevelAreNotToldWhoCatchesUp() {
+    metadata = metadata.withFeatureLevel(FeatureLevels.FIRST);
+
+    assertThat(CborCodec.encode(replyToANodeThatLacksShardOne()))
+        .asString(ISO_8859_1)
+        .doesNotContain("catchingUp");
+  }
+
+  private HeartbeatResponse replyToANodeThatLacksShardOne() {
+    replicas =
+        List.of(new ReplicaStatus(0, true, false, Set.of(0, 1), null), ReplicaStatus.closed(1));
+    return CborCodec.decode(
+        CborCodec.encode(beat(metadata.members().get(1), 7, 0)), HeartbeatResponse.class);
+  }
+
   private void answerProbe(long incarnation) {
     peers.reply(AskIncarnation.class, _ -> true, new Incarnation(incarnation));
     loop.runFor(1);
@@ -113,7 +161,7 @@ class HeartbeatsTest {
     var disk = new NodeReport.Disk(0, false);
     var report =
         new NodeReport(
-            incarnation, 9, disk, 4, purged, List.of(), List.of(), List.of(), Status.Delays.NONE);
+            incarnation, 9, disk, 4, purged, replicas, List.of(), List.of(), Status.Delays.NONE);
     var beat =
         new Heartbeat(
             node, 0, report, new ClockReading(0, 0, true), false, Testimony.NONE, "", false);

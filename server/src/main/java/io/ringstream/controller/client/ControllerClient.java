@@ -259,7 +259,7 @@ public final class ControllerClient {
               witness.saw(heartbeatResponse.mark());
               olderDisks.clear();
               silentMembers.clear();
-              metadataCache.noteReady(heartbeatResponse.ready());
+              metadataCache.noteReady(heartbeatResponse.readiness());
               Optional.ofNullable(revision).ifPresent(metadataCache::adopt);
               if (revision == null || !revision.partial()) {
                 controllerReachable = true;

@@ -17,6 +17,7 @@ import io.ringstream.metadata.JobProgress;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.MetadataUpdate;
+import io.ringstream.metadata.Readiness;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.metadata.StoredHold;
@@ -98,7 +99,12 @@ public final class ControllerMessages {
       @Nullable MetadataUpdate revision,
       HistoryMark mark,
       Set<Integer> ready,
-      @Nullable ClusterTime time) {}
+      @Nullable ClusterTime time,
+      @Since(FeatureLevels.SECOND) @Nullable Map<Integer, Set<Integer>> catchingUp) {
+    public Readiness readiness() {
+      return catchingUp == null ? Readiness.of(ready) : new Readiness(ready, catchingUp);
+    }
+  }
 
   /** A liveness probe, which the target's network thread answers. */
   public record AskIncarnation() implements RpcRequest<Incarnation> {

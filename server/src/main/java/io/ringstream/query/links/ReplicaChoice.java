@@ -77,6 +77,6 @@ final class ReplicaChoice {
   }
 
   private List<Integer> readers(int shard) {
-    return metadataCache.metadata().readersOf(shard, metadataCache.ready());
+    return metadataCache.metadata().readersOf(shard, metadataCache.readiness());
   }
 }

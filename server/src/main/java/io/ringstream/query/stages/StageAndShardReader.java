@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import io.ringstream.api.Link;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.Readiness;
 import io.ringstream.model.HeapSize;
 import io.ringstream.model.LinkAddress;
 import io.ringstream.platform.loop.LoopRpc;
@@ -33,7 +34,7 @@ import java.util.stream.IntStream;
 record StageAndShardReader(
     LoopRpc endpoint,
     ClusterMetadata metadata,
-    Set<Integer> ready,
+    Readiness readiness,
     ReadView readView,
     StageClient stages,
     ReplyMemory memory) {
@@ -43,7 +44,7 @@ record StageAndShardReader(
 
   /** Tries the shard's replicas in turn, those that are known to be ready first. */
   <R> CompletableFuture<R> askShard(int shard, RpcRequest<R> request) {
-    return endpoint.callAny(metadata.readersOf(shard, ready), request, CALL_MILLIS);
+    return endpoint.callAny(metadata.readersOf(shard, readiness), request, CALL_MILLIS);
   }
 
   /** The links at those addresses, in the same order, with their tags as of that watermark. */

@@ -211,7 +211,7 @@ public record StagedForestReader(
     return new StageAndShardReader(
         endpoint,
         metadataCache.atLeast(at.metadataVersion()),
-        metadataCache.ready(),
+        metadataCache.readiness(),
         at,
         new StageClient(endpoint, metadataCache, at.ringEpoch()),
         attempt.memory());

@@ -30,7 +30,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -428,12 +427,12 @@ final class RoundFetcher {
     /** The leader is the first to have new links, and failing that the replicas take turns. */
     private int source(Range range, int refusals) {
       List<Integer> avoided = requireNonNull(generation.ring().homes()).avoided();
-      Set<Integer> ready = context.metadataCache().ready();
       List<Integer> all =
           context.metadataCache().metadata().placement(range.shard()).holders().stream()
               .sorted(
                   Comparator.comparing((Integer node) -> node != goal.leaders()[range.shard()])
-                      .thenComparing(node -> !ready.contains(node)))
+                      .thenComparing(
+                          context.metadataCache().readiness().bestFirstIn(range.shard())))
               .toList();
       List<Integer> fit =
           all.stream()

@@ -99,7 +99,7 @@ public final class IndexCopier implements Indexer.Copies {
     long lag = index.unindexed(replica.store().end());
     progressMillis = lag == 0 ? nowMillis : progressMillis;
     List<Integer> sources =
-        metadataCache.metadata().readersOf(replica.shard(), metadataCache.ready()).stream()
+        metadataCache.metadata().readersOf(replica.shard(), metadataCache.readiness()).stream()
             .filter(node -> distrustedUntilMillis.getOrDefault(node, nowMillis) <= nowMillis)
             .toList();
     boolean leads = sources.isEmpty() || sources.getFirst() == rpc.self();

@@ -28,6 +28,7 @@ import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.HomeAssignment;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.MetadataUpdate;
+import io.ringstream.metadata.Readiness;
 import io.ringstream.metadata.RingAssignment;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.metadata.StageAssignment;
@@ -150,7 +151,7 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
     return new StageAndShardReader(
         endpoint,
         metadata,
-        Set.of(0),
+        Readiness.of(Set.of(0)),
         readView,
         new StageClient(endpoint, metadataCache, ringEpoch),
         memory);

@@ -78,7 +78,7 @@ final class ShardTasks {
 
     CompletableFuture<Optional<BackupProblem>> poll() {
       MetadataCache cache = context.metadataCache();
-      List<Integer> replicas = cache.metadata().readersOf(shard, cache.ready());
+      List<Integer> replicas = cache.metadata().readersOf(shard, cache.readiness());
       int node = worker == null ? replicas.get(failures % replicas.size()) : worker;
       worker = node;
       return context
