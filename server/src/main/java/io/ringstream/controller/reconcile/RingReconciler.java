@@ -106,7 +106,7 @@ public final class RingReconciler {
     ForestGeneration generation = pendingState.metadata().generation(ringEpoch).orElse(null);
     if (generation != null) {
       liveness.suspect(suspect);
-      String why = "a ring message was lost on the way to node " + suspect;
+      String why = "a ring message or a journal was lost at node " + suspect;
       if (slowSender != RpcException.NOBODY) {
         liveness.suspectSlowLink(slowSender, suspect);
         why =

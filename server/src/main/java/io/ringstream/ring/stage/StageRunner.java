@@ -9,7 +9,6 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.RingAssignment;
 import io.ringstream.metadata.RingEpochId;
-import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.ring.protocol.RingContext;
 import io.ringstream.ring.protocol.RingMessages.RingMessage;
 import io.ringstream.ring.protocol.RingMessages.RingResult;
@@ -92,7 +91,8 @@ public final class StageRunner {
     if (state == State.RUNNING) {
       LOG.warn("Stage {} must be fed again: {}", index, how);
       state = State.DAMAGED;
-      sender.reportFailure(RpcException.NOBODY);
+      // This disk may fail the next journal too, so another node should take the stage.
+      sender.reportFailure(context.endpoint().self());
     }
   }
 
