@@ -177,3 +177,12 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [Refusing shippers](refusing-shippers.md) | Yes | Tests |
 | [A backup reads every file that it needs](verifying-backups.md) | Yes | Tests |
 | [Jobs wait for the watches in views](watched-views.md) | Yes | Tests |
+| [Vouching for a disk is not accepting a loss](accepting-a-loss.md) | Yes | Tests |
+| [Every fix of version 0.2.1](fixes-0.2.1.md) | Yes | Tests |
+| [After a flood, aging trims only its senders](floods-spare-others.md) | Yes | Tests |
+| [What became of the leads from the tests of the forest](leads-in-the-forest.md) | Yes | Tests and reading |
+| [What became of the leads about senders and sources](leads-of-senders.md) | Yes | Tests and reading |
+| [What became of the leads on backups and sign-on](leads-on-backups.md) | Yes | Tests and reading |
+| [What became of the suspicions about the controller](leads-on-the-controller.md) | Yes | Tests and reading |
+| [A node whose disk hangs](sick-nodes.md) | Yes | Tests |
+| [What became of the suspicions about storage and upgrades](storage-leads.md) | Yes | Tests and reading |

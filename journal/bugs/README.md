@@ -621,3 +621,77 @@ The README lists [those that are still open](../../README.md#known-issues). [The
 - [`send` of a file that was truncated meanwhile saved half a name and exited with 0](send-of-a-file-that-is-truncated-meanwhile-invents-a-link.md)
 - [`send` of a table that was still being written saved half a name](send-of-a-table-that-is-still-being-written-saves-half-a-name.md)
 - [rsyslog dropped every batch that got 429 or 503](rsyslog-loses-every-batch-that-a-node-holds-back.md)
+- [A node that was behind left older mutes out of a long list](a-node-that-is-behind-leaves-older-mutes-out-of-a-long-list.md)
+- [A saturated connection cost the ring its era](a-saturated-connection-costs-the-ring-its-era.md)
+- [A stage stayed on the disk that had damaged its journal](a-stage-stays-on-the-disk-that-damaged-its-journal.md)
+- [An address that only UserInfo called unverified was accepted](address-that-userinfo-calls-unverified-is-accepted.md)
+- [The audit log missed requests that got 403](audit-log-misses-refusals.md)
+- [A backup that was made after a purge kept the cut's links](backup-after-a-purge-keeps-its-links.md)
+- [Certificates could all expire with no warning](certificates-expire-with-no-warning.md)
+- [Changes to a watch held off a cut for as long as they went on](changes-to-a-watch-hold-off-a-cut-for-as-long-as-they-go-on.md)
+- [`check` and the scrub missed damage to five small files](check-and-scrub-miss-small-files.md)
+- [The collector confirmed good events between two broken ones](collector-confirms-good-events-between-two-broken-ones.md)
+- [The console called a name that is stored in capitals "not seen"](console-calls-a-name-that-is-stored-in-capitals-not-seen.md)
+- [A controller that had gone back wrote a finished backup again](controller-that-went-back-rewrites-a-finished-backup.md)
+- [A copy of a cluster deleted the original's backups](copy-of-a-cluster-deletes-the-originals-backups.md)
+- [In a table, a missing value behind its prefix joined strangers](csv-missing-value-behind-its-prefix-joins-strangers.md)
+- [The documented rsyslog lost records in four ways](documented-rsyslog-loses-records.md)
+- [Feeds watched deleted MISP objects, and left out addresses with ports](feeds-watch-deleted-objects-and-leave-out-ports.md)
+- [One token's flood made aging delete the history of others](flood-makes-aging-trim-other-tokens.md)
+- [Flow rows with 14 columns in another order were misread](flow-rows-in-another-order-are-misread.md)
+- [A folder joined with the outcome of a job that the controller had forgotten](folder-with-a-forgotten-job-joins.md)
+- [Folders that were moved in two copies lost every shard's log](folders-moved-in-two-copies-lose-every-shards-log.md)
+- [`send --follow` could not resume a log that is a hard link](follow-cannot-resume-a-hard-link.md)
+- [`send --follow` waited for a linked log to be archived](follow-of-a-linked-log-waits-for-the-log-itself.md)
+- [`send --follow`, restarted between two archivings, lost the second file](follow-restarted-between-two-archivings-loses-the-second.md)
+- [A full page of members always timed out, and stalled the ring](full-page-of-members-always-times-out-and-stalls-the-ring.md)
+- [A gap that no replica could fill stopped the purge and the scrub](gap-that-nobody-can-fill-stops-purge-and-scrub.md)
+- [A hold in an older backup came back narrower](hold-in-a-backup-of-020-comes-back-narrower.md)
+- [A shard's leader whose disk hung kept the lead for a minute](hung-disk-of-a-shards-leader-stops-that-shard-for-a-minute.md)
+- [Reads that hung on one node stopped all fresh answers](hung-reads-on-one-node-stop-all-fresh-answers.md)
+- [The indexer warned of a missing late file](indexer-warns-of-a-missing-late-file.md)
+- [`init --add` gave a new node the last node's zone](init-add-copies-the-zone.md)
+- [`kafka` lost a message that only the node could not read](kafka-loses-a-message-that-only-the-node-cannot-read.md)
+- [`kafka` made dead letters of a leap day's CEF](kafka-makes-dead-letters-of-a-leap-day.md)
+- [What became of the leads on watches and memory](leads-on-watches-and-memory.md)
+- [A link raised no alert if its name expired before the watch was checked](link-raises-no-alert-if-its-name-expires-before-the-check.md)
+- [Mappings and tables misread some rarer fields](mappings-and-tables-misread-rare-fields.md)
+- [A new cluster cut by a time that nobody had checked](new-cluster-cuts-by-a-time-that-nobody-checked.md)
+- [No node was ready while a lost node's replicas were copied](no-node-is-ready-while-a-lost-nodes-replicas-are-copied.md)
+- [During a repair, a slow or stopping node could hand its shards to nobody](no-node-may-take-over-a-shard-during-a-repair.md)
+- [A node that had missed many taggings hung at every start](node-that-missed-many-taggings-hangs-at-every-start.md)
+- [A node whose reads failed repeated its task, and no cut finished](node-whose-reads-fail-repeats-its-task-and-no-cut-finishes.md)
+- [One removal that waited made every new watch get 503](one-removal-that-waits-makes-every-new-watch-get-503.md)
+- [One unreadable event cost a whole request to the collector](one-unreadable-splunk-event-costs-its-whole-request.md)
+- [A policy that failed at every try was not named in the status](policy-that-always-fails-is-not-named.md)
+- [Python's `send` still ignored times under other names](python-send-still-drops-times-under-other-names.md)
+- [The question log lost lines, and one user could push out those of the others](question-log-loses-lines-and-one-user-pushes-out-the-others.md)
+- [Two quotes in a table with tabs swallowed the rows between them](quotes-in-a-table-with-tabs-swallow-rows.md)
+- [A rebuild without room and any watch blocked every cut](rebuild-without-room-and-a-watch-block-every-cut.md)
+- [A view's warning about its refresh kept an old reason](refresh-warning-keeps-an-old-reason.md)
+- [A removed node's key could still pose as a member](removed-nodes-key-still-poses-as-a-member.md)
+- [A damaged segment kept its room after it had been replaced](replaced-damaged-segment-keeps-its-room.md)
+- [One replica that could not copy the new forest held up every cut](replica-that-cannot-copy-the-new-forest-holds-up-every-cut.md)
+- [A restore by an earlier command answered from part of the links](restore-by-the-old-command-answers-from-part-of-the-links.md)
+- [A restored cluster counted an earlier jump of the clock as age](restore-counts-a-jump-of-the-clock-as-age.md)
+- [A restore ended before its views were built](restore-does-not-wait-for-its-views.md)
+- [A restore revived tokens that were revoked after its backup](restore-revives-a-revoked-token.md)
+- [Resuming after any failure left out a backup's hold](resume-after-another-failure-drops-the-backups-hold.md)
+- [Resuming a finished restore forgot its notes](resume-forgets-the-notes-of-a-finished-restore.md)
+- [Resuming a trial restore from a program turned the webhooks on](resumed-trial-over-http-turns-the-webhooks-on.md)
+- [A saved batch was called unsaved after its token's site changed](retry-after-a-change-of-site-is-called-unsaved.md)
+- [A reused id of a backup lost the hold of its unfinished taggings](reused-backup-id-loses-the-hold-of-a-tagging.md)
+- [The upgrade froze all views if the cluster had ever been stopped](rolling-upgrade-freezes-views-after-a-stop-long-ago-and-loses-alerts.md)
+- [`send` lost records of a tar archive, and all of a folder of symbolic links](send-loses-records-of-a-tar-archive-or-a-folder-of-links.md)
+- [A shipper's retry counted twice, though its documents had ids](shippers-retry-with-ids-counts-twice.md)
+- [A person who was shut out returned after a rename or a restore](shut-out-person-returns-under-a-new-name.md)
+- [A staggered start was taken for a jump of the clocks](staggered-start-after-a-stop-is-taken-for-a-clock-jump.md)
+- [A token expired by a time that was in doubt](token-expires-by-a-time-in-doubt.md)
+- [`trust-disk` gave up confirmed changes although a node could tell](trust-disk-overrules-the-witnesses.md)
+- [Two spellings of an account gave a self-link, and a short name hid an asset](two-spellings-give-a-self-link-and-a-short-name-spoils-a-whole-one.md)
+- [An upgrade from 0.1 or 0.2 stayed at the first feature level](upgrade-from-02-stays-at-level-1-though-the-guide-says-no-finalize.md)
+- [A fix for short realms renamed Windows accounts](upgrade-renames-windows-accounts.md)
+- [A watched view that was far behind held up cuts and its own refresh](watched-view-that-is-far-behind-holds-up-a-cut.md)
+- [Watches had no share of the memory budget](watches-have-no-share-of-the-memory-budget.md)
+- [The watches in a failed view lost their alerts](watches-in-a-failed-view-lose-their-alerts.md)
+- [One newer backup kept 0.3.0 from restoring any in the store](way-back-to-030-fails-once-the-store-has-one-newer-backup.md)
