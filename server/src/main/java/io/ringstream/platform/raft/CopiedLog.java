@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Optional;
 
 /**
  * Remembers that a log's files were copied, until its member has proved that it lacks nothing. The
@@ -27,25 +28,41 @@ record CopiedLog(Path folder, long lastTerm, boolean wentBack) {
     return Files.exists(folder.resolve(FILE)) || isFresh(folder);
   }
 
+  /** Opening the log removes the evidence, so a finding stands until the member has caught up. */
+  static boolean hasGoneBack(Path folder) throws IOException {
+    return read(folder).filter(CopiedLog::wentBack).isPresent()
+        || ProgressName.isAheadOfLog(folder);
+  }
+
+  private static Optional<CopiedLog> read(Path folder) {
+    if (Files.notExists(folder.resolve(FILE))) {
+      return Optional.empty();
+    }
+    try {
+      byte[] noted = ChecksummedFile.read(folder.resolve(FILE), MAGIC);
+      return Optional.of(
+          new CopiedLog(folder, Longs.fromByteArray(noted), noted.length > Long.BYTES));
+    } catch (CorruptFileException _) {
+      return Optional.empty();
+    }
+  }
+
   private static boolean isFresh(Path folder) throws IOException {
     return SyncMark.isCopy(folder) || ProgressName.isOverwritten(folder);
   }
 
   /** Must come before the log is repaired or opened, which renews its mark. */
   static CopiedLog note(Path folder, long lastTerm) throws IOException {
-    Path file = folder.resolve(FILE);
-    try {
-      if (!isFresh(folder)) {
-        byte[] noted = ChecksummedFile.read(file, MAGIC);
-        return new CopiedLog(folder, Longs.fromByteArray(noted), noted.length > Long.BYTES);
-      }
-    } catch (CorruptFileException _) {
-      // It is written again.
+    Optional<CopiedLog> noted = read(folder);
+    if (noted.isPresent() && !isFresh(folder)) {
+      return noted.get();
     }
-    boolean wentBack = ProgressName.isAheadOfLog(folder);
+    boolean wentBack = hasGoneBack(folder);
     // One more byte says so, and version 0.3.0 ignores it.
     ChecksummedFile.write(
-        file, MAGIC, Arrays.copyOf(Longs.toByteArray(lastTerm), Long.BYTES + (wentBack ? 1 : 0)));
+        folder.resolve(FILE),
+        MAGIC,
+        Arrays.copyOf(Longs.toByteArray(lastTerm), Long.BYTES + (wentBack ? 1 : 0)));
     return new CopiedLog(folder, lastTerm, wentBack);
   }
 

@@ -49,10 +49,10 @@ public final class RaftLogVerifier {
     return list(log).stream().filter(Files::isDirectory).toList();
   }
 
-  /** Whether an older copy was written over that log since it was last open. */
+  /** Whether an older copy was written over that log, which has not caught up since. */
   public static boolean isOverwritten(Path log) throws IOException {
     List<Path> own = foldersIn(log);
-    return !own.isEmpty() && ProgressName.isAheadOfLog(own.getFirst());
+    return !own.isEmpty() && CopiedLog.hasGoneBack(own.getFirst());
   }
 
   public static boolean isSnapshot(Path file) {

@@ -50,6 +50,22 @@ class SyncMarkTest {
     assertThat(CopiedLog.isIn(log)).isFalse();
   }
 
+  @Test
+  void anOverwrittenLogIsRememberedUntilItHasCaughtUp(@TempDir Path folder) throws IOException {
+    Path log = Files.createDirectory(folder.resolve("group"));
+    new ProgressName(log, -1).raise(7);
+    assertThat(CopiedLog.note(log, 1).wentBack()).isTrue();
+    new ProgressName(log, -1).lower(-1);
+    assertThat(RaftLogVerifier.isOverwritten(folder)).isTrue();
+
+    Files.createFile(log.resolve("reached--2")); // As a second copy leaves it.
+    CopiedLog copiedAgain = CopiedLog.note(log, 1);
+    assertThat(copiedAgain.wentBack()).isTrue();
+
+    copiedAgain.forget();
+    assertThat(RaftLogVerifier.isOverwritten(folder)).isFalse();
+  }
+
   private static FileTime birthOf(Path path) throws IOException {
     return (FileTime) Files.getAttribute(path, "creationTime");
   }
