@@ -292,7 +292,7 @@ final class BuildCoordinator {
         holder.call(
             new HandOverBase(result.id(), result.digest(), ringEpoch),
             _ -> {
-              locations.add(holder.node(), new StoredOutput(result, List.of(), false));
+              locations.handedOver(holder.node(), result);
               handedOver.put(
                   result.id(),
                   new HandedOver(holder.node(), ringEpoch, endpoint.loop().nowMillis()));

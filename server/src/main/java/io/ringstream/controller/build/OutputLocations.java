@@ -23,6 +23,7 @@ final class OutputLocations {
   private static final int UNRELIABLE_AFTER_LOSSES = 3;
 
   private final Map<Integer, Long> losses = new HashMap<>();
+  private final Map<TaskId, Integer> lastHandedOverBy = new HashMap<>();
   private final Map<TaskId, Map<Integer, StoredOutput>> byTask = new HashMap<>();
   private final Map<Integer, Map<TaskId, TaskResult>> byNode = new HashMap<>();
 
@@ -30,6 +31,18 @@ final class OutputLocations {
     TaskId id = output.result().id();
     byTask.computeIfAbsent(id, _ -> new TreeMap<>()).put(node, output);
     byNode.computeIfAbsent(node, _ -> new LinkedHashMap<>()).put(id, output.result());
+  }
+
+  /**
+   * The node has given a task's files to its replica of the forest. If it had to do so again, that
+   * replica has lost the earlier ones.
+   */
+  void handedOver(int node, TaskResult result) {
+    add(node, new StoredOutput(result, List.of(), false));
+    Integer earlier = lastHandedOverBy.put(result.id(), node);
+    if (earlier != null && earlier == node) {
+      losses.merge(node, 1L, Long::sum);
+    }
   }
 
   /** Takes a node's whole list. What it no longer has counts as lost, unless it may be deleted. */

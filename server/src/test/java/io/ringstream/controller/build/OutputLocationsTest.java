@@ -35,6 +35,17 @@ class OutputLocationsTest {
     assertThat(locations.reliableAmong(List.of(0, 1))).containsExactly(0, 1);
   }
 
+  @Test
+  void aNodeThatHandsOverTheSameFilesAgainAndAgainLosesItsTasks() {
+    for (int round = 0; round < 4; round++) {
+      assertThat(locations.reliableAmong(List.of(0, 1))).containsExactly(0, 1);
+      locations.handedOver(0, outputOf(9).result());
+      locations.handedOver(1, outputOf(round).result());
+    }
+
+    assertThat(locations.reliableAmong(List.of(0, 1))).containsExactly(1);
+  }
+
   private static StoredOutput outputOf(int step) {
     var result =
         new TaskResult(
