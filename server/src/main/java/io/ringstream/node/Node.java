@@ -456,7 +456,7 @@ public final class Node implements ClusterApi {
   public boolean isSlow() {
     ClusterMetadata metadata = metadataCache.latest();
     return controller.isStopping()
-        || health.filter(HealthWatchdog::hasWithdrawn).isPresent()
+        || health.filter(HealthWatchdog::isWorseThanOthers).isPresent()
         || (metadata != null && metadata.isSlow(config.id()));
   }
 

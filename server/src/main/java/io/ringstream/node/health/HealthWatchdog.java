@@ -69,6 +69,7 @@ public final class HealthWatchdog {
   private volatile int overdueSeconds;
   private volatile boolean withdrawn;
   private volatile boolean isStallShared;
+  private volatile boolean isWorseThanOthers;
 
   public HealthWatchdog(Host host, Rpc peers, EventLoop loop) {
     this.host = host;
@@ -81,9 +82,11 @@ public final class HealthWatchdog {
     loop.every(TICK_MILLIS, () -> tick(metadata.get()));
   }
 
-  /** Any thread may call this, and the next three. */
-  public boolean hasWithdrawn() {
-    return withdrawn;
+  /**
+   * Whether clients would be better off elsewhere. Any thread may call this, and the next three.
+   */
+  public boolean isWorseThanOthers() {
+    return isWorseThanOthers;
   }
 
   /** Whether the disk may be why the main loop hangs, and this watchdog decides what follows. */
@@ -139,6 +142,7 @@ public final class HealthWatchdog {
     boolean isOverdue = overdueSeconds > 0;
     boolean isSick = isOverdue || (withdrawn && longestStall >= OVERDUE_SECONDS);
     isStallShared = isOverdue && (well.size() < stalls.size() || metadata.members().size() == 1);
+    isWorseThanOthers = isSick && !well.isEmpty();
     setWithdrawn(isSick && canRun(metadata, well), longestStall);
     if (isOverdue && !withdrawn) {
       for (int group : metadata.groups()) {

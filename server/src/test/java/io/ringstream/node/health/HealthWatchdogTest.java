@@ -119,6 +119,20 @@ class HealthWatchdogTest {
   }
 
   @Test
+  void aNodeThatMustStaySendsClientsAwayUnlessAllShareItsStall() {
+    FakeNode sick = start(3);
+    nodes.get(2).isDown = true;
+    sick.hangs = true;
+    run(20);
+    assertThat(sick.withdrawals).isZero();
+    assertThat(sick.watchdog.isWorseThanOthers()).isTrue();
+
+    nodes.get(1).hangs = true;
+    run(20);
+    assertThat(sick.watchdog.isWorseThanOthers()).isFalse();
+  }
+
+  @Test
   void aNodeThatHasWithdrawnComesBackWhenAnotherIsLost() {
     FakeNode sick = start(3);
     sick.hangs = true;
