@@ -68,7 +68,7 @@ record BackupUpdater(Supplier<ActiveController> controller) {
             ask.full(),
             ask.by(),
             nextStartMillis(catalog, ask.nowMillis()),
-            new BackupRecord.Running(metadata.endedJobs(), null, List.of(), 0, null));
+            new BackupRecord.Running(metadata.endedJobs(), null, List.of(), 0, null, List.of()));
     return new BackupCatalog(
         Stream.concat(catalog.all().stream(), Stream.of(backup)).toList(),
         backup.startedMillis(),

@@ -29,24 +29,26 @@ public record BackupRecord(
    * @param pinnedJobs no replica purges a later job, so the links stay readable as they were
    * @param settings the key of the file that fixes its watermark, once that is written
    * @param shards empty until all are written
+   * @param dataFolders stand for the folders on which the cluster ran when it wrote the settings
    */
   public record Running(
       int pinnedJobs,
       @Nullable String settings,
       List<BackupManifest.Shard> shards,
       int percent,
-      @Nullable String problem)
+      @Nullable String problem,
+      @Since(FeatureLevels.SECOND) List<Integer> dataFolders)
       implements State {
-    public Running withSettings(String key) {
-      return new Running(pinnedJobs, key, shards, percent, null);
+    public Running withSettings(String key, List<Integer> folders) {
+      return new Running(pinnedJobs, key, shards, percent, null, folders);
     }
 
     public Running withShards(List<BackupManifest.Shard> all) {
-      return new Running(pinnedJobs, settings, all, 100, null);
+      return new Running(pinnedJobs, settings, all, 100, null, dataFolders);
     }
 
     public Running withProgress(int reached, @Nullable String obstacle) {
-      return new Running(pinnedJobs, settings, shards, reached, obstacle);
+      return new Running(pinnedJobs, settings, shards, reached, obstacle, dataFolders);
     }
   }
 

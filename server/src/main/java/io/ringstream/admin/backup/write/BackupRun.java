@@ -12,6 +12,7 @@ import io.ringstream.metadata.BackupRecord;
 import io.ringstream.platform.codec.FeatureLevels;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +37,9 @@ final class BackupRun {
   private static final String FINISHED_ELSEWHERE =
       "The store has it already, from before this cluster's disks were copied or went back. It stays there, and can be restored.";
 
+  private static final String BEGUN_ELSEWHERE =
+      "It began on other data folders or addresses, so it is left to the cluster that may still run there.";
+
   private final BackupContext context;
   private final LongSupplier nowMillis;
   private final long startedMillis;
@@ -43,7 +47,7 @@ final class BackupRun {
   private long totalWork = 1;
   private long steps;
   private int repairs;
-  private boolean hasLookedForManifest;
+  private boolean isKnownAsOwn;
   private long advancedMillis;
   private long reportedMillis;
   private @Nullable BackupProblem problem;
@@ -80,14 +84,18 @@ final class BackupRun {
 
   Optional<BackupRecord.State> nextState(
       BackupCatalog catalog, BackupRecord backup, BackupRecord.Running state) {
-    if (!hasLookedForManifest && hasOtherManifest(backup, state)) {
+    if (!isKnownAsOwn && wasBegunElsewhere(state)) {
+      return Optional.of(
+          new BackupRecord.Failed(context.calendar().millis(), BEGUN_ELSEWHERE, false));
+    } else if (!isKnownAsOwn && hasOtherManifest(backup, state)) {
       return Optional.of(
           new BackupRecord.Failed(context.calendar().millis(), FINISHED_ELSEWHERE, false));
     }
-    hasLookedForManifest = true;
+    isKnownAsOwn = true;
     String settings = state.settings();
     if (settings == null) {
-      return Optional.of(state.withSettings(writeSettings(catalog, backup)));
+      List<Integer> folders = DataFolderIds.ofCluster(context);
+      return Optional.of(state.withSettings(writeSettings(catalog, backup), folders));
     } else if (!state.shards().isEmpty()) {
       return Optional.of(finish(catalog, backup, state, settings));
     }
@@ -96,6 +104,11 @@ final class BackupRun {
     }
     uploads.poll();
     return uploads.areDone() ? Optional.of(state.withShards(uploads.written())) : Optional.empty();
+  }
+
+  private boolean wasBegunElsewhere(BackupRecord.Running state) {
+    return !state.dataFolders().isEmpty()
+        && Collections.disjoint(state.dataFolders(), DataFolderIds.ofCluster(context));
   }
 
   private boolean hasOtherManifest(BackupRecord backup, BackupRecord.Running state) {

@@ -69,7 +69,7 @@ record SweepPlan(
         .store()
         .delete(doomed.stream().map(it -> BackupRepository.listedKey(cluster, it)).toList());
     List<Long> spared = runningElsewhere(Sets.union(kept.keySet(), doomed));
-    deleteSettings(kept, spared);
+    deleteSettings(kept, doomed, spared);
     if (kept.isEmpty()) {
       files.store().delete(List.of(BackupRepository.revocationsKey(cluster)));
     }
@@ -119,7 +119,9 @@ record SweepPlan(
     }
   }
 
-  private void deleteSettings(Map<Long, Optional<BackupManifest>> kept, List<Long> spared) {
+  /** No backup shares another's root, and one that stayed would look like a running backup's. */
+  private void deleteSettings(
+      Map<Long, Optional<BackupManifest>> kept, Set<Long> doomed, List<Long> spared) {
     String folder = BackupRepository.settingsFolder(cluster);
     List<String> garbage =
         ShardSweep.garbage(
@@ -130,6 +132,12 @@ record SweepPlan(
             roots(kept, folder, ".settings", manifest -> Stream.of(manifest.settings())),
             key -> files.readIfSound(key, BackupSettings.class).map(BackupSettings::parts));
     files.store().delete(garbage);
+    List<String> rootsLeft =
+        files.store().list(folder).keySet().stream()
+            .filter(key -> key.endsWith(".settings"))
+            .filter(key -> doomed.contains(ShardSweep.writerOf(folder, key)))
+            .toList();
+    files.store().delete(rootsLeft);
   }
 
   private ShardTask.SweepShard order(

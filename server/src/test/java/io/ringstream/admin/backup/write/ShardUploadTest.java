@@ -280,6 +280,19 @@ class ShardUploadTest {
   }
 
   @Test
+  void aBackupThatWasDeletedBesideADamagedOneLeavesNoFileInTheEnd() {
+    save(0, 1_000);
+    BackupManifest first = finish(begin());
+    BackupManifest damaged = finish(begin());
+    flipABit(damaged.settings());
+
+    delete(first);
+    delete(damaged);
+
+    assertThat(keys("")).isEmpty();
+  }
+
+  @Test
   void aManifestThatLandsAfterItsBackupWasDeletedIsNoBackup() {
     save(0, 1_000);
     BackupManifest sound = finish(begin());
@@ -454,7 +467,8 @@ class ShardUploadTest {
 
   private ShardTask.UploadShard begin() {
     nowMillis += 1_000;
-    var running = new BackupRecord.Running(cache.metadata().endedJobs(), null, List.of(), 0, null);
+    var running =
+        new BackupRecord.Running(cache.metadata().endedJobs(), null, List.of(), 0, null, List.of());
     catalog.add(new BackupRecord("b" + nowMillis, STORE, false, author, nowMillis, running));
     hearCatalog();
     String settings = BackupRepository.settingsFolder(CLUSTER) + nowMillis + "-0.settings";
