@@ -204,6 +204,7 @@ class BackupIT {
     Client client = fresh.client();
     client.send(Request.put("/v1/holds/retention", Map.of("keep", "src == 'new'")));
 
+    assertThat(resume(fresh).output()).contains("add --resume to keep this one");
     assertThat(restore(fresh).output()).contains("add --resume to keep this one");
     resume(fresh).requireSuccess();
     assertThat(client.send(Request.get("/v1/webhook-prefixes")).body()).contains(hook);

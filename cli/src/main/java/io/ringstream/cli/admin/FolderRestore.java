@@ -46,6 +46,8 @@ record FolderRestore(BackupFolder folder, Remote remote) {
               contents.links(),
               !withWebhooks,
               contents.point().safeguards());
+      // A try that has failed on the folder's files has not shown the admin any differing hold.
+      boolean keepsOwnHolds = resume && steps.hasBegun();
       steps.begin(resume);
       var settings =
           new SettingsRestore(
@@ -54,7 +56,7 @@ record FolderRestore(BackupFolder folder, Remote remote) {
               contents.point(),
               resume,
               remote.terminal()::note);
-      boolean complete = settings.beforeLinks(resume);
+      boolean complete = settings.beforeLinks(keepsOwnHolds);
       if (steps.beginLinks()) {
         forEachPage(contents, "Restored", (slot, data) -> restore(cluster, slot, data));
       }

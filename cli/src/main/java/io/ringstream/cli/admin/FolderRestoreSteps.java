@@ -22,6 +22,12 @@ record FolderRestoreSteps(
     long links,
     boolean withoutWebhooks,
     Backup.@Nullable Safeguards safeguards) {
+  boolean hasBegun() {
+    return RestoreHistory.lastBeginning(new HttpTarget(cluster))
+        .filter(begun -> begun.subject().equals(backup))
+        .isPresent();
+  }
+
   void begin(boolean resume) {
     try {
       cluster
