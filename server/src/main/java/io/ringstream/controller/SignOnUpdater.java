@@ -135,9 +135,12 @@ record SignOnUpdater(Supplier<ActiveController> controller) {
 
   /** Returns whether anything has changed. */
   private static boolean revise(NextControllerState pendingState, SignOnState next) {
-    boolean isNew = !next.equals(pendingState.metadata().signOn());
+    ClusterMetadata metadata = pendingState.metadata();
+    boolean isNew = !next.equals(metadata.signOn());
     if (isNew) {
-      pendingState.revise(pendingState.metadata().withSignOn(next));
+      boolean remembers = metadata.featureLevel() >= FeatureLevels.SECOND;
+      pendingState.revise(
+          metadata.withSignOn(remembers ? next.rememberingEndedSince(metadata.signOn()) : next));
     }
     return isNew;
   }

@@ -143,9 +143,25 @@ public record SignOnState(
 
   /** Remembers the person's account beyond their sessions. Only from feature level 2 on. */
   public SignOnState remembering(VerifiedPerson person, Instant now) {
+    return withPastName(person.account(), person.name(), now);
+  }
+
+  /** Remembers the sessions that have ended since, as they may be from before feature level 2. */
+  public SignOnState rememberingEndedSince(SignOnState before) {
+    SignOnState next = this;
+    for (Session ended :
+        Maps.filterKeys(before.sessions, key -> !sessions.containsKey(key)).values()) {
+      if (!next.pastNames.containsKey(ended.account() + " " + ended.name())) {
+        next = next.withPastName(ended.account(), ended.name(), ended.signedInAt());
+      }
+    }
+    return next;
+  }
+
+  private SignOnState withPastName(String account, String name, Instant now) {
     var next = new TreeMap<>(pastNames);
-    String prefix = person.account() + " ";
-    next.put(prefix + person.name(), now);
+    String prefix = account + " ";
+    next.put(prefix + name, now);
     dropOldestBeyond(MAX_NAMES_OF_AN_ACCOUNT, Maps.filterKeys(next, key -> key.startsWith(prefix)));
     dropOldestBeyond(MAX_PAST_NAMES, next);
     return withPastNames(next);

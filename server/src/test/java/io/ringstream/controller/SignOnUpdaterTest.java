@@ -62,6 +62,20 @@ class SignOnUpdaterTest {
     assertThat(state.metadata().signOn().sessions()).isEmpty();
   }
 
+  @Test
+  void aSessionFromBeforeTheUpgradeIsRememberedWhenItEnds() {
+    var ann = new VerifiedPerson("user:ann", "7", List.of("soc"));
+    var bob = new VerifiedPerson("user:bob", "8", List.of("soc"));
+    change(it -> it.signIn("ann", ann, SETTINGS, Instant.EPOCH));
+    Instant expiry = Instant.ofEpochSecond(SETTINGS.sessionSeconds());
+    assertThat(SignOnUpdater.open(state, new OpenSession("bob", bob, SETTINGS, expiry))).isTrue();
+    assertThat(state.metadata().signOn().sessions()).containsOnlyKeys("bob");
+
+    change(it -> it.shuttingOut("user:ann"));
+
+    assertThatThrownBy(() -> signInAs("user:anne")).hasMessageContaining("shut out");
+  }
+
   /** All names have one account, and each stands for the hash of its session's secret. */
   private boolean signInAs(String name) {
     var person = new VerifiedPerson(name, "7", List.of("soc"));
