@@ -120,6 +120,12 @@ class StoreRestoreIT {
     try (Stream<Path> folders = Files.list(store.resolve("data"))) {
       Path revocations = folders.findFirst().orElseThrow().resolve("revocations");
       Await.until("the revocation", () -> Files.exists(revocations), exists -> exists);
+      Script.run("restore", "--from", store, "--check").requireSuccess();
+      byte[] whole = Files.readAllBytes(revocations);
+      Files.write(revocations, new byte[40]);
+      assertThat(Script.run("restore", "--from", store, "--check").output())
+          .contains("revocations in the store is damaged");
+      Files.write(revocations, whole);
     }
     LocalCluster fresh = clusters.start(ClusterSpec.ofNodes(1));
     Client client = fresh.client();

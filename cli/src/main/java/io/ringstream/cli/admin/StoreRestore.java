@@ -39,6 +39,10 @@ record StoreRestore(Restore.Options options, Remote remote) {
             }
             return shard;
           });
+      if (store.revocationsWithOthers(backup.cluster()).isEmpty()) {
+        throw new Failure(
+            "The backup is sound, but a file data/*/revocations in the store is damaged or cannot be read. A restore would bring back no token, and miss people who were shut out later.");
+      }
       return backup;
     } catch (BackupStoreException failure) {
       throw failure.isPermanent()

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * Works out whom a restored cluster lets in.
  *
  * @param tokens those of the backup
- * @param since what the old cluster has revoked, also after the backup. Null if that cannot be
- *     read.
+ * @param since what the store's clusters have revoked, also after the backup. Null if that cannot
+ *     be read.
  */
 record AccessRestore(List<Token> tokens, @Nullable Revocations since, boolean withTokens) {
   List<Token> tokensToAdd() {
@@ -36,6 +37,17 @@ record AccessRestore(List<Token> tokens, @Nullable Revocations since, boolean wi
     return all.equals(none) ? null : all;
   }
 
+  /** The people whom the first step may have missed. Null if there are none. */
+  Backup.@Nullable Safeguards stillToShutOut(Supplier<RestoreHistory> readHistory) {
+    if (since == null || since.shutOut().isEmpty()) {
+      return null;
+    }
+    RestoreHistory history = readHistory.get();
+    List<Backup.ShutOut> people =
+        since.shutOut().stream().filter(person -> !history.hasLetIn(person.name())).toList();
+    return people.isEmpty() ? null : new Backup.Safeguards(List.of(), people);
+  }
+
   /**
    * Says what has become of each token, given the cluster's. Returns false if the revocations are
    * unknown.
@@ -43,8 +55,16 @@ record AccessRestore(List<Token> tokens, @Nullable Revocations since, boolean wi
   boolean report(List<Token> own, Consumer<String> notes) {
     if (since == null) {
       notes.accept(
-          "The store's file of revocations cannot be read, so no token comes back, and people who were shut out after the backup are not. To do without it, delete data/*/revocations in the store, and add --resume.");
+          "A file data/*/revocations in the store cannot be read, so no token comes back, and people who were shut out after the backup are not. The nodes' logs name it. Repair it, or delete it to do without, and add --resume.");
       return false;
+    }
+    if (!since.shutOut().isEmpty()) {
+      notes.accept(
+          since.shutOut().stream()
+              .map(Backup.ShutOut::name)
+              .distinct()
+              .collect(
+                  Collectors.joining(", ", "The store names these people as shut out: ", ".")));
     }
     tokens.stream()
         .filter(token -> !token.name().equals(AccessTokens.FIRST))

@@ -57,6 +57,10 @@ public record RestoreHistory(List<AuditEntry> log, long since) {
         .anyMatch(entry -> is(entry, "view.deleted", id));
   }
 
+  boolean hasLetIn(String name) {
+    return recent().anyMatch(entry -> is(entry, "person.let-in", name));
+  }
+
   boolean hasSetHold(String id) {
     return recent().anyMatch(entry -> is(entry, "hold.set", id));
   }

@@ -161,13 +161,15 @@ final class RestoreRunner {
             head.watches(),
             settings::watch,
             !request.options().withoutWebhooks());
-    boolean complete = settingsRestore(head).afterLinks(head.views(), watches);
+    SettingsRestore restore = settingsRestore(head);
+    boolean complete = restore.afterLinks(head.views(), watches);
     for (int page = 0; page < head.auditPages(); page++) {
       restoreAudit(settings.auditPage(page));
     }
     AccessRestore access = access(backup, head);
-    if (request.options().resume()) {
-      commit(progress, new Restored(access.tokensToAdd(), Map.of(), List.of(), null));
+    Backup.Safeguards people = isFinalized() ? access.stillToShutOut(restore::history) : null;
+    if (request.options().resume() || people != null) {
+      commit(progress, new Restored(access.tokensToAdd(), Map.of(), List.of(), people));
     }
     complete &= access.report(call(context.node().tokens()::list), this::note);
     notePolicies(head);
@@ -177,7 +179,7 @@ final class RestoreRunner {
   private AccessRestore access(StoredBackupReader backup, SettingsBackup.Head head) {
     return new AccessRestore(
         head.tokens(),
-        backup.store().revocations(backup.manifest().cluster()).orElse(null),
+        backup.store().revocationsWithOthers(backup.manifest().cluster()).orElse(null),
         request.options().withTokens());
   }
 

@@ -107,7 +107,7 @@ public record SettingsRestore(
     return all;
   }
 
-  private RestoreHistory history() {
+  RestoreHistory history() {
     return RestoreHistory.read(cluster, backup, resumes);
   }
 

@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -156,11 +157,26 @@ public record BackupRepository(BackupStore store) implements AutoCloseable {
         .or(() -> isMissing(key) ? Optional.of(Revocations.NONE) : Optional.empty());
   }
 
+  /**
+   * Adds those of every other cluster with a backup here, since it may have been restored from that
+   * one. Empty if one cannot be read.
+   */
+  public Optional<Revocations> revocationsWithOthers(String cluster) {
+    return store.list(MANIFESTS).keySet().stream()
+        .map(MANIFEST_KEY::matcher)
+        .filter(Matcher::matches)
+        .map(key -> key.group(1))
+        .distinct()
+        .filter(other -> !other.equals(cluster))
+        .map(this::revocations)
+        .reduce(revocations(cluster), (some, more) -> some.flatMap(it -> more.map(it::and)));
+  }
+
   /** Writes only if the store lacks something of them. */
-  public void update(String cluster, Revocations current) {
+  public void update(String cluster, Revocations current, Set<String> knownNames) {
     requireMounted(cluster);
     Optional<Revocations> stored = revocations(cluster);
-    Revocations next = current.after(stored.orElse(Revocations.NONE));
+    Revocations next = current.after(stored.orElse(Revocations.NONE), knownNames);
     if (!stored.equals(Optional.of(next))) {
       write(revocationsKey(cluster), next);
     }

@@ -4,6 +4,7 @@ import io.ringstream.api.Backup;
 import io.ringstream.api.Token;
 import io.ringstream.platform.codec.StoredFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -17,18 +18,30 @@ public record Revocations(List<String> secrets, List<Backup.ShutOut> shutOut) {
   public static final Revocations NONE = new Revocations(List.of(), List.of());
 
   private static final int MAX_SECRETS = 20_000;
+  private static final int MAX_PEOPLE = 500;
 
   /**
-   * Adds the secrets that the cluster has forgotten. A person, unlike a secret, can be let in
-   * again.
+   * Adds what the cluster has forgotten, or never knew because it is a copy or has gone back. A
+   * person, unlike a secret, can be let in again, so those whom it is known to have shut out stay
+   * only if they still are.
    */
-  public Revocations after(Revocations earlier) {
+  public Revocations after(Revocations earlier, Set<String> knownNames) {
+    Stream<Backup.ShutOut> unknown =
+        earlier.shutOut.stream()
+            .filter(person -> !knownNames.contains(person.name()))
+            .filter(person -> shutOut.stream().noneMatch(it -> it.name().equals(person.name())));
     return new Revocations(
         Stream.concat(secrets.stream(), earlier.secrets.stream())
             .distinct()
             .limit(MAX_SECRETS)
             .toList(),
-        shutOut);
+        Stream.concat(shutOut.stream(), unknown).limit(MAX_PEOPLE).toList());
+  }
+
+  Revocations and(Revocations other) {
+    return new Revocations(
+        Stream.concat(secrets.stream(), other.secrets.stream()).distinct().toList(),
+        Stream.concat(shutOut.stream(), other.shutOut.stream()).distinct().toList());
   }
 
   /** Those of a backup's tokens that are still in force, without the secrets that were retired. */

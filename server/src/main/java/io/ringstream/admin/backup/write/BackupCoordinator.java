@@ -73,6 +73,7 @@ public final class BackupCoordinator {
       } else {
         forget();
         revocations.forget();
+        revocations.observe(context.metadataCache().metadata());
       }
     } catch (RuntimeException failure) {
       LOG.debug("Backups wait. {}", BackupProblem.of(failure).sentence());

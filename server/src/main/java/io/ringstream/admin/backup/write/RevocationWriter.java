@@ -5,7 +5,10 @@ import io.ringstream.backup.format.Revocations;
 import io.ringstream.metadata.BackupRecord;
 import io.ringstream.metadata.ClusterMetadata;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,9 +17,13 @@ import org.slf4j.LoggerFactory;
 final class RevocationWriter {
   private static final Logger LOG = LoggerFactory.getLogger(RevocationWriter.class);
   private static final long RETRY_MILLIS = 15_000;
+  private static final int MAX_KNOWN_NAMES = 2_000;
 
   private final BackupContext context;
   private final Map<String, Attempt> lastByStore = new HashMap<>();
+
+  /** Whom this node has seen shut out, the latest last. */
+  private final SequencedSet<String> knownNames = new LinkedHashSet<>();
 
   /** Each new backup has the file checked again, since the store may have lost it. */
   private record Wanted(Revocations revocations, long newestBackup) {}
@@ -32,8 +39,19 @@ final class RevocationWriter {
     this.context = context;
   }
 
+  /**
+   * Also on a node that does not lead, since it may be the one to write that a person is let in.
+   */
+  void observe(ClusterMetadata metadata) {
+    metadata.signOn().shutOut().keySet().forEach(knownNames::addLast);
+    while (knownNames.size() > MAX_KNOWN_NAMES) {
+      knownNames.removeFirst();
+    }
+  }
+
   /** Each write has its own thread, so that a store that hangs holds up nothing else. */
   void step(ClusterMetadata metadata, long nowMillis) {
+    observe(metadata);
     var current =
         new Revocations(metadata.accessTokens().revoked(), metadata.signOn().shutOutPeople());
     var wantedByStore = new HashMap<String, Wanted>();
@@ -45,13 +63,14 @@ final class RevocationWriter {
         (to, wanted) -> {
           Attempt last = lastByStore.get(to);
           if (last == null || last.shouldBeFollowedBy(wanted, nowMillis)) {
+            Set<String> names = Set.copyOf(knownNames);
             lastByStore.put(
                 to,
                 new Attempt(
                     wanted,
                     nowMillis,
                     CompletableFuture.supplyAsync(
-                        () -> write(to, current),
+                        () -> write(to, current, names),
                         Thread.ofPlatform().daemon().name("backup-revocations")::start)));
           }
         });
@@ -62,9 +81,9 @@ final class RevocationWriter {
     lastByStore.clear();
   }
 
-  private boolean write(String to, Revocations current) {
+  private boolean write(String to, Revocations current, Set<String> names) {
     try (BackupRepository files = context.open(to)) {
-      files.update(context.cluster(), current);
+      files.update(context.cluster(), current, names);
       return true;
     } catch (RuntimeException failure) {
       LOG.warn(
