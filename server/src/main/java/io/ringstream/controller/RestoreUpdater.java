@@ -90,7 +90,11 @@ record RestoreUpdater(Supplier<ActiveController> controller) {
     }
     var request =
         new StoredRestore.Request(
-            wanted.source(), wanted.options(), wanted.by(), known.request().beganMillis());
+            wanted.source(),
+            wanted.options(),
+            wanted.by(),
+            known.request().beganMillis(),
+            wanted.bytes());
     var resumed = new StoredRestore(request, known.progress().resumed());
     pendingState.revise(pendingState.metadata().withRestore(resumed));
     audit(pendingState, "restore.resumed", wanted);

@@ -27,8 +27,20 @@ public record StoredRestore(Request request, Progress progress) {
     }
   }
 
-  /** {@code beganMillis} is that of the first try. */
-  public record Request(Source source, Restore.Options options, String by, long beganMillis) {}
+  /**
+   * {@code beganMillis} is that of the first try. {@code bytes} are those of the backup's files of
+   * links, or 0 if unknown.
+   */
+  public record Request(
+      Source source,
+      Restore.Options options,
+      String by,
+      long beganMillis,
+      @Since(FeatureLevels.SECOND) long bytes) {
+    public Request(Source source, Restore.Options options, String by, long beganMillis) {
+      this(source, options, by, beganMillis, 0);
+    }
+  }
 
   /** How many notes the steps before the last have made, and whether they left out a setting. */
   public record EarlierSteps(int notes, boolean lacksSettings) {}

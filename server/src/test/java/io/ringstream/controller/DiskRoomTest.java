@@ -40,6 +40,7 @@ class DiskRoomTest {
   private final HeadReportTracker ring = new HeadReportTracker(() -> nowMillis);
   private ClusterMetadata metadata = TestMetadata.founding(4);
   private long savedLinks;
+  private long shardBytes = 1_000 * MB;
 
   @Test
   void aLostReplicaThatFitsNowhereWaitsAndTheStatusSaysSo() {
@@ -98,22 +99,35 @@ class DiskRoomTest {
 
   @Test
   void sensorsDoNotGetTheRoomThatARestoreStillNeeds() {
-    var source = new StoredRestore.Source("manifests/c/1", "monday", 1, 1_000_000);
-    var options = new Restore.Options("s3://bucket", null, false, false, false);
-    var request = new StoredRestore.Request(source, options, "ann", 0);
-    metadata =
-        metadata
-            .withFeatureLevel(FeatureLevels.SECOND)
-            .withDiscardedForest()
-            .withRestore(
-                new StoredRestore(request, StoredRestore.Progress.NONE.at(Restore.Step.LINKS)));
-    beat(200 * MB, 0, 1, 2, 3);
+    beginRestore(20 * MB);
     assertThat(room().credit(0, DiskCredit.NONE).covers(0, 10_000)).isTrue();
 
     savedLinks = 300_000;
 
     assertThat(room().greatestCredit(0).covers(0, 1)).as("a sensor's link").isFalse();
     assertThat(room().credit(0, DiskCredit.NONE).covers(4 * MB, 0)).as("a page").isTrue();
+  }
+
+  @Test
+  void aBackupWithLongNamesLeavesSensorsLessRoom() {
+    beginRestore(300 * MB);
+
+    assertThat(room().greatestCredit(0).covers(0, 1)).isFalse();
+  }
+
+  @Test
+  void sensorsWithLongNamesGetFewerLinksIntoARestore() {
+    beginRestore(20 * MB);
+    savedLinks = 80_000;
+    assertThat(room().greatestCredit(0).covers(0, 1)).isTrue();
+
+    shardBytes = 20 * MB;
+    beat(200 * MB, 0, 1, 2, 3);
+    IntStream.range(0, 4)
+        .forEach(
+            it -> liveness.noteSize(new NodeReport.ShardSize(it, POSITIONS + 1, shardBytes, 0)));
+
+    assertThat(room().greatestCredit(0).covers(0, 1)).isFalse();
   }
 
   @Test
@@ -182,6 +196,20 @@ class DiskRoomTest {
     }
   }
 
+  private void beginRestore(long backupBytes) {
+    shardBytes = MB;
+    var source = new StoredRestore.Source("manifests/c/1", "monday", 1, 1_000_000);
+    var options = new Restore.Options("s3://bucket", null, false, false, false);
+    var request = new StoredRestore.Request(source, options, "ann", 0, backupBytes);
+    metadata =
+        metadata
+            .withFeatureLevel(FeatureLevels.SECOND)
+            .withDiscardedForest()
+            .withRestore(
+                new StoredRestore(request, StoredRestore.Progress.NONE.at(Restore.Step.LINKS)));
+    beat(200 * MB, 0, 1, 2, 3);
+  }
+
   private void returnNode3Empty(long freeBytes) {
     var disk = new NodeReport.Disk(0, false, freeBytes, 100 * MB, List.of());
     liveness.heard(
@@ -205,7 +233,7 @@ class DiskRoomTest {
       List<Integer> shards = shardsOf(node);
       var sizes =
           shards.stream()
-              .map(it -> new NodeReport.ShardSize(it, POSITIONS, 1_000 * MB, 0))
+              .map(it -> new NodeReport.ShardSize(it, POSITIONS, shardBytes, 0))
               .toList();
       var replicas =
           shards.stream()

@@ -73,12 +73,14 @@ public final class RestoreService implements ClusterApi.Restores {
     return loop.submit(() -> list(store))
         .thenCompose(
             all -> {
+              StoredRestore.Source source = choose(all, options.backup());
               var request =
                   new StoredRestore.Request(
-                      choose(all, options.backup()),
+                      source,
                       options,
                       author.name(),
-                      context.calendar().millis());
+                      context.calendar().millis(),
+                      bytesOf(source, all));
               return ask(new StartRestore(request, author));
             });
   }
@@ -127,6 +129,18 @@ public final class RestoreService implements ClusterApi.Restores {
         .filter(source -> id == null && begun != null && source.equals(begun.request().source()))
         .findFirst()
         .orElseGet(() -> sourceOf(StoredBackupReader.choose(all, id)));
+  }
+
+  private long bytesOf(StoredRestore.Source source, List<ManifestFile> all) {
+    if (context.metadata().metadata().featureLevel() < FeatureLevels.SECOND) {
+      return 0;
+    }
+    return all.stream()
+        .flatMap(file -> Stream.ofNullable(file.content()))
+        .filter(backup -> sourceOf(backup).equals(source))
+        .flatMap(backup -> backup.shards().stream())
+        .mapToLong(BackupManifest.Shard::bytes)
+        .sum();
   }
 
   private static StoredRestore.Source sourceOf(BackupManifest backup) {

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Shares out among batches and new replicas the room that the nodes' ledgers have left. It first
@@ -106,13 +107,18 @@ public final class DiskRoom {
     }
     long restored = restore.progress().links();
     long remaining = restore.request().source().links() - restored;
+    // Long names need more than LINK_BYTES, so the bytes beyond the usual count like a forest.
+    long storedBytes = Stream.of(shardSizes).mapToLong(ShardSize::bytes).sum();
+    long linkBytes = restore.request().bytes() / Math.max(1, restore.request().source().links());
+    double needed =
+        (double) remaining * Math.max(STORED_LINK_BYTES, linkBytes)
+            + FOREST_WITH_RESERVE * Math.max(0, storedBytes - savedLinks * STORED_LINK_BYTES);
     long allowed =
         accounts.values().stream()
             .filter(account -> account.shards > 0)
             .mapToDouble(
                 account -> (double) account.disk.freeBytes() * shardSizes.length / account.shards)
-            .mapToLong(
-                room -> (long) (room - (double) remaining * STORED_LINK_BYTES) / 2 / LINK_BYTES)
+            .mapToLong(room -> (long) (room - needed) / 2 / LINK_BYTES)
             .min()
             .orElse(Long.MAX_VALUE);
     linksBesideRestore = Math.max(0, allowed - Math.max(0, savedLinks - restored));
