@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Job;
 import io.ringstream.api.Link;
@@ -15,6 +16,7 @@ import io.ringstream.backup.format.ManifestFile;
 import io.ringstream.backup.format.PackedPositions;
 import io.ringstream.backup.format.PageEdits;
 import io.ringstream.backup.format.PageIndex;
+import io.ringstream.backup.format.Revocations;
 import io.ringstream.backup.store.FolderStore;
 import io.ringstream.forest.ForestMemoryLimits;
 import io.ringstream.metadata.BackupCatalog;
@@ -47,6 +49,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -58,6 +61,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backs up one real replica to a folder, and compares what comes back with a list of links. */
 class ShardUploadTest {
@@ -290,6 +294,22 @@ class ShardUploadTest {
     delete(damaged);
 
     assertThat(keys("")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A cluster's revocations leave the store with its last backup",
+      withExceptions = KnownBug.class)
+  void aRevocationStaysWhileTheStoreHasAnotherClustersBackup() {
+    BackupManifest last = finish(begin());
+    files.store().put(BackupRepository.manifestKey("c2", 1), new byte[0]);
+    files.update(CLUSTER, new Revocations(List.of("stolen"), List.of()), Set.of());
+    assertThat(files.revocationsWithOthers("c2").orElseThrow().secrets()).contains("stolen");
+
+    delete(last);
+
+    List<String> left = files.revocationsWithOthers("c2").orElseThrow().secrets();
+    KnownBug.showsIn(() -> assertThat(left).contains("stolen"));
   }
 
   @Test
