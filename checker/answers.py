@@ -115,7 +115,8 @@ class Answer:
             self.described(entity, page["reply"])
             if page["reply"]["next"]:
                 length = len(page["reply"]["members"])
-                self.equal("LISTINGS", "a page's length", length, min(max(length, 1000), self.query["limit"]))
+                enough = max(length, 1000) if page["at"] - page["sent"] > 3 else self.query["limit"]
+                self.equal("LISTINGS", "a page's length", length, min(enough, self.query["limit"]))
         self.listed("LISTINGS", members, {name for name in members if self.graph.connected(name, entity)}, False)
         if self.is_whole:
             self.equal("LISTINGS", "the number of members", len(members), self.reply["size"])

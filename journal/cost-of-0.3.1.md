@@ -1,6 +1,6 @@
 # What the fixes of 0.3.1 cost
 
-- **Decision:** Keep the fixes. Sending is about 7% slower for plain links, and 10% for Zeek's JSON.
+- **Decision:** Keep the fixes. Sending is 7 to 14% slower for plain links, and 8 to 10% for Zeek's JSON.
 - **Stands:** Yes.
 - **Evidence:** Before and after: four alternating runs each of `1db0d386` and `64041188`, on an idle machine with 32 cores.
 - **Repeat it:** Start `bin/ringstream local start --nodes 5 --memory 2g`, and time `bin/ringstream send` of each file below.
@@ -22,8 +22,20 @@ The fixes were timed only together. Three of them touch every batch: [splitting 
 [read of the naming rules](bugs/woken-node-saves-logs-under-the-old-assets-mapping-and-site.md) before a log is parsed, and the controller's [mark against overwritten folders](overwritten-folders.md).
 The bulk and collector interfaces, backups, cuts and saturated nodes were not timed.
 
+With the later fixes, at `85cf2a8d`, four more alternating runs used new files with 1.2 million entities. All counts were again the same in both versions.
+
+| | 0.3.0 | With the fixes |
+|---|---|---|
+| `send` of plain links, 1,000 a second | 1,000, 1,039, 1,102, 1,077 | 873, 1,029, 901, 909 |
+| `send` of Zeek's JSON, 1,000 a second | 566, 577, 581, 569 | 500, 541, 526, 531 |
+| CPU of the whole run, s | 292, 278, 258, 265 | 299, 272, 284, 274 |
+
+Of those, [timing the disk's calls](sick-nodes.md), going round a saturated connection, and the naming of realms touch every batch. The question log was off.
+
 ## Availability
 
+- Aging [refuses after what may be a flood](floods-spare-others.md). A node that cannot write its question log answers no question.
+- The first backup after a scattered cut uploads everything again.
 - A backup [reads all its files back](verifying-backups.md) before it is done.
 - Jobs [wait for the watches in a view](watched-views.md), with no time limit.
 - After a long stop, views and the deleting of backups [wait until the time is confirmed](jumps-are-no-age.md).

@@ -199,6 +199,7 @@ final class Analysts {
     }
 
     void turn(String cursor) {
+      long askedMicros = world.nowMicros();
       // Later pages are as fresh as the first was, however long ago that is.
       long freshAt = cursor == null ? oracle.highestSeen() : 0;
       var asked =
@@ -207,7 +208,8 @@ final class Analysts {
       subject.ask(
           node -> node.questions().members(entity, limit, cursor, freshness),
           page -> {
-            accept(asked, page, this::judge);
+            boolean isLate = world.nowMicros() - askedMicros > 3_000 * MILLI;
+            accept(asked, page, (it, graph) -> judge(it, graph, isLate));
             first = first == null ? page : first;
             if (page.next() == null) {
               finished.accept(page);
@@ -223,11 +225,12 @@ final class Analysts {
                       : temporary(refusal)));
     }
 
-    private void judge(Answer.Members page, Graph graph) {
+    private void judge(Answer.Members page, Graph graph, boolean isLate) {
       Set<String> group = graph.groupOf(entity);
       judgeGroup(group, page.group(), page.size());
       assertThat(page.watermark()).as("the watermark of a later page").isEqualTo(first.watermark());
-      assertThat(page.members()).hasSize(Math.min(limit, group.size() - listed.size()));
+      int full = Math.min(limit, group.size() - listed.size());
+      assertThat(page.members()).hasSizeBetween(isLate ? Math.min(full, 1_000) : full, full);
       for (String member : page.members()) {
         assertThat(group.contains(member) && listed.add(member))
             .as("%s is a member, not yet listed", member)

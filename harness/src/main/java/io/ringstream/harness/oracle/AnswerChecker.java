@@ -119,10 +119,9 @@ final class AnswerChecker {
       }
       int limit = claim.question().limit();
       boolean fits =
-          page.members().size() <= limit
-              && (page.next() != null
-                  ? page.members().size() >= Math.min(limit, 1_000)
-                  : listed.size() == first.size());
+          page.next() != null
+              ? page.members().size() == limit
+              : page.members().size() <= limit && listed.size() == first.size();
       verdict.require(fits, MEMBERS_ARE_COMPLETE, "ends at member", listed.size(), claim);
     }
   }
