@@ -6,6 +6,7 @@ import static io.ringstream.node.health.HealthWatchdog.STOP_AFTER_SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.KnownBug;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.codec.FeatureLevels;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HealthWatchdogTest {
   private final ManualEventLoop loop = new ManualEventLoop();
@@ -71,6 +73,19 @@ class HealthWatchdogTest {
 
     assertThat(sick.withdrawals).isOne();
     assertThat(sick.stopped).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a controller whose every sync is nearly overdue stops ingest for half a minute",
+      withExceptions = KnownBug.class)
+  void aDiskWhoseEveryCallIsNearlyOverdueCostsItsNodeTheLeadership() {
+    FakeNode sick = start(3);
+    for (int call = 0; call < 3; call++) {
+      hang(OVERDUE_SECONDS - 1, List.of(sick));
+    }
+
+    KnownBug.showsIn(() -> assertThat(sick.withdrawals + sick.successors.size()).isPositive());
   }
 
   @Test
