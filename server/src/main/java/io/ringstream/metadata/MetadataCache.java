@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -170,6 +171,23 @@ public final class MetadataCache {
     }
   }
 
+  /**
+   * Like {@link #adopt}, for what another node passes on. The controller may have lost that
+   * history, and a folder that knows a lost job's end can never join. So such news waits for the
+   * controller, unless this node may need it to reach the controller.
+   *
+   * @param acceptsLoss all news then waits, or the node would copy the lost history's forest
+   */
+  public void adoptFromPeer(MetadataUpdate revision, boolean acceptsLoss) {
+    ClusterMetadata known = metadata;
+    ClusterMetadata offered = revision.metadata();
+    if (known == null
+        || !hasSameNodes(known, offered)
+        || (!acceptsLoss && offered.endedJobs() <= known.endedJobs())) {
+      adopt(revision);
+    }
+  }
+
   /** Only one thread may call this. */
   public void adopt(MetadataUpdate revision) {
     ClusterMetadata known = metadata;
@@ -232,6 +250,12 @@ public final class MetadataCache {
   private static boolean mayFollow(ClusterMetadata next, ClusterMetadata known) {
     boolean hasGrown = known.control().isAtRest() && known.control().members().size() > 1;
     return next.version() > known.version() && !(hasGrown && next.control().holders().size() == 1);
+  }
+
+  private static boolean hasSameNodes(ClusterMetadata one, ClusterMetadata other) {
+    return one.members().equals(other.members())
+        && one.control().equals(other.control())
+        && Objects.equals(one.certificates(), other.certificates());
   }
 
   /** The replicas have purged that job, and would skip the next one that gets its number. */

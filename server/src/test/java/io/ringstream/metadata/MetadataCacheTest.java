@@ -3,16 +3,19 @@ package io.ringstream.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.KnownBug;
 import io.ringstream.model.Label;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.config.StartupException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MetadataCacheTest {
   @Test
@@ -44,6 +47,35 @@ class MetadataCacheTest {
         .hasMessageContaining("the job " + doneCut(2, 2).spec().id());
     assertThat(new MetadataCache(folder.resolve("plan")).metadata().version())
         .isEqualTo(lost.version());
+  }
+
+  @Test
+  void aPeerDoesNotPassOnAJobThatTheControllerMayHaveLost(@TempDir Path folder) {
+    ClusterMetadata older = TestMetadata.founding(3).with(doneCut(1, 1));
+    MetadataCache cache = TestMetadata.metadataCache(folder, older);
+
+    passOn(cache, older.withVersion(50), true);
+    assertThat(cache.metadata().version()).isEqualTo(older.version());
+    passOn(cache, older.withVersion(50), false);
+    passOn(cache, older.with(doneCut(2, 2)).withVersion(51), false);
+    assertThat(cache.metadata().version()).isEqualTo(50);
+
+    askTwice(cache, AcceptedLosses.withOneMore(older));
+    assertThat(cache.metadata().version()).isGreaterThan(51);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a peer passes on a lost job along with a change of the members",
+      withExceptions = KnownBug.class)
+  void aNodeJoinsThoughAPeerHadALostJobAndALostMember(@TempDir Path folder) {
+    ClusterMetadata older = TestMetadata.founding(3);
+    MetadataCache cache = TestMetadata.metadataCache(folder, older);
+    ClusterMetadata grown = older.withMembers(TestMetadata.members(4), List.of());
+    passOn(cache, grown.with(doneCut(1, 1)).withVersion(50), true);
+
+    KnownBug.showsAs(
+        StartupException.class, () -> askTwice(cache, AcceptedLosses.withOneMore(older)));
   }
 
   @Test
@@ -104,6 +136,10 @@ class MetadataCacheTest {
     assertThat(instalments).isGreaterThan(1);
     assertThat(CborCodec.encode(metadataCache.metadata())).isEqualTo(CborCodec.encode(metadata));
     assertThat(new MetadataCache(folder.resolve("plan")).endedJobs()).isEqualTo(49);
+  }
+
+  private static void passOn(MetadataCache cache, ClusterMetadata peers, boolean acceptsLoss) {
+    cache.adoptFromPeer(MetadataUpdate.page(peers, cache.endedJobs()), acceptsLoss);
   }
 
   private static void askTwice(MetadataCache cache, ClusterMetadata controllers) {

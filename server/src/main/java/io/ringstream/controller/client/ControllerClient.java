@@ -190,7 +190,9 @@ public final class ControllerClient {
               if (metadataCache.clusterId() != Rpc.NO_CLUSTER
                   || (member != config.id()
                       && offers.accepts(member, response, endpoint.loop().nowMillis()))) {
-                Optional.ofNullable(response.revision()).ifPresent(metadataCache::adopt);
+                Optional.ofNullable(response.revision())
+                    .ifPresent(
+                        offered -> metadataCache.adoptFromPeer(offered, config.acceptsLoss()));
               }
             },
             failure -> {
