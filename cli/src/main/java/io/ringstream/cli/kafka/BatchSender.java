@@ -49,7 +49,7 @@ final class BatchSender {
     // First, so that a saved batch shows that its other messages are dead letters.
     deadLetters.post(batch.deadLetters());
     try {
-      save(intent, batch.body());
+      save(intent, batch);
       return batch.deadLetters().size();
     } catch (Refusal refusal) {
       Token.Limits passed = Json.MAPPER.convertValue(refusal.where(), Token.Limits.class);
@@ -62,9 +62,9 @@ final class BatchSender {
     }
   }
 
-  private void save(BatchIntent intent, byte[] body) throws InterruptedException {
+  private void save(BatchIntent intent, Sorted batch) throws InterruptedException {
     boolean wasTooOld = Retries.isTooOld(intent.madeMillis());
-    while (body.length > 0 && !trySave(intent, body)) {
+    while (batch.body().length > 0 && !trySave(intent, batch)) {
       Thread.sleep(PAUSE);
     }
     if (!wasTooOld && Retries.isTooOld(intent.madeMillis())) {
@@ -74,11 +74,11 @@ final class BatchSender {
     }
   }
 
-  private boolean trySave(BatchIntent intent, byte[] body) {
+  private boolean trySave(BatchIntent intent, Sorted batch) throws InterruptedException {
     try {
-      Receipt receipt = cluster.apply(intent, body);
+      Receipt receipt = cluster.apply(intent, batch.body());
       totals.saved(receipt);
-      requireAllRead(receipt);
+      requireAllRead(batch, receipt);
       return true;
     } catch (Refusal refusal) {
       if (refusal.code().isTemporary()) {
@@ -98,9 +98,13 @@ final class BatchSender {
     }
   }
 
-  /** The batch stays open, so the next run finds its dead letters by the rules of that time. */
-  private static void requireAllRead(Receipt receipt) {
+  /**
+   * Only this receipt tells what was left out: a retry saves nothing, and is read by the rules of
+   * its own time.
+   */
+  private void requireAllRead(Sorted batch, Receipt receipt) throws InterruptedException {
     if (!receipt.problems().isEmpty()) {
+      deadLetters.post(validator.unreadByCluster(batch.readable(), receipt));
       throw new Failure(
           "The cluster could not read a message that this command could: %s. If the mapping has changed, start the command again. If not, use the command of the cluster's version."
               .formatted(receipt.problems().getFirst().detail()));

@@ -2,10 +2,13 @@ package io.ringstream.cli.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
+import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
+import io.ringstream.cli.send.NoLinks;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.ingest.format.AccessTokenLimitCheck;
 import io.ringstream.ingest.format.BodyFormat;
@@ -118,6 +121,35 @@ final class MessageValidator {
         clock);
   }
 
+  /** The messages that a receipt names, and all later ones if it counts more than it names. */
+  List<DeadLetter> unreadByCluster(List<Message> sent, Receipt receipt) {
+    List<Receipt.Problem> named = receipt.problems();
+    boolean namesAll = receipt.skipped().getOrDefault(NoLinks.UNREADABLE, 0L) <= named.size();
+    var dead = new ArrayList<DeadLetter>();
+    int nextLine = 1;
+    for (Message message : sent) {
+      int first = nextLine;
+      int last = first + CharMatcher.is('\n').countIn(new String(message.value(), UTF_8));
+      nextLine = last + (hasZeekHeader(message) ? 2 : 1);
+      Optional<Receipt.Problem> own =
+          named.stream().filter(it -> it.line() >= first && it.line() <= last).findFirst();
+      if (own.isPresent()) {
+        dead.add(
+            new DeadLetter(
+                message,
+                "The cluster could not read one of its records, and saved any others: "
+                    + own.get().detail()
+                    + "."));
+      } else if (!namesAll && first > named.getLast().line()) {
+        dead.add(
+            new DeadLetter(
+                message,
+                "It may or may not be saved: the cluster could not read more records than it named."));
+      }
+    }
+    return dead;
+  }
+
   private void bisect(List<Message> messages, List<Message> readable, List<DeadLetter> dead) {
     Optional<String> fault = fault(messages, Long.MAX_VALUE);
     if (fault.isEmpty()) {
@@ -198,12 +230,16 @@ final class MessageValidator {
         body.writeBytes(FORGET_ZEEK_HEADER);
       }
       body.writeBytes(message.value());
-      followsZeekHeader = reading.format() == BodyFormat.ZEEK && hasHeader(message);
+      followsZeekHeader = hasZeekHeader(message);
     }
     return body.toByteArray();
   }
 
   private boolean hasHeader(Message message) {
     return reading.format().hasHeaderIn(new String(message.value(), UTF_8));
+  }
+
+  private boolean hasZeekHeader(Message message) {
+    return reading.format() == BodyFormat.ZEEK && hasHeader(message);
   }
 }
