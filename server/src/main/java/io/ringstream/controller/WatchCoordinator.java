@@ -44,6 +44,7 @@ import io.ringstream.watch.WebhookDispatcher;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -87,6 +88,9 @@ final class WatchCoordinator implements WatchLog {
   private final WatchWriteQueue writes;
   private final WatchExpiries expiries;
   private @Nullable WatchState dispatched;
+
+  /** By watch, the end of its latest removal that is still unanswered. */
+  private final Map<String, CompletableFuture<?>> removals = new HashMap<>();
 
   WatchCoordinator(
       CommitBatcher rounds,
@@ -221,15 +225,28 @@ final class WatchCoordinator implements WatchLog {
 
   CompletableFuture<Watch.Saved> put(PutWatch request) {
     WatchChangeBarrier barrier = barrierFor(request.id(), request.lists());
+    // No quota counts a request that changes nothing, so such requests could overtake every
+    // removal.
+    CompletableFuture<?> removal = removals.getOrDefault(request.id(), completedFuture(true));
     Supplier<CompletableFuture<Boolean>> attempt =
         () ->
             read(state -> {
                   requireView(rounds.state().metadata(), request);
-                  return planner.changesFor(request, state);
+                  return planner
+                      .during(rounds.state().metadata().restore(), request.author())
+                      .changesFor(request, state);
                 })
-                .thenCompose(changes -> commitInOrder(request, changes, barrier));
+                .thenCompose(
+                    changes ->
+                        changes.isEmpty() && !removal.isDone()
+                            ? completedFuture(false)
+                            : commitInOrder(request, changes, barrier));
     return writes
-        .submit(request.by(), request.lists().bytes(), attempt, barrier::check)
+        .submit(
+            request.by(),
+            request.lists().bytes(),
+            attempt,
+            () -> removal.isDone() ? barrier.check() : removal)
         .thenApply(_ -> saved(request));
   }
 
@@ -401,8 +418,11 @@ final class WatchCoordinator implements WatchLog {
             isUnchecked
                 ? decide(decision, _ -> true)
                 : decideIfChecked(barrier, Forest.MAIN_VIEW, decision);
-    return writes
-        .submit(request.by(), 0, attempt, barrier::check)
+    CompletableFuture<?> removal = writes.submit(request.by(), 0, attempt, barrier::check);
+    CompletableFuture<?> ended = removal.handle((_, _) -> true);
+    removals.put(request.id(), ended);
+    return removal
+        .whenComplete((_, _) -> removals.remove(request.id(), ended))
         .thenApply(_ -> summaries(view().state()));
   }
 

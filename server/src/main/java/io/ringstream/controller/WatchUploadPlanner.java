@@ -2,8 +2,12 @@ package io.ringstream.controller;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
+import io.ringstream.api.Restore;
+import io.ringstream.api.Token;
 import io.ringstream.controller.protocol.WatchMessages.PutWatch;
+import io.ringstream.metadata.StoredRestore;
 import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.service.Author;
 import io.ringstream.watch.StoredWatch;
 import io.ringstream.watch.WatchLogRecord;
 import io.ringstream.watch.WatchState;
@@ -22,6 +26,18 @@ import org.jspecify.annotations.Nullable;
 record WatchUploadPlanner(InstantSource calendar, RandomGenerator random, long memoryBytes) {
   private static final int UPLOAD_PART_BYTES = 384 << 10;
   private static final int SECRET_BYTES = 32;
+
+  /**
+   * A restore sets its watches whatever memory they take, as an upgrade keeps them. They were
+   * accepted once, perhaps by a version that gave watches no share of the heap.
+   */
+  WatchUploadPlanner during(@Nullable StoredRestore restore, Author author) {
+    return restore != null
+            && restore.progress().step() == Restore.Step.FINISHING
+            && author.role() == Token.Role.ADMIN
+        ? new WatchUploadPlanner(calendar, random, Long.MAX_VALUE)
+        : this;
+  }
 
   /**
    * Returns no changes if the watch is already set like that, and otherwise an upload followed by

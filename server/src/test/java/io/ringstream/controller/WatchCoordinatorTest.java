@@ -68,6 +68,19 @@ class WatchCoordinatorTest extends WatchCoordinatorFixture {
     assertThat(loop.nowMillis() - startMillis).isLessThan(1_000);
   }
 
+  @Test
+  void settingAWatchUnchangedDoesNotOvertakeItsRemoval() {
+    await(put(1, ANALYST));
+    var removal = watches.delete(new DeleteWatch("feed", false, ADMIN));
+    var repeat = put(1, ANALYST);
+    loop.runFor(500);
+    assertThat(removal).isNotDone();
+    assertThat(repeat).isNotDone();
+
+    assertThat(await(repeat)).isCompleted();
+    assertThat(removal).isDone();
+  }
+
   private CompletableFuture<?> put(int names, Author author) {
     var a = PackedNameList.of(IntStream.range(0, names).mapToObj("%04d"::formatted).toList());
     return watches.put(

@@ -3,7 +3,9 @@ package io.ringstream.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.api.Restore;
 import io.ringstream.controller.protocol.WatchMessages.PutWatch;
+import io.ringstream.metadata.StoredRestore;
 import io.ringstream.platform.config.MemoryBudget;
 import io.ringstream.service.Author;
 import io.ringstream.watch.PackedNameList;
@@ -18,6 +20,7 @@ class WatchRoomTest {
   private static final String LONG_SUFFIX = "*." + "a".repeat(490);
 
   private WatchState state = WatchState.EMPTY;
+  private StoredRestore restore;
 
   @Test
   void aMillionOrdinaryNamesFitTheSmallestNode() {
@@ -40,6 +43,18 @@ class WatchRoomTest {
     assertThat(state.watches().get("feed").lists().names()).isEqualTo(240_000);
   }
 
+  @Test
+  void aRestoreSetsWatchesBeyondTheirShareOfMemory() {
+    restore = new StoredRestore(null, StoredRestore.Progress.NONE.at(Restore.Step.FINISHING));
+    set("first", LONG_SUFFIX, 24_000, 1);
+    set("second", LONG_SUFFIX, 24_000, 1);
+    set("feed", "domain:", 250_000, 1);
+    assertThat(state.watches()).hasSize(3);
+
+    restore = restore.with(restore.progress().at(Restore.Step.FINISHED));
+    assertThatThrownBy(() -> set("new", "domain:", 1, 1)).hasMessageContaining("memory");
+  }
+
   private void set(String id, String beginning, int names, long gibibytes) {
     var a = PackedNameList.of(IntStream.range(0, names).mapToObj(i -> beginning + i).toList());
     var request =
@@ -47,6 +62,7 @@ class WatchRoomTest {
             id, new WatchLists(a, null), null, null, null, null, null, Author.cluster("ann"));
     long share = MemoryBudget.of(gibibytes << 30, Long.MAX_VALUE).watchBytes();
     new WatchUploadPlanner(() -> Instant.EPOCH, new Random(1), share)
+        .during(restore, request.author())
         .changesFor(request, state)
         .forEach(change -> state = state.apply(change));
   }
