@@ -2,6 +2,7 @@ package io.ringstream.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Job;
 import io.ringstream.api.View;
@@ -41,6 +42,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs and changes beside the watch "jewels", in a view whose builds end when the test says so. */
 class WatchedViewsTest extends WatchCoordinatorFixture {
@@ -236,6 +238,37 @@ class WatchedViewsTest extends WatchCoordinatorFixture {
     assertThat(watchWithoutTargets("third", ANALYST).exceptionNow())
         .hasMessageContaining("A job waits");
     assertThat(watchWithoutTargets("third", ADMIN)).isCompleted();
+  }
+
+  @Test
+  void aFailedViewIsBuiltAgainWhenAViewThatWasCreatedLaterIsDropped() {
+    failTheView();
+    runFor(1_000);
+    var other = new CreateView("other", new View.Definition("true", 60L), selection(0), ADMIN);
+    decide(state -> ViewUpdater.create(state, other));
+    runFor(1_000);
+    assertThat(rounds.state().metadata().view("v").failure()).isNotNull();
+
+    decide(state -> state.revise(state.metadata().withoutView("other")));
+    runFor(1_000);
+
+    assertThat(rounds.state().metadata().view("v").failure()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A cut waits for a watched view that needs the room which only the cut can make",
+      withExceptions = KnownBug.class)
+  void aCutMakesRoomThoughAWatchedViewNoLongerFits() {
+    connected.put(rounds.state().metadata().serving().id(), false);
+    endBuild(false);
+    failTheView();
+    orderCut();
+
+    runFor(4 * LONG_MILLIS);
+
+    assertThat(unchecked()).isEmpty();
+    KnownBug.showsIn(() -> assertThat(cutIsDone()).isTrue());
   }
 
   private CompletableFuture<?> watchWithoutTargets(String id, Author author) {

@@ -31,6 +31,10 @@ final class ViewRoom {
 
   private static final long RETRY_MILLIS = 600_000;
 
+  /** Every reason has this, because it is stored, and watches come and go. */
+  private static final String IF_WATCHED =
+      " But while it has watches, it cannot be deleted, cuts wait for it, and it is built again every ten minutes: add room, or first remove them with --abandon-alerts.";
+
   private final NodeLiveness liveness;
   private final BuildReconciler builds;
   private final LongSupplier clock;
@@ -38,7 +42,10 @@ final class ViewRoom {
   private final Map<Long, Long> blockedSinceMillis = new HashMap<>();
   private final Map<String, Failure> failures = new HashMap<>();
 
-  /** When this controller first saw that a view had failed, and how many views there were. */
+  /**
+   * When this controller first saw that a view had failed, and the most views there have been
+   * since.
+   */
   private record Failure(long millis, int views) {}
 
   private record Blocked(ForestGeneration generation, int node, long millis) {}
@@ -53,7 +60,8 @@ final class ViewRoom {
 
   static String lackOfMemory(long needed, int available) {
     return "It needs %d of the %d shares of the memory for views, and only %d are left for it. Delete other views, narrow its predicate, or add nodes or memory. Then delete it and create it again."
-        .formatted(needed, View.MEMORY_SHARES, available);
+            .formatted(needed, View.MEMORY_SHARES, available)
+        + IF_WATCHED;
   }
 
   void reconcile(NextControllerState pendingState) {
@@ -137,7 +145,11 @@ final class ViewRoom {
       return;
     }
     var now = new Failure(clock.getAsLong(), metadata.views().size());
-    Failure then = failures.computeIfAbsent(id, _ -> now);
+    Failure then =
+        failures.merge(
+            id,
+            now,
+            (first, _) -> new Failure(first.millis(), Math.max(first.views(), now.views())));
     if ((now.millis() - then.millis() >= RETRY_MILLIS || now.views() < then.views())
         && new ViewMemory(metadata).freeShares() > 0
         && !pendingState.watches().idsInView(id).isEmpty()) {
@@ -206,9 +218,10 @@ final class ViewRoom {
         Math.max(0, DiskLedger.MARGINS_BEYOND_VIEWS * disk.marginBytes() - disk.freeBytes())
             + bytesOf(generation) / metadata.workers().size();
     return String.format(
-        Locale.ROOT,
-        "It needs about %,d MiB more on the disk of node %d. Free that much, order a cut, or narrow its predicate. Then delete it and create it again.",
-        Math.max(1, Math.ceilDiv(bytes, 1 << 20)),
-        node);
+            Locale.ROOT,
+            "It needs about %,d MiB more on the disk of node %d. Free that much, order a cut, or narrow its predicate. Then delete it and create it again.",
+            Math.max(1, Math.ceilDiv(bytes, 1 << 20)),
+            node)
+        + IF_WATCHED;
   }
 }
