@@ -7,9 +7,9 @@
 **Cause:** Names used neither the computer's domain nor the token. A title was doubted only if the links below it had times or tabs.
 
 **Fix:** A short realm now means the domain of the computer that logged it, if that begins with it and no admin has said otherwise.
-An edge list is refused if only its first line has plain words. Sites have only a warning, which is no fix.
+Titles ([why](follow-of-an-edge-list-is-stuck-at-a-line-of-host-names.md)) and sites have only a warning, which is no fix.
 
-**Test:** `NamesInLogsTest`, of which two tests are expected to fail, `UnstatedSitesTest`, and `EdgeListFormatTest.twoPlainWordsAboveOnlyAddressesMayBeATitle`.
+**Test:** `NamesInLogsTest`, of which two tests are expected to fail, `UnstatedSitesTest`, and `EdgeListFormatTest.aTitleAboveOnlyAddressesIsNoLink`, which is expected to fail.
 
 **What remains:**
 

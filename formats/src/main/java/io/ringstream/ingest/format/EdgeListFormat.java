@@ -38,8 +38,8 @@ final class EdgeListFormat implements LineSplitter.Reader {
   private int links;
   private int sureLinks;
 
-  /** The line of the first link if both its names are plain words, or else 0. */
-  private int plainFirstLine;
+  /** Whether both names of the first link are plain words. */
+  private boolean beginsPlainly;
 
   /** The first link that would turn out to be a title, if the table below it had another shape. */
   private @Nullable EdgeLine possibleTitle;
@@ -59,12 +59,10 @@ final class EdgeListFormat implements LineSplitter.Reader {
 
   void readAll(LineSplitter lines) throws IOException {
     lines.readAll(this);
-    if (plainFirstLine > 0 && sureLinks >= 2 && sureLinks == links - 1) {
-      throw CsvFormat.refusal(
-          plainFirstLine,
-          new LayoutException(
-              "only this line has plain words for names, so it may be a title. If it is, put # before it. Otherwise "
-                  + Columns.advice("src,dst")));
+    if (beginsPlainly && sureLinks >= 2 && sureLinks == links - 1) {
+      // A batch may begin anywhere in its file, so a refusal would stop a list that has no title.
+      packer.warn(
+          "A batch began with two plain words above other kinds of name. They were saved as a link: if they are a title, put # before it.");
     }
   }
 
@@ -135,9 +133,9 @@ final class EdgeListFormat implements LineSplitter.Reader {
 
   private void noteShape(EdgeLine line, boolean hasTime) {
     if (links++ == 0 && !hasTime && line.hasOnlyPlainNames()) {
-      plainFirstLine = lineNumber.getAsInt();
+      beginsPlainly = true;
     }
-    sureLinks += plainFirstLine > 0 && line.hasSureNames() ? 1 : 0;
+    sureLinks += beginsPlainly && line.hasSureNames() ? 1 : 0;
     sawTime |= hasTime;
     sawNoTime |= !hasTime;
     sawTabs |= line.hasTabs();
