@@ -107,7 +107,11 @@ final class FollowedLog implements AutoCloseable {
     for (Listed file : rotations.unarchived()) {
       boolean isOld =
           file.modifiedMillis() < sinceMillis || (point == null && unclaimed.ignores(file));
-      if (isOld || unclaimed.isSent(file, places)) {
+      boolean isForeign =
+          point == null
+              && !isOld
+              && listing.log().filter(log -> unclaimed.isForeign(file, log, places)).isPresent();
+      if (isOld || isForeign || unclaimed.isSent(file, places)) {
         leftBeside.add(file.path());
       }
     }

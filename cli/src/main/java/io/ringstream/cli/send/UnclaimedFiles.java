@@ -34,6 +34,25 @@ final class UnclaimedFiles {
     return places.stream().anyMatch(place -> endsAt(file, place));
   }
 
+  /**
+   * Whether it is another log's: nothing was sent from it, and the last place is still in the log,
+   * so that there has been no rotation since.
+   */
+  boolean isForeign(Listed file, Listed log, List<Place> places) {
+    Place last = places.getLast();
+    try (LogFile live = rotations.open(log);
+        LogFile other = rotations.open(file)) {
+      for (Place place : places) {
+        if (other.resumeAt(place)) {
+          return false;
+        }
+      }
+      return log.inode().equals(last.inode()) && last.hasSentAny() && live.resumeAt(last);
+    } catch (IOException unreadable) {
+      return false;
+    }
+  }
+
   boolean hasCopyIn(List<Listed> archive, Listed file) {
     // A copy is no older than its original, but compression may keep only whole seconds.
     long sinceMillis = file.modifiedMillis() / 1000 * 1000;

@@ -12,6 +12,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rotations that are empty or slow, or whose times go backwards. */
 class UnusualRotationsTest extends FollowedLogFixture {
@@ -228,5 +229,34 @@ class UnusualRotationsTest extends FollowedLogFixture {
 
       assertThat(read()).containsExactly("c " + day, "d " + day);
     }
+  }
+
+  @Test
+  void aRestartDoesNotAwaitAnotherLiveLog() throws IOException {
+    stopBesideAnotherLiveLog();
+    restart();
+
+    assertThat(read()).containsExactly("b 2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After a rotation during a stop, another live log is taken for a rotation",
+      withExceptions = AssertionError.class)
+  void aRestartAfterARotationDoesNotAwaitAnotherLiveLog() throws IOException {
+    stopBesideAnotherLiveLog();
+    rename("old/log-20260101");
+    restart();
+
+    assertThat(read()).containsExactly("b 2");
+  }
+
+  private void stopBesideAnotherLiveLog() throws IOException {
+    append("log.2", "x 1\n");
+    nameRotations("old/log*");
+    write("a 1\n");
+    read();
+    write("b 2\n");
+    append("log.2", "y 2\n");
   }
 }
