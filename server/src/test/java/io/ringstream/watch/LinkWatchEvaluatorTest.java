@@ -12,8 +12,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -24,6 +26,7 @@ class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
   private WatchState state = WatchState.EMPTY;
   private LinkWatchEvaluator evaluator = newLeader();
   private int linksRead;
+  private UnaryOperator<String> spellingAtShards = UnaryOperator.identity();
   private long doubtfulMillis;
   private String droppedByTheCut = "";
 
@@ -169,6 +172,24 @@ class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
     KnownBug.showsIn(() -> assertThat(alertedNames()).isEqualTo(before));
   }
 
+  @Test
+  @ExpectedToFail(
+      value =
+          "Stored links are not searched again when an upgrade makes a pattern match in lower case",
+      withExceptions = KnownBug.class)
+  void aPatternWithCapitalsFindsStoredLinksAfterAnUpgrade() {
+    put("w", List.of("*.BAD.example"));
+    save(List.of("*.bad.example"));
+    loop.runFor(10_000);
+
+    spellingAtShards = name -> name.toLowerCase(Locale.ROOT);
+    evaluator = newLeader();
+    save(List.of("noise"));
+    loop.runFor(10_000);
+
+    KnownBug.showsIn(() -> assertThat(alertedNames()).hasSize(1));
+  }
+
   private void beginACutsSearch() {
     droppedByTheCut = "dropped";
     save(Collections.nCopies(500, "noise"));
@@ -218,7 +239,10 @@ class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
   public CompletableFuture<LinkLookup.Found> search(
       LinkLookup.Extent at, LinkWatches watches, LinkLookup.Search search) {
     List<String> names =
-        watches.all().stream().flatMap(watch -> watch.lists().a().toList().stream()).toList();
+        watches.all().stream()
+            .flatMap(watch -> watch.lists().a().toList().stream())
+            .map(spellingAtShards)
+            .toList();
     long from = ShardPositions.of(search.from(), 0);
     long to = Math.min(search.to()[0], from + 10);
     List<String> read = links.subList((int) from, (int) to);

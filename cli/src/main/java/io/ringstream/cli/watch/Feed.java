@@ -1,5 +1,7 @@
 package io.ringstream.cli.watch;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,6 +10,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.net.InetAddresses;
 import com.google.common.net.InternetDomainName;
 import io.ringstream.api.Json;
+import io.ringstream.api.Link;
 import io.ringstream.cli.terminal.Failure;
 import java.net.IDN;
 import java.time.Instant;
@@ -105,10 +108,11 @@ final class Feed {
     }
   }
 
-  /** A log's domain is stored as it was written, which may be in either form. */
+  /** A log's domain is stored as it was written, in either form that is short enough for a name. */
   private static String inUnicode(String name) {
     String kind = name.startsWith("domain:") ? "domain:" : "";
-    return kind + IDN.toUnicode(name.substring(kind.length()));
+    String unicode = kind + IDN.toUnicode(name.substring(kind.length()));
+    return unicode.getBytes(UTF_8).length <= Link.MAX_NAME_BYTES ? unicode : name;
   }
 
   private void addLine(String line) {

@@ -3,6 +3,7 @@ package io.ringstream.cli.watch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.net.IDN;
 import java.time.Instant;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -132,5 +133,13 @@ class FeedTest {
         .hasMessageContaining("no STIX bundle");
     assertThatThrownBy(() -> feed.read("{} {}", Feed.Format.MISP))
         .hasMessageContaining("not one JSON value");
+  }
+
+  @Test
+  void aUnicodeFormThatIsTooLongForANameIsLeftOut() {
+    String domain = (IDN.toASCII("中".repeat(45)) + ".").repeat(4) + "example";
+    feed.read(domain, Feed.Format.PLAIN);
+
+    assertThat(feed.expiries()).containsOnlyKeys("domain:" + domain);
   }
 }

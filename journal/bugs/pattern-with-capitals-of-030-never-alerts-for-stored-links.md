@@ -1,0 +1,11 @@
+# A pattern with capitals from 0.3.0 does not alert for stored links
+
+**Found by:** an independent test of the fixes to watches.
+
+**How it showed:** `*.BAD.example`, set under 0.3.0, raised no alert after the upgrade for a link to `domain:c2.bad.example` that was saved before it.
+
+**Cause:** The pattern counts as sought in the stored links, though it now matches more.
+
+**Fix:** None yet. It needs a replicated step at the upgrade that marks such patterns as unread. A new watch with the pattern does alert.
+
+**Test:** `LinkWatchEvaluatorTest.aPatternWithCapitalsFindsStoredLinksAfterAnUpgrade` is expected to fail.
