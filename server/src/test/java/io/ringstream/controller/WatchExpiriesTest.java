@@ -42,6 +42,15 @@ class WatchExpiriesTest extends WatchCoordinatorFixture {
   }
 
   @Test
+  void aLinkFromAfterTheExpiryDoesNot() {
+    runFor(9_500);
+    saveTheLink();
+    runFor(2_000);
+
+    assertThat(rounds.state().watches().alerts().newest()).isZero();
+  }
+
+  @Test
   void aLinkFromAfterTheExpiryDoesNotEvenIfTheTimeThenComesIntoDoubt() {
     runFor(9_500);
     doubtfulMillis = 8_000;
