@@ -12,7 +12,7 @@ To list all 10,000 and put the unnamed ones in the cursor would have made it ten
 
 **Test:** `ShardReadServiceTest.linksAreFetchedWithoutTheFeedLoop` and `aFetchEndsEarlyIfItsLinksTakeLong`; `ManyStagesTest.aPageThatRunsOutOfTimeIsShortAndTheNextGoesOnFromThere`.
 
-**Checks that changed:** The simulation and the checker accept a short page only if it took over three seconds. Five of 3,000 seeds have such a page. The harness's oracle still demands full pages.
+**Checks that changed:** The simulation, the checker and the harness accept a short page only if it took over three seconds. Five of 3,000 seeds have such a page.
 
 **What remains:** With 0.2 s between the nodes, the parts cost more round trips than one pass did, so a page can be short that 0.3.0 filled.
 

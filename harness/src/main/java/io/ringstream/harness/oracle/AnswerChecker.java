@@ -8,6 +8,7 @@ import static io.ringstream.harness.oracle.Promise.PATHS_ARE_REAL;
 import io.ringstream.api.Answer;
 import io.ringstream.api.Link;
 import io.ringstream.harness.workload.Workload;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -118,10 +119,13 @@ final class AnswerChecker {
         verdict.require(listed.add(name), MEMBERS_ARE_COMPLETE, name, "comes twice:", claim);
       }
       int limit = claim.question().limit();
+      int size = page.members().size();
+      long tookNanos = each.exchange().receivedNanos() - each.exchange().sentNanos();
+      boolean mayEndEarly = size >= 1_000 && tookNanos > Duration.ofSeconds(3).toNanos();
       boolean fits =
           page.next() != null
-              ? page.members().size() == limit
-              : page.members().size() <= limit && listed.size() == first.size();
+              ? size == limit || (size < limit && mayEndEarly)
+              : size <= limit && listed.size() == first.size();
       verdict.require(fits, MEMBERS_ARE_COMPLETE, "ends at member", listed.size(), claim);
     }
   }
