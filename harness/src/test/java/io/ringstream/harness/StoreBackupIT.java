@@ -94,10 +94,10 @@ class StoreBackupIT {
                     "the deletion of " + earlier, () -> list(client), all -> all.size() == 1))
             .extracting(StoredBackup::droppedLinks)
             .containsExactly(0L);
+        assertThat(restoredCounts(store)).isEqualTo(counts(client));
       }
       StoredBackup third = list(client).getFirst();
       assertThat(third.uploadedBytes()).isLessThan(requireNonNull(third.bytes()) / 2);
-      assertThat(restoredCounts(store)).isEqualTo(counts(client));
       IntStream.range(0, 3)
           .forEach(
               node ->

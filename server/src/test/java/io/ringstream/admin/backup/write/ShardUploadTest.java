@@ -126,14 +126,7 @@ class ShardUploadTest {
 
   @Test
   void aDayAndATaggingUploadUnderATenthThoughTaggedLinksAreInEveryPage() {
-    IntStream.range(0, 37)
-        .forEach(
-            day -> {
-              save(day, 4_000);
-              finish(begin());
-            });
-    save(37, 4_000);
-    tag("case", "src.endsWith('77')", link -> link.src().endsWith("77"));
+    backUpFor37DaysAndTag();
     purge();
 
     BackupManifest backup = finish(begin());
@@ -142,6 +135,18 @@ class ShardUploadTest {
 
     assertThat(shard.uploadedBytes()).isLessThan(shard.bytes() / 10);
     assertThat(restored(backup)).isEqualTo(model);
+  }
+
+  @Test
+  void aBackupAfterAWeeklyCutIsExactThoughLateLinksAreInEveryPage() {
+    backUpFor37DaysAndTag();
+    Instant limit = DAY_0.plus(Duration.ofDays(7));
+    cut(
+        "time < timestamp('" + limit + "') && !('case' in tags)",
+        link -> link.time().isBefore(limit) && !link.tags().contains("case"));
+    purge();
+
+    assertThat(restored(finish(begin()))).isEqualTo(model);
   }
 
   @Test
@@ -430,6 +435,17 @@ class ShardUploadTest {
       model.addAll(Chunks.linksOf(chunk));
     }
     watermark++;
+  }
+
+  private void backUpFor37DaysAndTag() {
+    IntStream.range(0, 37)
+        .forEach(
+            day -> {
+              save(day, 4_000);
+              finish(begin());
+            });
+    save(37, 4_000);
+    tag("case", "src.endsWith('77')", link -> link.src().endsWith("77"));
   }
 
   private void someJobs() {
