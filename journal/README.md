@@ -186,3 +186,4 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [What became of the suspicions about the controller](leads-on-the-controller.md) | Yes | Tests and reading |
 | [A node whose disk hangs](sick-nodes.md) | Yes | Tests |
 | [What became of the suspicions about storage and upgrades](storage-leads.md) | Yes | Tests and reading |
+| [Three limits of the guards that stay](guards-that-stay.md) | Yes | Reading |

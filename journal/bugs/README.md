@@ -695,3 +695,26 @@ The README lists [those that are still open](../../README.md#known-issues). [The
 - [Watches had no share of the memory budget](watches-have-no-share-of-the-memory-budget.md)
 - [The watches in a failed view lost their alerts](watches-in-a-failed-view-lose-their-alerts.md)
 - [One newer backup kept 0.3.0 from restoring any in the store](way-back-to-030-fails-once-the-store-has-one-newer-backup.md)
+- [A backup with many watches of 0.3.0 could not be restored](backup-with-watches-of-030-cannot-be-restored.md)
+- [A copy of a cluster erased the store's list of people who are shut out](copy-of-a-cluster-erases-who-was-shut-out.md)
+- [A copy that was taken during a backup deleted the original's only backup](copy-taken-during-a-backup-deletes-the-originals-only-backup.md)
+- [A deleted backup's links stayed in the store](deleted-backups-links-stay-in-the-store.md)
+- [`despite-loss` stopped every node if the lost history had a job](despite-loss-stops-every-node-for-good-after-a-lost-job.md)
+- [A failed view was not built again when another was dropped](failed-view-is-not-built-again-when-another-is-dropped.md)
+- [Resuming a restore from a folder left out a backup's hold](folder-restore-resumed-after-another-failure-drops-the-hold.md)
+- [A followed edge list was stuck at a line of host names](follow-of-an-edge-list-is-stuck-at-a-line-of-host-names.md)
+- [`send --follow` waited for another live log](follow-waits-for-another-live-log.md)
+- [A hung node that could not withdraw stayed ready](hung-node-that-cannot-withdraw-stays-ready.md)
+- [`kafka` lost an unread message once its mapping was put right](kafka-loses-the-unread-message-once-the-mapping-is-put-right.md)
+- [One indicator got a whole feed refused](one-indicator-gets-a-whole-feed-refused.md)
+- [A pattern with capitals from 0.3.0 does not alert for stored links](pattern-with-capitals-of-030-never-alerts-for-stored-links.md)
+- [A person who was signed in at the upgrade returned under a new name](person-signed-in-at-the-upgrade-returns-under-a-new-name.md)
+- [A resumed restore never shut out the people that it had missed](resume-never-shuts-out-the-people-that-it-missed.md)
+- [Sensors with long names still filled a cluster during its restore](sensors-with-long-names-still-overfill-a-restore.md)
+- [Syncs of seven seconds on the controller stop ingest for half a minute](syncs-of-seven-seconds-on-the-controller-stop-ingest-for-half-a-minute.md)
+- [A token that a restored cluster had revoked came back](token-revoked-in-a-restored-cluster-returns.md)
+- [`trust-disk = true` accepted an overwritten folder at its second start](trust-disk-accepts-an-overwritten-folder-at-its-second-start.md)
+- [A node that could not read the new forest held up a cut for ever](unreadable-new-forest-on-one-node-holds-up-the-cut-for-ever.md)
+- [Nodes of 0.3.0 refused `watch add --verbatim`](verbatim-is-refused-by-nodes-of-030.md)
+- [A watch that was set again and again could not be removed](watch-that-is-set-again-and-again-cannot-be-removed.md)
+- [A watched view that gives way to links stops aging and ingest](watched-view-that-gave-way-to-links-stops-aging-and-ingest.md)
