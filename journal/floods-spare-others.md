@@ -33,7 +33,7 @@ Every cut is a part of the one that 0.3.0 would order, so a wrong guess costs no
 
 An independent test then broke the first version in three ways:
 
-- **A weekly export stopped aging for good.** Bursts that have come three times, with ordinary traffic between them, are now a habit.
+- **A weekly export stopped aging for good.** Bursts that have come three times, with ordinary traffic between them, are now a habit. They must be of a like size: without that, a second test got one flood through from a sender whose share only wobbled.
 - **A retired token was never trimmed,** because it had sent nothing in the period. That bound now holds only if the whole period was brief.
 - **A long tag made its links' sender a flood by size.** A set of tags now counts once for each chunk, as it is stored.
 

@@ -8,7 +8,7 @@
 
 **Fix:** The configuration saves its queue, reads `eve.json.1` and has `maxbytes`. The guide rules out HTTP balancers, since no node can shape their replies.
 
-**Test:** The tester's scripts, with rsyslog 8.2302. `RsyslogIT` shows only that the configuration works under backpressure.
+**Test:** The independent test's scripts, with rsyslog 8.2302. `RsyslogIT` shows only that the configuration works under backpressure.
 
 **Cost:** rsyslog often sends a rotated file again. No setting avoided both that and the loss. These are single runs of 30,100 records through five rotations:
 

@@ -10,4 +10,4 @@
 
 **Test:** `NamesInLogsTest.aComputersDomainTakesNoShortNameFromTheMailDomain`.
 
-**What remains:** If both realms are in the table already, the account goes to the computer's realm unless an admin sets the name. The changelog has that step.
+**What remains:** If both realms are in the table already, the account goes to the computer's realm unless an admin sets the name. The changelog has that step. The price of this fix is that a second realm which is not in the table yet shares its short name's accounts with the first, as in 0.3.0.

@@ -4,6 +4,7 @@ import io.ringstream.shard.protocol.SenderLinks;
 import io.ringstream.shard.protocol.SenderLinks.Arrival;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,7 @@ final class ArrivalPeriod {
 
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
-  /** Bursts that come this often, with ordinary traffic in between, are a sender's habit. */
+  /** This many bursts of a like size, with ordinary traffic in between, are a sender's habit. */
   private static final int HABIT = 3;
 
   private final List<SenderLinks> senders;
@@ -102,23 +103,39 @@ final class ArrivalPeriod {
     return link.age().receivedMillis() >= sinceMillis;
   }
 
+  /** Only the greatest rise counts: a large sender also rises whenever a small one is quiet. */
   private static List<String> floodsIn(List<Stretch> stretches) {
-    return stretches.stream()
-        .filter(stretch -> !stretch.keepsThePaceOf(stretches.getFirst()))
-        .flatMap(stretch -> stretch.crowdingOut(stretches.getFirst()).stream())
-        .filter(sender -> burstsOf(sender, stretches) < HABIT)
-        .toList();
+    List<String> floods = List.of();
+    double greatestRise = 0;
+    for (Stretch stretch : stretches) {
+      Stretch first = stretches.getFirst();
+      List<String> crowding =
+          stretch.crowdingOut(first).stream()
+              .filter(sender -> !hasHabitOfBursts(sender, stretches))
+              .toList();
+      double rise = stretch.shareOf(crowding) - first.shareOf(crowding);
+      if (rise > greatestRise && !stretch.keepsThePaceOf(first)) {
+        floods = crowding;
+        greatestRise = rise;
+      }
+    }
+    return floods;
   }
 
-  private static int burstsOf(String sender, List<Stretch> stretches) {
-    int bursts = 0;
-    boolean wasBusy = false;
+  private static boolean hasHabitOfBursts(String sender, List<Stretch> stretches) {
+    double usual =
+        stretches.stream().mapToDouble(it -> it.shareOf(List.of(sender))).min().orElseThrow();
+    var bursts = new ArrayList<Double>();
+    boolean wasBursting = false;
     for (Stretch stretch : stretches) {
-      boolean isBusy = stretch.shareOf(List.of(sender)) > STRETCH;
-      bursts += isBusy && !wasBusy ? 1 : 0;
-      wasBusy = isBusy;
+      double rise = stretch.shareOf(List.of(sender)) - usual;
+      if (rise > STRETCH) {
+        bursts.add((wasBursting ? bursts.removeLast() : 0) + rise * total(stretch.sent()));
+      }
+      wasBursting = rise > STRETCH;
     }
-    return bursts;
+    bursts.sort(Comparator.reverseOrder());
+    return bursts.size() >= HABIT && bursts.getFirst() <= 2 * bursts.get(HABIT - 1);
   }
 
   /** No second is split, because the order within it is unknown. */

@@ -161,6 +161,23 @@ class AgingPlannerTest {
   }
 
   @Test
+  void oneFloodOfASenderWhoseShareWobblesIsNoHabit() {
+    IntStream.range(8, 15).forEach(day -> store(1_100, "office", day, day));
+    IntStream.range(8, 15).forEach(day -> store(day % 2 == 0 ? 250 : 20, "branch", day, day));
+    store(1_500, "branch", 0, 0);
+
+    assertThatThrownBy(this::age).hasMessageContainingAll("may be a flood", "\"branch\"");
+  }
+
+  @Test
+  void aSteadySendersRegularExportsAreNoFlood() {
+    IntStream.range(8, 36).forEach(day -> store(200, "office", day, day));
+    IntStream.range(8, 36).forEach(day -> store(day % 7 == 1 ? 635 : 35, "branch", day, day));
+
+    assertThat(age().get("office")).isLessThan(2_500);
+  }
+
+  @Test
   void aRetiredTokensLinksGoInLaterCutsToo() {
     IntStream.range(0, 80).forEach(day -> store(100, "old", day, day));
     age();
