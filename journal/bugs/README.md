@@ -718,3 +718,4 @@ The README lists [those that are still open](../../README.md#known-issues). [The
 - [Nodes of 0.3.0 refused `watch add --verbatim`](verbatim-is-refused-by-nodes-of-030.md)
 - [A watch that was set again and again could not be removed](watch-that-is-set-again-and-again-cannot-be-removed.md)
 - [A watched view that gives way to links stops aging and ingest](watched-view-that-gave-way-to-links-stops-aging-and-ingest.md)
+- [The benchmark could kill a builder that held nothing](benchmark-kills-a-builder-that-holds-nothing.md)

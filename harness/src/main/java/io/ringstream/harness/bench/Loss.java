@@ -18,7 +18,7 @@ record Loss(int node, long nanos, Status before) {
     var figures = new LinkedHashMap<String, Object>();
     figures.put("node", node);
     figures.put("roles", roles());
-    figures.put("its_blocks", blocks(stage -> stage.host() == node));
+    figures.put("its_blocks", itsBlocks());
     figures.put("forest_blocks", blocks(_ -> true));
     figures.put("in_a_cut", before.generations().size() > 1);
     figures.put("lag_links_before", before.lagLinks());
@@ -34,7 +34,11 @@ record Loss(int node, long nanos, Status before) {
   @Override
   public String toString() {
     return "node %d %s, which held %,d of the forest's %,d blocks"
-        .formatted(node, roles(), blocks(stage -> stage.host() == node), blocks(_ -> true));
+        .formatted(node, roles(), itsBlocks(), blocks(_ -> true));
+  }
+
+  long itsBlocks() {
+    return blocks(stage -> stage.host() == node);
   }
 
   private List<Role> roles() {

@@ -28,7 +28,14 @@ interface Victim {
       if (roles.size() != 1) {
         throw new TypeConversionException("give a number or one of " + List.of(Role.values()));
       }
-      return roles.getFirst()::in;
+      Role role = roles.getFirst();
+      return status ->
+          role.in(status).filter(node -> role != Role.BUILDER || holdsBlocks(status, node));
+    }
+
+    /** Just after a cut, the new builder holds nothing that its loss could cost. */
+    private static boolean holdsBlocks(Status status, int node) {
+      return new Loss(node, 0, status).itsBlocks() > 0;
     }
   }
 }
