@@ -16,6 +16,8 @@ Version 0.3.0 gave a view a minute, so that no view could hold up a cut. Alerts 
 
 A failed view is [built again for its watches](bugs/watches-in-a-failed-view-lose-their-alerts.md), and awaited too. One wait would gain nothing, and is left out: the next generation only tells which of the names that have alerted still match, so it is not awaited while none has.
 
+A view that gives no answers is not awaited either if [the main forest shows that no alert is due](bugs/watched-view-that-gave-way-to-links-stops-aging-and-ingest.md).
+
 The rings are not frozen while a view is being built, so no question waits for it.
 
 **Cost:** A watched view that is slow, or has no room on disk, holds up cuts, aging's too. A hunter can own one. The status names the view and its watches, and an analyst or admin can remove them with `--abandon-alerts`.

@@ -6,10 +6,14 @@
 
 **Cause:** A cut waits for the watches of a failed view, and the view needs the room that only the cut makes.
 
-**Fix:** Only the advice: a failed view's reason now says what works while it has watches. The wait is still open.
+**Fix:** While a view gives no answers and nothing is muted, its watches are checked in the main forest, which has all of the view's links. The job goes ahead if that connects no name that has yet to alert, and if the job's own forest connects none that has alerted. A failed view's reason also says what works while it has watches.
 
-**Test:** `WatchedViewsTest.aCutMakesRoomThoughAWatchedViewNoLongerFits` is expected to fail.
+**Test:** `WatchedViewsTest.aCutMakesRoomThoughAWatchedViewNoLongerFits`, and the two tests after it.
 
-**Cost:** None.
+**Cost:** The rings are frozen once more for such a job.
 
-**What remains:** Three ways were weighed, and none was built. Letting the cut pass loses alerts with nobody's decision. Counting the view towards the threshold lets a hunter make aging delete links. The most promising is to check the watch in the main forest: names that are not connected there should not be connected in a view either, and owe no alert.
+**What remains:** If the main forest connects a watched name to a target, or a mute is in force, only the view can tell whether an alert is due. The cut then waits, and the status says what to do. `aCutMakesRoomThoughOnlyAViewThatNoLongerFitsKeepsTheNamesApart` is expected to fail. Every other way costs something that cannot be undone, or stops ingest just the same:
+
+- Letting the cut pass loses alerts with nobody's decision.
+- Counting the view towards aging's threshold lets a hunter make aging delete links.
+- Keeping the view and refusing links stops ingest below the threshold, so aging never begins.

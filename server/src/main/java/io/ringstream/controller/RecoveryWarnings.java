@@ -50,8 +50,12 @@ record RecoveryWarnings(ControllerState state, NodeLiveness liveness, DiskRoom r
         .ifPresent(
             links ->
                 warnings.add(
-                    "A batch of %d links is refused, because the disks might have no room for it and its forest: send smaller batches, order a cut or free some space."
-                        .formatted(links)));
+                    "A batch of %d links is refused, because the disks might have no room for it and its forest: send smaller batches, order a cut or free some space.%s"
+                        .formatted(
+                            links,
+                            liveness.largeBatches().mayBeDueToViews()
+                                ? " Deleting a view may be enough, so aging drops no link for it."
+                                : "")));
     return warnings;
   }
 

@@ -21,6 +21,7 @@ import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.watch.FreezeAttempts;
 import io.ringstream.watch.GenerationSwitchBarrier;
 import io.ringstream.watch.GroupLookup;
+import io.ringstream.watch.MainForestCheck;
 import io.ringstream.watch.WatchLogRecord;
 import io.ringstream.watch.WatchState;
 import java.util.ArrayList;
@@ -70,6 +71,7 @@ final class WatchSwitchGuard {
     final FreezeAttempts attempts = new FreezeAttempts(loop);
     final long readyMillis = loop.nowMillis();
     final Map<String, GenerationSwitchBarrier> barriers = new TreeMap<>();
+    final Map<String, MainForestCheck> standIns = new TreeMap<>();
 
     /** The generations that must reach the frozen watermark. */
     final List<ForestGeneration> needed = new ArrayList<>();
@@ -87,6 +89,23 @@ final class WatchSwitchGuard {
       barriers.computeIfPresent(forest, (_, known) -> known.generation() == id ? known : null);
       return barriers.computeIfAbsent(
           forest, _ -> new GenerationSwitchBarrier(id, key, evaluators.of(forest), lookup, loop));
+    }
+
+    /** The check that may do instead of a suspended view's, if this switch is the main forest's. */
+    Optional<MainForestCheck> standIn(String view, long owner, ClusterMetadata metadata) {
+      ForestGeneration serving = metadata.serving();
+      ForestGeneration next = metadata.building();
+      if (!evaluators.isSuspended(view)
+          || next == null
+          || next.id() != owner
+          || !rings.isRunning(serving)
+          || !metadata.mutes(serving.jobsThrough()).isEmpty()
+          || !metadata.mutes(next.jobsThrough()).isEmpty()) {
+        return Optional.empty();
+      }
+      return Optional.of(
+          standIns.computeIfAbsent(
+              view, _ -> new MainForestCheck(serving.id(), owner, metadata.key(), lookup, loop)));
     }
   }
 
@@ -238,16 +257,28 @@ final class WatchSwitchGuard {
           }
           GenerationSwitchBarrier barrier =
               waiting.barrier(forest, change.building(), pendingState.metadata().key());
-          Optional<WatchLogRecord.EndedByJob> permit = barrier.permit(state, watermark);
+          Optional<MainForestCheck> standIn =
+              waiting
+                  .standIn(forest, owner, pendingState.metadata())
+                  .filter(it -> !it.needsTheView(state));
+          Optional<WatchLogRecord.EndedByJob> permit =
+              barrier
+                  .permit(state, watermark)
+                  .or(() -> standIn.flatMap(it -> it.permit(state, watermark)));
           if (permit.isPresent()) {
             ended.add(permit.get());
             return;
           }
-          waiting.needed.addAll(change.generations());
-          openChecks.add(() -> barrier.check(state, watermark));
           if (!forest.equals(Forest.MAIN_VIEW) && !jobs.isEmpty()) {
             waiting.awaitedViews.add(forest);
           }
+          if (standIn.isPresent()) {
+            waiting.needed.addAll(pendingState.metadata().forest(Forest.MAIN_VIEW).generations());
+            openChecks.add(() -> standIn.get().check(state, watermark));
+            return;
+          }
+          waiting.needed.addAll(change.generations());
+          openChecks.add(() -> barrier.check(state, watermark));
           if (evaluators.isSuspended(forest) || barrier.lacksNextGeneration(state)) {
             unready.add(forest);
           }

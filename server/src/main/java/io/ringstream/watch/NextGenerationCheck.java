@@ -6,14 +6,17 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out which of the names that have alerted still match in the generation that a job is
- * building. It commits nothing, because that generation may never serve.
+ * building. It commits nothing, because that generation may never serve. {@link MainForestCheck}
+ * also uses it for other names.
  */
 final class NextGenerationCheck {
   private final long generation;
+  private final Function<StoredWatch, BitSet> namesOf;
   private final Label key;
   private final GroupLookup lookup;
   private final EventLoop loop;
@@ -25,7 +28,17 @@ final class NextGenerationCheck {
   private @Nullable WatchLookupPass running;
 
   NextGenerationCheck(long generation, Label key, GroupLookup lookup, EventLoop loop) {
+    this(generation, StoredWatch::alertedNames, key, lookup, loop);
+  }
+
+  NextGenerationCheck(
+      long generation,
+      Function<StoredWatch, BitSet> namesOf,
+      Label key,
+      GroupLookup lookup,
+      EventLoop loop) {
     this.generation = generation;
+    this.namesOf = namesOf;
     this.key = key;
     this.lookup = lookup;
     this.loop = loop;
@@ -42,6 +55,11 @@ final class NextGenerationCheck {
               }
               return inDoubt.isEmpty();
             });
+  }
+
+  boolean hasSeenAMatch(WatchState state) {
+    return state.watches().values().stream()
+        .anyMatch(watch -> !notSeenToMatch(watch).equals(namesOf.apply(watch)));
   }
 
   /** The names that have alerted, and that have not been seen to match in the new generation. */
@@ -72,9 +90,10 @@ final class NextGenerationCheck {
     var pass = new WatchLookupPass(generation, watermark);
     var next = new HashMap<String, WatchMatcher>();
     for (StoredWatch watch : state.watches().values()) {
-      if (watch.alerted().length > 0) {
+      BitSet names = namesOf.apply(watch);
+      if (!names.isEmpty()) {
         WatchMatcher matcher = matcher(watch);
-        matcher.askAmong(watch.alertedNames(), pass);
+        matcher.askAmong(names, pass);
         next.put(watch.id(), matcher);
       }
     }
@@ -100,7 +119,7 @@ final class NextGenerationCheck {
   }
 
   private BitSet notSeenToMatch(StoredWatch watch) {
-    BitSet names = watch.alertedNames();
+    BitSet names = namesOf.apply(watch);
     if (hasMatcher(watch)) {
       names.and(matcher(watch).unmatched());
     }

@@ -256,9 +256,6 @@ class WatchedViewsTest extends WatchCoordinatorFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A cut waits for a watched view that needs the room which only the cut can make",
-      withExceptions = KnownBug.class)
   void aCutMakesRoomThoughAWatchedViewNoLongerFits() {
     connected.put(rounds.state().metadata().serving().id(), false);
     endBuild(false);
@@ -268,6 +265,55 @@ class WatchedViewsTest extends WatchCoordinatorFixture {
     runFor(4 * LONG_MILLIS);
 
     assertThat(unchecked()).isEmpty();
+    assertThat(cutIsDone()).isTrue();
+  }
+
+  @Test
+  void aMatchThatACutEndsInTheMainForestIsEndedInAFailedViewToo() {
+    endBuild(true);
+    failTheView();
+    answers = false;
+    orderCut();
+    runFor(1_000);
+    connected.put(rounds.state().metadata().building().id(), false);
+    answers = true;
+    runFor(4 * LONG_MILLIS);
+    assertThat(cutIsDone()).isTrue();
+
+    endBuild(true);
+
+    assertThat(alerts()).containsExactly("intruder", "intruder");
+  }
+
+  @Test
+  void aMainForestWithoutTheMutedLinksDoesNotStandInForAView() {
+    endBuild(false);
+    order(Job.Kind.MUTE);
+    runFor(10_000);
+    connected.put(rounds.state().metadata().serving().id(), false);
+    failTheView();
+    orderCut();
+
+    runFor(LONG_MILLIS);
+
+    assertThat(rounds.state().metadata().jobs())
+        .extracting(JobRecord::hasEnded)
+        .containsExactly(true, false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A cut waits for a watched view without room, if the main forest connects its names",
+      withExceptions = KnownBug.class)
+  void aCutMakesRoomThoughOnlyAViewThatNoLongerFitsKeepsTheNamesApart() {
+    endBuild(false);
+    failTheView();
+    orderCut();
+
+    runFor(4 * LONG_MILLIS);
+
+    assertThat(unchecked()).isEmpty();
+    assertThat(rounds.state().ledger().freeze()).isNull();
     KnownBug.showsIn(() -> assertThat(cutIsDone()).isTrue());
   }
 
@@ -306,7 +352,11 @@ class WatchedViewsTest extends WatchCoordinatorFixture {
   }
 
   private void orderCut() {
-    var spec = new JobSpec(Job.Kind.CUT, "c", "true", selection(0).formula(), null, "root", 0);
+    order(Job.Kind.CUT);
+  }
+
+  private void order(Job.Kind kind) {
+    var spec = new JobSpec(kind, "c", "true", selection(0).formula(), null, "root", 0);
     var order = new SubmitJob(spec, Map.of(), new Lookup(Integer.MAX_VALUE, null), ADMIN, null);
     decide(state -> jobs.place(state, order));
   }
@@ -365,6 +415,8 @@ class WatchedViewsTest extends WatchCoordinatorFixture {
     if (!answers || generation == stuckGeneration) {
       return CompletableFuture.failedFuture(RpcException.declined("the ring is full"));
     }
-    return loop.pause(1).thenApply(_ -> groupsOf(entities, connected.get(generation)));
+    // Unless a test says otherwise, the main forest connects everything.
+    return loop.pause(1)
+        .thenApply(_ -> groupsOf(entities, connected.getOrDefault(generation, true)));
   }
 }

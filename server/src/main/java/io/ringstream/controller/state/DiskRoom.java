@@ -166,6 +166,17 @@ public final class DiskRoom {
     return credit(shard, Extent.GREATEST, DiskCredit.NONE);
   }
 
+  /** Whether a batch of that many links, which was refused, might fit if there were no views. */
+  boolean mightFitWithoutViews(long links) {
+    return accounts.values().stream().anyMatch(it -> it.disk.viewBytes() > 0)
+        && accounts.values().stream()
+            .filter(it -> it.forestShare > 0 && !it.runsOutOfRoom)
+            .allMatch(
+                it ->
+                    it.disk.freeBytes() + it.disk.viewBytes()
+                        >= it.forestShare * links * LINK_BYTES);
+  }
+
   /** Whether the node could take a replica of that shard, and then still take links. */
   public boolean fitsShard(int node, int shard) {
     return metadata.placement(shard).holders().contains(node)

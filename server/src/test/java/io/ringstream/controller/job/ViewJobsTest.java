@@ -3,7 +3,6 @@ package io.ringstream.controller.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ringstream.KnownBug;
 import io.ringstream.api.Job;
 import io.ringstream.api.View;
 import io.ringstream.controller.build.BuildReconciler;
@@ -31,7 +30,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the controller decides about views, with builds and rings played by the test. */
 class ViewJobsTest extends JobQueueFixture {
@@ -168,9 +166,6 @@ class ViewJobsTest extends JobQueueFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A refused batch counts as a full disk, whatever took the room",
-      withExceptions = KnownBug.class)
   void aBatchThatOnlyViewsLeaveNoRoomForIsNoReasonForAging() {
     nowMillis += 60_000;
     reportViews(89, 80);
@@ -180,7 +175,7 @@ class ViewJobsTest extends JobQueueFixture {
         .largeBatches()
         .credit(new DiskRoom(liveness, state().metadata()), 0, 0, new DiskDemand(0, 0, 900_000));
 
-    KnownBug.showsIn(() -> assertThat(scheduler.usage(state()).diskFull()).isFalse());
+    assertThat(scheduler.usage(state()).diskFull()).isFalse();
   }
 
   @Test
