@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.ringstream.api.Policy;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Watch;
 import io.ringstream.client.Ringstream;
@@ -145,7 +146,48 @@ class RevisionsIT {
   }
 
   @Test
-  @ExpectedToFail(value = "Only holds require If-Match", withExceptions = AssertionError.class)
+  void aLateRequestWithoutARevisionBringsNoPolicyBack() {
+    String path = "/v1/policies/late";
+    Request late = Request.put(path, new Policy.Schedule("true", 86_400));
+    assertThat(client.send(late)).matches(Reply::isSuccess);
+    assertThat(client.send(late)).as("a mere repeat").matches(Reply::isSuccess);
+
+    Request narrower = Request.put(path, new Policy.Schedule("false", 86_400));
+    for (Request newer : List.of(narrower.header("If-Match", etagOf(path)), Request.delete(path))) {
+      assertThat(client.send(newer)).matches(Reply::isSuccess);
+      assertThat(client.send(late).status()).isEqualTo(409);
+    }
+    assertThat(client.send(Request.get(path)).status()).isEqualTo(404);
+  }
+
+  @Test
+  void aLateRequestWithoutARevisionLetsNobodyIn() {
+    String token = "/v1/tokens/limited";
+    client.send(Request.put(token, Map.of("role", "sensor", "sha256", "c".repeat(64))));
+
+    assertUndoingNeedsARevision(
+        token, "/v1/token-limits/limited", Map.of("sensor_prefix", "a"), Map.of());
+    assertUndoingNeedsARevision(
+        token,
+        "/v1/token-expiry/limited",
+        Map.of("expires_at", "2098-01-01T00:00:00Z"),
+        Map.of("expires_at", "2099-01-01T00:00:00Z"));
+    String person = "/v1/people/late@example.com";
+    assertUndoingNeedsARevision(
+        person, person, Map.of("shut_out", true), Map.of("shut_out", false));
+  }
+
+  private void assertUndoingNeedsARevision(String subject, String path, Object strict, Object lax) {
+    assertThat(client.send(Request.put(path, strict))).matches(Reply::isSuccess);
+    assertThat(client.send(Request.put(path, lax)).status()).as(path).isEqualTo(409);
+    assertThat(client.send(Request.put(path, lax).header("If-Match", etagOf(subject))))
+        .matches(Reply::isSuccess);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A watch can be changed without If-Match",
+      withExceptions = AssertionError.class)
   void aLateRemovalWithoutARevisionLeavesANewerWatch() {
     String path = "/v1/watches/late";
     client.send(Request.put(path, Map.of("a", List.of("host:old")))).as(Watch.Saved.class);
