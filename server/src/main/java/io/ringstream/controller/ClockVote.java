@@ -84,7 +84,8 @@ final class ClockVote {
     boolean isWaiting = heard.size() < members.size() && now - sinceMillis < WAIT_MILLIS;
     boolean isAccepted =
         acceptedOffset.stream().anyMatch(offset -> ClusterClock.areClose(offset, median));
-    if (isMajority && (isAccepted || isVouchedFor(close, members.size()))) {
+    boolean isUndisputed = !isWaiting && close.size() == heard.size();
+    if ((isMajority || isUndisputed) && (isAccepted || isVouchedFor(close, members.size()))) {
       return Optional.of(new ClusterTime(now + median, true));
     }
     if (isMajority && !witnesses(close).isEmpty()) {
@@ -107,14 +108,15 @@ final class ClockVote {
   }
 
   /**
-   * What most members' clocks say, whether or not they have jumped. Throws the refusal if they
-   * differ.
+   * What most members' clocks say, or all that are heard, whether or not they have jumped. Throws
+   * the refusal if they differ.
    */
   long majorityMillis(List<Integer> members) {
     if (time(members).isPresent()) {
       List<ClockReading> heard = heardOf(members);
       long median = median(heard, ClockReading::millis);
-      if (2 * closeTo(median, heard).size() > members.size()) {
+      int close = closeTo(median, heard).size();
+      if (2 * close > members.size() || close == heard.size()) {
         return monotonicMillis.getAsLong() + median;
       }
     }
@@ -145,6 +147,10 @@ final class ClockVote {
       } else if (!time.jumped() && !isClose) {
         warnings.add(warning(node, clock.millis() - median, time.agreed()));
       }
+    }
+    if (warnings.isEmpty() && !time.agreed() && 2 * heardOf(members).size() <= members.size()) {
+      warnings.add(
+          "Too few members are up to agree on the time, so predicates that use now are refused, and no policy runs. Start the others, or, on a machine whose clock is right, run: ringstream clock confirm");
     }
     return warnings;
   }

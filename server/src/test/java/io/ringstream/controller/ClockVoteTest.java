@@ -249,6 +249,35 @@ class ClockVoteTest {
     assertThat(clocks).allMatch(ClusterClock::isAgreed);
   }
 
+  @Test
+  void withMostMembersDownAClockThatGoesOnFromAnAgreedTimeVouchesForIt() {
+    errorMillis = 0;
+    for (; elapsedMillis <= ClockVote.WAIT_MILLIS; elapsedMillis += 1_000) {
+      vote.heard(0, new ClockReading(now(), now(), true));
+      vote.heard(2, ofNode2.reading());
+    }
+
+    assertThat(vote.time(FIVE).orElseThrow().agreed()).isTrue();
+  }
+
+  @Test
+  void withMostMembersDownAndNoWitnessAnAdminCanConfirmTheTime() {
+    errorMillis = 0;
+    for (; elapsedMillis <= ClockVote.WAIT_MILLIS; elapsedMillis += 1_000) {
+      vote.heard(0, new ClockReading(now(), now(), false));
+      vote.heard(1, new ClockReading(now(), now(), false));
+    }
+    assertThat(vote.time(FIVE).orElseThrow().agreed()).isFalse();
+    assertThat(vote.warnings(FIVE, node -> node < 2))
+        .singleElement()
+        .asString()
+        .contains("clock confirm");
+
+    vote.accept(vote.majorityMillis(FIVE));
+
+    assertThat(vote.time(FIVE).orElseThrow().agreed()).isTrue();
+  }
+
   private ClusterClock clock(LongSupplier error) {
     return new ClusterClock(
         () -> Instant.ofEpochMilli(now() + error.getAsLong()), () -> elapsedMillis);
