@@ -37,15 +37,30 @@ An independent test then broke the first version in three ways:
 - **A retired token was never trimmed,** because it had sent nothing in the period. That bound now holds only if the whole period was brief.
 - **A long tag made its links' sender a flood by size.** A set of tags now counts once for each chunk, as it is stored.
 
+## No rule ends both the losses and the stops
+
+An import that is wanted and a flood can be the same links, from a new token, at the same times. While they are within the retention, only other senders can make room.
+A rule must therefore either trim the others in both cases or refuse in both. The same holds for a new site and a flood that goes on for months. Two rules without a guess were worked through:
+
+| Rule | Outcome |
+|---|---|
+| Each sender loses at most what it has sent since the last cut | At the first cut that is everything, so a flood costs others as much as in 0.3.0. A retired token is never trimmed. |
+| Only the largest sender is trimmed | With 4,000 real links and a flood of 2,000, only real links go. |
+
+So the guess stays, with three more rules for the cases that can be told apart:
+
+- **A flood that is past the retention, and was followed by ordinary traffic, no longer stops aging.** Waiting would gain nothing. Its senders are trimmed first. If that is too little, the others together keep the whole share `keep`, as after a cut without a flood. That cut does come sooner.
+- **The first stretch is also compared with the last,** which finds a flood that came first. By the rule above, an import at the start does not stop aging.
+- **A token that only takes the share of one that has stopped is no flood,** if the stopped one sent current links and the pace has risen less than eightfold. An import stops too, but a flood could match its pace.
+
 ## Cost
 
-Aging refuses more often: after a large import, or when a new site doubles the traffic, the operator must cut by hand, or the disks fill and senders wait.
+Aging refuses more often: while a large import is within the retention, or when a new site doubles the traffic, the operator must cut by hand, or the disks fill and senders wait.
 The count draws a second sample of about 65,536 links. It is a new field, so the fix begins when an upgrade is finalized.
 
 ## What is still weak
 
 - A burst of under about a tenth of the store, or one that does not double the traffic, counts as ordinary. It makes the next cut come sooner. Some such bound is unavoidable, since one link can cross the threshold.
-- A flood in the period's first tenth is taken for the ordinary traffic. Going by the first slow stretch would find it, but then an import at the start would stop aging.
 - A flood that outlasts both a cut and the retention has no beginning on record. It costs others up to what they sent meanwhile.
 - Sizes are counted before compression.
 - Links that arrived in the same second have no order.

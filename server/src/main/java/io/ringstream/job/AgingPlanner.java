@@ -11,12 +11,12 @@ import io.ringstream.shard.protocol.SenderLinks.LinkAge;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SortedSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -119,21 +119,35 @@ record AgingPlanner(
                     .thenComparing(SenderLinks::sender))
             .toList();
     var period = new ArrivalPeriod(senders, intactSinceMillis());
-    SortedSet<String> floods = period.floods();
+    Collection<String> floods =
+        period.floods().isEmpty() ? period.openingFloods() : period.floods();
     List<SenderLinks> liable =
         largestFirst.stream()
             .filter(sender -> floods.isEmpty() || floods.contains(sender.sender()))
             .toList();
-    var trims = new ArrayList<SenderTrim>();
-    for (SenderLinks sender : liable) {
-
-      long surplus = Math.min(sender.links() - cap, period.mostToTakeFrom(sender));
-      SenderTrim.of(sender, surplus, isPastRetention()).ifPresent(trims::add);
+    List<SenderTrim> trims = trimsTo(cap, liable, period);
+    double least = MIN_YIELD * (1 - aging.keep()) * links;
+    if (sum(trims) < least
+        && liable.size() < senders.size()
+        && period.floodsEndedBefore(retentionStart(now).toEpochMilli())) {
+      // Waiting would gain nothing. The others keep as many links as if there had been no flood.
+      List<SenderLinks> others =
+          largestFirst.stream().filter(sender -> !floods.contains(sender.sender())).toList();
+      trims.addAll(trimsTo(Math.max(cap, cap(others, aging.keep() * base)), others, period));
     }
-    if (sum(trims) < MIN_YIELD * (1 - aging.keep()) * links) {
+    if (sum(trims) < least) {
       throw tooLittleToDrop(sum(trims), links, liable.getFirst(), cap, period);
     }
     return Optional.of(cutOf(trims, links));
+  }
+
+  private List<SenderTrim> trimsTo(long cap, List<SenderLinks> senders, ArrivalPeriod period) {
+    var trims = new ArrayList<SenderTrim>();
+    for (SenderLinks sender : senders) {
+      long surplus = Math.min(sender.links() - cap, period.mostToTakeFrom(sender));
+      SenderTrim.of(sender, surplus, isPastRetention()).ifPresent(trims::add);
+    }
+    return trims;
   }
 
   /** No cut before those with the present aim has dropped a link that arrived since then. */
@@ -205,7 +219,7 @@ record AgingPlanner(
 
   private Refusal tooLittleToDrop(
       long droppable, long links, SenderLinks largest, long cap, ArrivalPeriod period) {
-    boolean isFlood = !period.floods().isEmpty();
+    boolean isFlood = !period.floods().isEmpty() || !period.openingFloods().isEmpty();
     String reason;
     if (largest.links() - cap < MIN_YIELD * (1 - aging.keep()) * links) {
       reason = "which is hardly more than its share of what is to stay, if at all";

@@ -13,6 +13,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * What the senders have sent over a period of which aging has deleted nothing. Aging uses it only
@@ -27,14 +28,27 @@ final class ArrivalPeriod {
   /** This many bursts of a like size, with ordinary traffic in between, are a sender's habit. */
   private static final int HABIT = 3;
 
+  /** A sender has stopped if it has no part in this newest share of the store. */
+  private static final double SILENCE = 0.02;
+
+  /** Ordinary traffic may be this many times as fast in one hour as in another. */
+  private static final int DAILY_SWING = 8;
+
+  /** No ordinary traffic brings half of a stretch so soon. */
+  private static final long SUDDEN_MILLIS = Duration.ofMinutes(5).toMillis();
+
   private final List<SenderLinks> senders;
   private final long sinceMillis;
   private final List<Stretch> byNumber;
+  private final List<Stretch> bySize;
+  private final List<String> retired;
 
   ArrivalPeriod(List<SenderLinks> senders, long sinceMillis) {
     this.senders = senders;
     this.sinceMillis = sinceMillis;
     this.byNumber = stretches(_ -> 1);
+    this.bySize = stretches(Arrival::bytes);
+    this.retired = retiredAmong(senders);
   }
 
   /**
@@ -42,7 +56,7 @@ final class ArrivalPeriod {
    *
    * @param halfMillis the shortest time in which half of it arrived
    */
-  private record Stretch(Map<String, Long> sent, long halfMillis) {
+  private record Stretch(Map<String, Long> sent, long halfMillis, long endMillis) {
     static Stretch of(List<Map.Entry<Long, Map<String, Long>>> seconds) {
       var sent = new HashMap<String, Long>();
       seconds.forEach(
@@ -58,7 +72,7 @@ final class ArrivalPeriod {
           within -= total(seconds.get(first++).getValue());
         }
       }
-      return new Stretch(sent, halfMillis);
+      return new Stretch(sent, halfMillis, seconds.getLast().getKey());
     }
 
     double shareOf(List<String> some) {
@@ -79,13 +93,44 @@ final class ArrivalPeriod {
     boolean keepsThePaceOf(Stretch first) {
       return halfMillis > Math.max(DAY_MILLIS, first.halfMillis) / 2;
     }
+
+    /** Whether those senders have only taken the share of the retired ones, at a likely pace. */
+    boolean isHandedOver(List<String> retired, List<String> risen, Stretch first) {
+      List<String> both = Stream.concat(retired.stream(), risen.stream()).distinct().toList();
+      return first.shareOf(retired) > 0
+          && retired.stream().noneMatch(risen::contains)
+          && 1 - shareOf(both) >= (1 - first.shareOf(both)) / 2
+          && halfMillis > Math.max(SUDDEN_MILLIS, first.halfMillis / DAILY_SWING);
+    }
   }
 
   /** The senders that have flooded the cluster, with many links or with large ones. */
   SortedSet<String> floods() {
     var floods = new TreeSet<>(floodsIn(byNumber));
-    floods.addAll(floodsIn(stretches(Arrival::bytes)));
+    floods.addAll(floodsIn(bySize));
     return floods;
+  }
+
+  /** The senders of a flood that the period began with, as its end shows. */
+  List<String> openingFloods() {
+    return Stream.of(byNumber, bySize)
+        .filter(stretches -> !stretches.isEmpty())
+        .flatMap(
+            stretches -> floodIn(stretches.getFirst(), stretches.getLast(), stretches).stream())
+        .toList();
+  }
+
+  /**
+   * Whether every flood ended before that time, and ordinary traffic has filled the disks since.
+   */
+  boolean floodsEndedBefore(long millis) {
+    return Stream.of(byNumber, bySize)
+        .allMatch(
+            stretches ->
+                stretches.stream()
+                    .filter(
+                        it -> it.endMillis() >= Math.min(millis, stretches.getLast().endMillis()))
+                    .allMatch(it -> floodIn(it, stretches.getFirst(), stretches).isEmpty()));
   }
 
   /**
@@ -104,22 +149,56 @@ final class ArrivalPeriod {
   }
 
   /** Only the greatest rise counts: a large sender also rises whenever a small one is quiet. */
-  private static List<String> floodsIn(List<Stretch> stretches) {
+  private List<String> floodsIn(List<Stretch> stretches) {
     List<String> floods = List.of();
     double greatestRise = 0;
     for (Stretch stretch : stretches) {
       Stretch first = stretches.getFirst();
-      List<String> crowding =
-          stretch.crowdingOut(first).stream()
-              .filter(sender -> !hasHabitOfBursts(sender, stretches))
-              .toList();
+      List<String> crowding = floodIn(stretch, first, stretches);
       double rise = stretch.shareOf(crowding) - first.shareOf(crowding);
-      if (rise > greatestRise && !stretch.keepsThePaceOf(first)) {
+      if (rise > greatestRise) {
         floods = crowding;
         greatestRise = rise;
       }
     }
     return floods;
+  }
+
+  private List<String> floodIn(Stretch stretch, Stretch ordinary, List<Stretch> all) {
+    List<String> crowding =
+        stretch.crowdingOut(ordinary).stream()
+            .filter(sender -> !hasHabitOfBursts(sender, all))
+            .toList();
+    return stretch.keepsThePaceOf(ordinary) || stretch.isHandedOver(retired, crowding, ordinary)
+        ? List.of()
+        : crowding;
+  }
+
+  /** The sensors that have stopped. An import stops too, but its pace is no measure of traffic. */
+  private static List<String> retiredAmong(List<SenderLinks> senders) {
+    long[] received =
+        senders.stream()
+            .flatMap(it -> it.arrivals().stream())
+            .mapToLong(link -> link.age().receivedMillis())
+            .sorted()
+            .toArray();
+    int newest = (int) ((1 - SILENCE) * received.length);
+    return senders.stream()
+        .filter(ArrivalPeriod::isLive)
+        .filter(
+            it ->
+                it.arrivals().stream()
+                    .allMatch(link -> link.age().receivedMillis() < received[newest]))
+        .map(SenderLinks::sender)
+        .toList();
+  }
+
+  private static boolean isLive(SenderLinks sender) {
+    long prompt =
+        sender.arrivals().stream()
+            .filter(link -> link.age().receivedMillis() - link.age().timeMillis() < DAY_MILLIS)
+            .count();
+    return 2 * prompt > sender.arrivals().size();
   }
 
   private static boolean hasHabitOfBursts(String sender, List<Stretch> stretches) {

@@ -10,6 +10,7 @@ import com.google.common.collect.Lists;
 import io.ringstream.KnownBug;
 import io.ringstream.api.Link;
 import io.ringstream.api.Policy;
+import io.ringstream.api.Refusal;
 import io.ringstream.metadata.ClockJumps;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
@@ -140,16 +141,72 @@ class AgingPlannerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The first tenth of the arrivals passes for ordinary traffic",
-      withExceptions = KnownBug.class)
   void aFloodThatCameFirstCostsOthersNothing() {
     store(4_000, "flood", 50, 50);
     IntStream.range(8, 48).forEach(day -> store(100, "office", day, day));
 
     Map<String, Long> left = age();
 
-    KnownBug.showsIn(() -> assertThat(left).containsEntry("office", 4_000L));
+    assertThat(left).containsEntry("office", 4_000L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {40, 90})
+  void aPastImportNeitherStopsItNorTakesFromTheOthersShare(int day) {
+    IntStream.range(0, 85).forEach(it -> store(100, "office", it, it));
+    store(1_500, "import", 200, day);
+
+    assertThat(age()).isEqualTo(Map.of("office", 5_000L, "import", 1_500L));
+  }
+
+  @Test
+  void aTokenThatTakesAnothersPlaceIsNoFloodInAClusterThatFillsWithinDays() {
+    for (int minute = 0; minute < 4_000; minute++) {
+      Instant at = daysAgo(11).plusSeconds(60 * minute);
+      add(minute < 3_400 ? "old" : "new", at, at);
+    }
+
+    assertThat(age()).isEqualTo(Map.of("old", 1_400L, "new", 600L));
+  }
+
+  @Test
+  void aFloodThatFollowsAnImportAtItsPaceTakesNobodysPlace() {
+    for (int minute = 0; minute < 4_000; minute++) {
+      Instant at = daysAgo(11).plusSeconds(60 * minute);
+      add(minute < 3_400 ? "import" : "flood", at.minus(Duration.ofDays(30)), at);
+    }
+
+    assertThatThrownBy(this::age).hasMessageContainingAll("may be a flood", "\"flood\"");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A slow flood that has outlasted a cut and the retention passes for ordinary traffic",
+      withExceptions = KnownBug.class)
+  void aFloodThatGoesOnForMonthsCostsOthersNothing() {
+    IntStream.range(0, 60).forEach(day -> store(50, "office", day, day));
+    IntStream.range(0, 20).forEach(day -> store(150, "flood", day, day));
+    assertThat(age()).containsEntry("office", 3_000L);
+    now = NOW.plus(Duration.ofDays(10));
+    IntStream.range(0, 10).forEach(day -> store(50, "office", day, day));
+    IntStream.range(0, 10).forEach(day -> store(150, "flood", day, day));
+
+    Map<String, Long> left = age();
+
+    KnownBug.showsIn(() -> assertThat(left).containsEntry("office", 3_500L));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A large import within the retention has the same links as a flood",
+      withExceptions = KnownBug.class)
+  void aRecentImportDoesNotStopIt() {
+    IntStream.range(0, 85).forEach(day -> store(100, "office", day, day));
+    store(1_500, "import", 200, 3);
+
+    KnownBug.showsAs(Refusal.class, this::age);
+
+    assertThat(stored.size()).isLessThan(7_000);
   }
 
   @Test
