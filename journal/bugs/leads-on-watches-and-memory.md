@@ -14,7 +14,7 @@ Independent tests of watches and of the limits on memory left these suspicions u
 | Networks and suffixes that never match are accepted | [Fixed](watch-accepts-networks-and-suffixes-that-can-never-match.md) |
 | Deleted MISP objects are watched, and `1.2.3.4:443` is not | [Fixed](feeds-watch-deleted-objects-and-leave-out-ports.md) |
 | A feed leaves out `_x.bad.example` | Left. The command counts it as not watched, and `--name` can add it. |
-| Turning `each_neighbor` off and on repeats its alerts | Open, and no alert is lost. Keeping the pairs meanwhile would change how stored log entries are applied, and take memory that no limit counts. `LinkWatchEvaluatorTest.turningEachNeighborOffAndOnRepeatsNoAlert` shows it. |
+| Turning `each_neighbor` off and on repeats its alerts | [Fixed](each-neighbor-off-and-on-repeats-alerts.md), unless a cut comes between. |
 | Five leads on sites, assets, realms and mappings | They are not about watches, and were not tried with these. |
 
 | Lead on memory | Result |

@@ -6,6 +6,6 @@
 
 **Cause:** The pattern counts as sought in the stored links, though it now matches more.
 
-**Fix:** None yet. It needs a replicated step at the upgrade that marks such patterns as unread. A new watch with the pattern does alert.
+**Fix:** The entry that finalizes the upgrade has the stored links searched again for each watch with such a pattern. What has alerted does not alert again.
 
-**Test:** `LinkWatchEvaluatorTest.aPatternWithCapitalsFindsStoredLinksAfterAnUpgrade` is expected to fail.
+**Test:** `LinkWatchEvaluatorTest.aPatternWithCapitalsFindsStoredLinksAfterAnUpgrade`.

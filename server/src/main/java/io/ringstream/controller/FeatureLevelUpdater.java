@@ -27,5 +27,8 @@ final class FeatureLevelUpdater {
       throw Refusal.unavailable("The members have just changed. Send it again.");
     }
     pendingState.revise(metadata.withFeatureLevel(request.level()));
+    if (metadata.featureLevel() < FeatureLevels.SECOND && request.level() >= FeatureLevels.SECOND) {
+      pendingState.watches().searchesAfterUpgrade().forEach(pendingState::change);
+    }
   }
 }

@@ -7,6 +7,7 @@ import io.ringstream.api.Token;
 import io.ringstream.controller.protocol.WatchMessages.PutWatch;
 import io.ringstream.metadata.StoredRestore;
 import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.service.Author;
 import io.ringstream.watch.StoredWatch;
 import io.ringstream.watch.WatchLogRecord;
@@ -43,7 +44,7 @@ record WatchUploadPlanner(InstantSource calendar, RandomGenerator random, long m
    * Returns no changes if the watch is already set like that, and otherwise an upload followed by
    * the watch.
    */
-  List<WatchLogRecord> changesFor(PutWatch request, WatchState state) {
+  List<WatchLogRecord> changesFor(PutWatch request, WatchState state, int featureLevel) {
     StoredWatch old = state.watches().get(request.id());
     String owner =
         request
@@ -70,7 +71,13 @@ record WatchUploadPlanner(InstantSource calendar, RandomGenerator random, long m
       changes.add(new WatchLogRecord.Upload(changes.size(), Arrays.copyOfRange(lists, from, to)));
     }
     changes.add(
-        new WatchLogRecord.Put(request.id(), webhook, request.by(), calendar.millis(), owner));
+        new WatchLogRecord.Put(
+            request.id(),
+            webhook,
+            request.by(),
+            calendar.millis(),
+            owner,
+            featureLevel >= FeatureLevels.SECOND));
     return changes;
   }
 

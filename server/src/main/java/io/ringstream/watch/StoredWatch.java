@@ -70,6 +70,14 @@ public record StoredWatch(
         owner);
   }
 
+  /** Its lists, with a limit that also covers the pairs which it keeps from an earlier one. */
+  public WatchLists listsAsCounted() {
+    int pairs = links.pairs().length;
+    return pairs <= Objects.requireNonNullElse(lists.maxAlerts(), 0)
+        ? lists
+        : new WatchLists(lists.a(), null, null, pairs, lists.expiresMillis());
+  }
+
   public int alertsLeft() {
     Integer most = lists.maxAlerts();
     return most == null ? Integer.MAX_VALUE : Math.max(0, most - links.raised());

@@ -3,6 +3,7 @@ package io.ringstream.watch;
 import io.ringstream.metadata.Forest;
 import io.ringstream.platform.codec.StoredFormat;
 import java.util.Arrays;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,13 @@ public record WatchLists(
 
   public long expiry(int name) {
     return expiresMillis == null ? NEVER : expiresMillis[name];
+  }
+
+  boolean hasPatternWithCapitals() {
+    return readsLinks()
+        && a.likePatterns()
+            .mapToObj(a::get)
+            .anyMatch(it -> !it.equals(it.toLowerCase(Locale.ROOT)));
   }
 
   /** Whether a match means the same for both. */

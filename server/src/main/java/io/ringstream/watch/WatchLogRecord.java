@@ -14,12 +14,26 @@ public sealed interface WatchLogRecord {
    */
   record Upload(int part, byte[] bytes) implements WatchLogRecord {}
 
-  /** Sets a watch to the lists that have just been uploaded. */
-  record Put(String id, @Nullable Webhook webhook, String by, long atMillis, String owner)
+  /**
+   * Sets a watch to the lists that have just been uploaded.
+   *
+   * @param keepsPairs what has alerted is remembered when {@code each_neighbor} changes
+   */
+  record Put(
+      String id,
+      @Nullable Webhook webhook,
+      String by,
+      long atMillis,
+      String owner,
+      @Since(FeatureLevels.SECOND) boolean keepsPairs)
       implements WatchLogRecord {
     /** Versions before 0.3 stored no owner, which is read as an empty one. */
     public Put {
       owner = owner.isEmpty() ? by : owner;
+    }
+
+    public Put(String id, @Nullable Webhook webhook, String by, long atMillis, String owner) {
+      this(id, webhook, by, atMillis, owner, false);
     }
   }
 
@@ -73,6 +87,9 @@ public sealed interface WatchLogRecord {
 
   /** Sets {@link StoredWatch#expiredThroughMillis}. It needs {@link FeatureLevels#SECOND}. */
   record Expired(String id, long throughMillis) implements WatchLogRecord {}
+
+  /** Has the stored links searched again for a watch. It needs {@link FeatureLevels#SECOND}. */
+  record SearchAgain(String id) implements WatchLogRecord {}
 
   /** For each watch, the number up to which its webhook has accepted every alert. */
   record Delivered(Map<String, Long> through) implements WatchLogRecord {}

@@ -91,6 +91,7 @@ public record WatchState(
               (watch, names) -> watch.with(watch.links().withRead(names)),
               read.through());
       case WatchLogRecord.Expired expired -> expire(expired);
+      case WatchLogRecord.SearchAgain again -> searchAgain(again.id());
       case WatchLogRecord.Delivered delivered -> deliver(delivered.through());
     };
   }
@@ -107,6 +108,18 @@ public record WatchState(
     upload.forEach(bytes::writeBytes);
     WatchLists lists = CborCodec.decodeStored(bytes.toByteArray(), WatchLists.class);
     StoredWatch old = watches.get(put.id());
+    LinkProgress links =
+        old == null
+            ? LinkProgress.from(revision + 1)
+            : old.linksFor(lists, revision + 1, put.atMillis());
+    if (put.keepsPairs() && old != null && lists.readsLinks() && !lists.isLike(old.lists())) {
+      links = old.links().moved(old.lists().a().indexesIn(lists.a())).unreadFrom(revision + 1);
+    }
+    var alerted = new BitSet();
+    if (old != null && !lists.eachNeighbor()) {
+      alerted.or(old.alertedAmong(lists.a()));
+      Arrays.stream(links.pairNames()).forEach(alerted::set);
+    }
     var all = new TreeMap<>(watches);
     all.put(
         put.id(),
@@ -117,17 +130,27 @@ public record WatchState(
             put.webhook(),
             put.by(),
             put.atMillis(),
-            old == null || lists.eachNeighbor()
-                ? new long[0]
-                : old.alertedAmong(lists.a()).toLongArray(),
+            alerted.toLongArray(),
             old == null ? 0 : old.lastAlert(),
             old != null && old.owesAlerts() ? old.delivered() : alerts.newest(),
-            old == null
-                ? LinkProgress.from(revision + 1)
-                : old.linksFor(lists, revision + 1, put.atMillis()),
+            links,
             put.owner(),
             0));
     return new WatchState(revision + 1, all, prefixes, alerts, List.of(), readThrough);
+  }
+
+  /** Searches again for the patterns with capitals, which 0.3.0 did not seek in lower case. */
+  public List<WatchLogRecord> searchesAfterUpgrade() {
+    return watches.values().stream()
+        .filter(watch -> watch.lists().hasPatternWithCapitals())
+        .<WatchLogRecord>map(watch -> new WatchLogRecord.SearchAgain(watch.id()))
+        .toList();
+  }
+
+  private WatchState searchAgain(String id) {
+    var all = new TreeMap<>(watches);
+    all.computeIfPresent(id, (_, watch) -> watch.with(watch.links().unreadFrom(revision + 1)));
+    return new WatchState(revision + 1, all, prefixes, alerts, upload, readThrough);
   }
 
   private WatchState delete(String id) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ringstream.api.Restore;
 import io.ringstream.controller.protocol.WatchMessages.PutWatch;
 import io.ringstream.metadata.StoredRestore;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.config.MemoryBudget;
 import io.ringstream.service.Author;
 import io.ringstream.watch.PackedNameList;
@@ -63,7 +64,7 @@ class WatchRoomTest {
     long share = MemoryBudget.of(gibibytes << 30, Long.MAX_VALUE).watchBytes();
     new WatchUploadPlanner(() -> Instant.EPOCH, new Random(1), share)
         .during(restore, request.author())
-        .changesFor(request, state)
+        .changesFor(request, state, FeatureLevels.SECOND)
         .forEach(change -> state = state.apply(change));
   }
 }

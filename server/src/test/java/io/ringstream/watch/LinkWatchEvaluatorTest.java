@@ -154,9 +154,6 @@ class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A watch forgets its pairs when each_neighbor is turned off",
-      withExceptions = KnownBug.class)
   void turningEachNeighborOffAndOnRepeatsNoAlert() {
     var each = new WatchLists(PackedNameList.of(List.of("bad")), null, null, 10, null);
     save(List.of("bad"));
@@ -169,14 +166,31 @@ class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
     put("w", each);
     loop.runFor(10_000);
 
-    KnownBug.showsIn(() -> assertThat(alertedNames()).isEqualTo(before));
+    assertThat(alertedNames()).isEqualTo(before).hasSize(1);
   }
 
   @Test
   @ExpectedToFail(
-      value =
-          "Stored links are not searched again when an upgrade makes a pattern match in lower case",
+      value = "A cut ends all pairs of a watch whose each_neighbor is off",
       withExceptions = KnownBug.class)
+  void aCutWhileEachNeighborIsOffRepeatsNoAlert() {
+    var each = new WatchLists(PackedNameList.of(List.of("kept")), null, null, 10, null);
+    save(List.of("noise", "kept"));
+    put("w", each);
+    loop.runFor(10_000);
+    put("w", List.of("kept"));
+    evaluator.expectCut(2, 1);
+    loop.runFor(10_000);
+    assertThat(alertedAfterTheCut()).containsExactly("kept");
+    evaluator.expectNoCut();
+
+    put("w", each);
+    loop.runFor(10_000);
+
+    KnownBug.showsIn(() -> assertThat(alertedNames()).hasSize(1));
+  }
+
+  @Test
   void aPatternWithCapitalsFindsStoredLinksAfterAnUpgrade() {
     put("w", List.of("*.BAD.example"));
     save(List.of("*.bad.example"));
@@ -184,10 +198,11 @@ class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
 
     spellingAtShards = name -> name.toLowerCase(Locale.ROOT);
     evaluator = newLeader();
+    commit(state.searchesAfterUpgrade());
     save(List.of("noise"));
     loop.runFor(10_000);
 
-    KnownBug.showsIn(() -> assertThat(alertedNames()).hasSize(1));
+    assertThat(alertedNames()).hasSize(1);
   }
 
   private void beginACutsSearch() {
@@ -223,7 +238,7 @@ class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
     commit(
         List.of(
             new WatchLogRecord.Upload(0, CborCodec.encode(lists)),
-            new WatchLogRecord.Put(id, null, "ann", 0, "ann")));
+            new WatchLogRecord.Put(id, null, "ann", 0, "ann", true)));
   }
 
   private void save(List<String> names) {
@@ -249,10 +264,12 @@ class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
     linksRead += read.size();
     var sightings = new ArrayList<Sighting>();
     for (int name : search.names().stream().toArray()) {
+      boolean hasPairs =
+          watches.all().get(LinkWatches.listOf(watches.starts(), name)).lists().eachNeighbor();
       for (long link = from; link < to; link++) {
         if (links.get((int) link).equals(names.get(name))
             && !(search.jobsThrough() > 0 && names.get(name).equals(droppedByTheCut))) {
-          sightings.add(new Sighting(name, null, link, link));
+          sightings.add(new Sighting(name, null, hasPairs ? link : 0, link));
         }
       }
     }
