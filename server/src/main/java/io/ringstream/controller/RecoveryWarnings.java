@@ -3,6 +3,7 @@ package io.ringstream.controller;
 import io.ringstream.controller.reconcile.ShardQuorumRecovery;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.DiskRoom;
+import io.ringstream.controller.state.ForeignFiles;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.controller.state.StallTracker.Kind;
 import io.ringstream.controller.state.StallTracker.Work;
@@ -44,6 +45,7 @@ record RecoveryWarnings(ControllerState state, NodeLiveness liveness, DiskRoom r
     }
     whoHasTooManyReplicas().ifPresent(warnings::add);
     purgeWarning().ifPresent(warnings::add);
+    warnings.addAll(new ForeignFiles(liveness, metadata()).warnings());
     liveness
         .largeBatches()
         .latelyRefused()
@@ -53,8 +55,8 @@ record RecoveryWarnings(ControllerState state, NodeLiveness liveness, DiskRoom r
                     "A batch of %d links is refused, because the disks might have no room for it and its forest: send smaller batches, order a cut or free some space.%s"
                         .formatted(
                             links,
-                            liveness.largeBatches().mayBeDueToViews()
-                                ? " Deleting a view may be enough, so aging drops no link for it."
+                            liveness.largeBatches().mightFitWithoutACut()
+                                ? " Deleting views or other programs' files may be enough, so aging drops no link for it."
                                 : "")));
     return warnings;
   }

@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.function.LongBinaryOperator;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -57,6 +58,9 @@ final class DataFolder {
   private final BallastFile ballast;
   private final DiskLedger ledger;
 
+  /** From the unused bytes and the margin; see {@link LostRoom#bytes}. */
+  private final LongBinaryOperator lostBytes;
+
   /** The folder's size at a start that found no room, or else 0. */
   private final long bytesAtFullStart;
 
@@ -73,6 +77,9 @@ final class DataFolder {
     this.folder = folder;
     this.ballast = new BallastFile(config.data());
     this.ledger = new DiskLedger(() -> askAgainIfZero(folder::getUsableSpace), ballast);
+    var lostRoom =
+        new LostRoom(() -> FolderSize.upTo(folder, Long.MAX_VALUE), config.diskLimitBytes());
+    this.lostBytes = (unused, margin) -> lostRoom.bytes(maintenance.nowMillis(), unused, margin);
     Path data = config.data();
     try {
       DurableFiles.createDirectories(data);
@@ -218,10 +225,11 @@ final class DataFolder {
    * is at most a tenth of the disk, so that the warning and aging come first on a small disk too.
    */
   static NodeReport.Disk measure(File folder, NodeConfig config) {
-    return measure(folder, config, forestSize(config).withBuild(buildBytes(config)));
+    return measure(folder, config, forestSize(config).withBuild(buildBytes(config)), (_, _) -> 0);
   }
 
-  private static NodeReport.Disk measure(File folder, NodeConfig config, ForestSize forest) {
+  private static NodeReport.Disk measure(
+      File folder, NodeConfig config, ForestSize forest, LongBinaryOperator lostBytes) {
     long size = askAgainIfZero(folder::getTotalSpace);
     if (size == 0) {
       requireWorkingDisk(config.data());
@@ -244,6 +252,7 @@ final class DataFolder {
             total / MARGINS_PER_DISK,
             MIN_RESERVE_BYTES + MARGIN_STAGES * config.budget().stageBytes());
     long viewBytes = ForestSize.ofViews(new ForestFolders(config.data()));
+    long lost = lostBytes.applyAsLong(unused, margin);
     return new NodeReport.Disk(
         Math.clamp(1 - (double) free / total, 0, highestFill),
         free < margin,
@@ -253,7 +262,9 @@ final class DataFolder {
         0,
         List.of(),
         viewBytes,
-        (double) Math.max(0, viewBytes + Math.min(0, free)) / total);
+        (double) Math.max(0, viewBytes + Math.min(0, free)) / total,
+        lost,
+        (double) Math.max(0, lost + Math.min(0, free + viewBytes)) / total);
   }
 
   private static ForestSize forestSize(NodeConfig config) {
@@ -263,7 +274,7 @@ final class DataFolder {
   private DiskLedger.Limits measureLimits() {
     long buildBytes = buildBytes(config);
     ForestSize forest = forestSize(config).withBuild(buildBytes);
-    NodeReport.Disk measured = measure(folder, config, forest);
+    NodeReport.Disk measured = measure(folder, config, forest, lostBytes);
     disk = measured.withLedger(ledger.backgroundBytes(), ballast.isReleased());
     return measured.equals(UNMEASURED)
         ? DiskLedger.Limits.NONE

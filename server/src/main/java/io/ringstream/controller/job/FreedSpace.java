@@ -3,6 +3,7 @@ package io.ringstream.controller.job;
 import io.ringstream.controller.protocol.ControllerMessages.Usage;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.ControllerState;
+import io.ringstream.controller.state.ForeignFiles;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestProgress;
@@ -66,7 +67,7 @@ final class FreedSpace {
         counted.links() + saved - counted.fed(),
         // A merge's inputs outlive it for a moment, which is no reason to delete links.
         Collections.min(recentFills.values()),
-        disks(metadata).stream().anyMatch(FreedSpace::needsACut)
+        disks(metadata).stream().anyMatch(OwnUse::needsACut)
             // A disk that refuses a batch is full too, unless a cut has made room since.
             || liveness.largeBatches().hasRefusedSince(lastUnpurgedMillis + MEASURED_WITHIN_MILLIS),
         nowMillis.getAsLong() - lastUnpurgedMillis < MEASURED_WITHIN_MILLIS);
@@ -78,25 +79,33 @@ final class FreedSpace {
    * again, and links cannot.
    */
   private double lastingFill(ClusterMetadata metadata) {
-    List<NodeReport.Disk> disks = disks(metadata);
-    return metadata.building() != null && disks.stream().noneMatch(FreedSpace::needsACut)
+    List<OwnUse> disks = disks(metadata);
+    return metadata.building() != null && disks.stream().noneMatch(OwnUse::needsACut)
         ? 0
-        : disks.stream().mapToDouble(disk -> disk.fill() - disk.viewFill()).max().orElse(0);
+        : disks.stream().mapToDouble(OwnUse::fill).max().orElse(0);
   }
 
-  private static boolean needsACut(NodeReport.Disk disk) {
-    return disk.full() && !disk.isFullOfViews();
+  /** A disk as it would be without views, and without what other programs have lately put there. */
+  private record OwnUse(double fill, boolean needsACut) {
+    static OwnUse of(NodeReport.Disk disk, long foreignBytes) {
+      return new OwnUse(
+          disk.fill() - disk.viewFill() - (foreignBytes > 0 ? disk.lostFill() : 0),
+          disk.full() && !disk.isFullOnlyWith(disk.viewBytes() + foreignBytes));
+    }
   }
 
   /** No cut makes room on a node that has been drained. */
-  private List<NodeReport.Disk> disks(ClusterMetadata metadata) {
+  private List<OwnUse> disks(ClusterMetadata metadata) {
+    var foreign = new ForeignFiles(liveness, metadata);
     return metadata.memberIds().stream()
         .filter(
             node ->
                 metadata.isWorker(node)
                     || metadata.shards().stream().anyMatch(shard -> shard.holders().contains(node)))
-        .flatMap(node -> liveness.nodeReport(node).stream())
-        .map(NodeReport::disk)
+        .flatMap(
+            node ->
+                liveness.nodeReport(node).stream()
+                    .map(it -> OwnUse.of(it.disk(), foreign.bytesOn(node))))
         .toList();
   }
 }

@@ -40,6 +40,8 @@ public record NodeReport(
    * @param shards what the replicas held at least, when the disk was measured
    * @param viewBytes what the files of views take
    * @param viewFill their part of {@code fill}
+   * @param lostBytes the room that other programs have taken within the last day
+   * @param lostFill its part of {@code fill}
    */
   public record Disk(
       double fill,
@@ -50,7 +52,9 @@ public record NodeReport(
       long reservedBytes,
       List<ShardSize> shards,
       @Since(FeatureLevels.SECOND) long viewBytes,
-      @Since(FeatureLevels.SECOND) double viewFill) {
+      @Since(FeatureLevels.SECOND) double viewFill,
+      @Since(FeatureLevels.SECOND) long lostBytes,
+      @Since(FeatureLevels.SECOND) double lostFill) {
     private static final long UNKNOWN_BYTES = 1L << 60;
 
     /** A disk without views. */
@@ -62,7 +66,7 @@ public record NodeReport(
         long unusedBytes,
         long reservedBytes,
         List<ShardSize> shards) {
-      this(fill, full, freeBytes, marginBytes, unusedBytes, reservedBytes, shards, 0, 0);
+      this(fill, full, freeBytes, marginBytes, unusedBytes, reservedBytes, shards, 0, 0, 0, 0);
     }
 
     /** A disk whose size is not known. */
@@ -83,7 +87,12 @@ public record NodeReport(
 
     /** Whether it is full, and would have a whole margin to spare without the views. */
     public boolean isFullOfViews() {
-      return freeBytes < marginBytes && freeBytes + viewBytes >= 2 * marginBytes;
+      return isFullOnlyWith(viewBytes);
+    }
+
+    /** Whether it is full, and would have a whole margin to spare without that many bytes. */
+    public boolean isFullOnlyWith(long bytes) {
+      return freeBytes < marginBytes && freeBytes + bytes >= 2 * marginBytes;
     }
 
     public boolean hasOnlyItsReserve() {
@@ -112,7 +121,9 @@ public record NodeReport(
           reserved,
           shards,
           viewBytes,
-          viewFill);
+          viewFill,
+          lostBytes,
+          lostFill);
     }
 
     public Disk including(List<ShardSize> sizes) {
@@ -125,7 +136,9 @@ public record NodeReport(
           reservedBytes,
           sizes,
           viewBytes,
-          viewFill);
+          viewFill,
+          lostBytes,
+          lostFill);
     }
 
     /** What a controller at that feature level can read of it. */

@@ -166,15 +166,19 @@ public final class DiskRoom {
     return credit(shard, Extent.GREATEST, DiskCredit.NONE);
   }
 
-  /** Whether a batch of that many links, which was refused, might fit if there were no views. */
-  boolean mightFitWithoutViews(long links) {
-    return accounts.values().stream().anyMatch(it -> it.disk.viewBytes() > 0)
-        && accounts.values().stream()
-            .filter(it -> it.forestShare > 0 && !it.runsOutOfRoom)
-            .allMatch(
-                it ->
-                    it.disk.freeBytes() + it.disk.viewBytes()
-                        >= it.forestShare * links * LINK_BYTES);
+  /** Whether a refused batch might fit without views and the new files of other programs. */
+  boolean mightFitWithoutACut(long links) {
+    var foreign = new ForeignFiles(liveness, metadata);
+    boolean gainsRoom = false;
+    for (var entry : accounts.entrySet()) {
+      Account it = entry.getValue();
+      long gained = it.disk.viewBytes() + foreign.bytesOn(entry.getKey());
+      if (!it.runsOutOfRoom && it.disk.freeBytes() + gained < it.forestShare * links * LINK_BYTES) {
+        return false;
+      }
+      gainsRoom |= gained > 0;
+    }
+    return gainsRoom;
   }
 
   /** Whether the node could take a replica of that shard, and then still take links. */

@@ -23,7 +23,7 @@ public final class LargeBatches {
   private final Map<Integer, Reservation> reservations = new HashMap<>();
   private long refusedLinks;
   private long refusedMillis = Long.MIN_VALUE / 2;
-  private long refusedWithoutViewsMillis = refusedMillis;
+  private long neededACutMillis = refusedMillis;
 
   /** It lasts until the shard has grown beyond {@code end}, and so counts in {@link DiskRoom}. */
   private record Reservation(DiskCredit credit, long end, long untilMillis) {}
@@ -38,8 +38,8 @@ public final class LargeBatches {
     if (demand.refusedLinks() > 0) {
       refusedLinks = demand.refusedLinks();
       refusedMillis = now;
-      if (!room.mightFitWithoutViews(refusedLinks)) {
-        refusedWithoutViewsMillis = now;
+      if (!room.mightFitWithoutACut(refusedLinks)) {
+        neededACutMillis = now;
       }
     }
     reservations.values().removeIf(it -> now > it.untilMillis());
@@ -68,14 +68,14 @@ public final class LargeBatches {
     return credit;
   }
 
-  /** Whether a batch lately lacked more room than the views take, and after that time. */
+  /** Whether a batch lately lacked room that only a cut can make, and after that time. */
   public boolean hasRefusedSince(long millis) {
-    return refusedWithoutViewsMillis > Math.max(millis, clock.getAsLong() - REFUSAL_SHOWN_MILLIS);
+    return neededACutMillis > Math.max(millis, clock.getAsLong() - REFUSAL_SHOWN_MILLIS);
   }
 
-  /** Whether the last batch that was refused might have fitted if there were no views. */
-  public boolean mayBeDueToViews() {
-    return refusedMillis > refusedWithoutViewsMillis;
+  /** See {@link DiskRoom#mightFitWithoutACut}, for the last batch that was refused. */
+  public boolean mightFitWithoutACut() {
+    return refusedMillis > neededACutMillis;
   }
 
   /** The links of a batch that was lately refused because no disk's room could hold it. */

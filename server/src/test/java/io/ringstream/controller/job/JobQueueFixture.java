@@ -103,9 +103,13 @@ abstract class JobQueueFixture {
 
   /** Node 0 has a disk of 100 bytes, which is full when fewer than 5 are free. */
   void reportViews(long usedBytes, long viewBytes) {
+    reportDisk(0, usedBytes, viewBytes, 0);
+  }
+
+  void reportDisk(int node, long usedBytes, long viewBytes, long lostBytes) {
     long free = 100 - usedBytes;
     report(
-        0,
+        node,
         0,
         new NodeReport.Disk(
             usedBytes / 100.0,
@@ -116,7 +120,9 @@ abstract class JobQueueFixture {
             0,
             List.of(),
             viewBytes,
-            viewBytes / 100.0));
+            viewBytes / 100.0,
+            lostBytes,
+            lostBytes / 100.0));
   }
 
   private void report(int node, int purgedThrough, NodeReport.Disk disk) {

@@ -166,6 +166,22 @@ class ViewJobsTest extends JobQueueFixture {
   }
 
   @Test
+  void theNewFilesOfOtherProgramsAreNoReasonForAging() {
+    reportDisk(0, 100, 0, 50);
+
+    assertThat(scheduler.usage(state()).diskFill()).isEqualTo(0.5);
+    assertThat(scheduler.usage(state()).diskFull()).isFalse();
+  }
+
+  @Test
+  void membersThatShareADiskAreNoOtherProgramsToEachOther() {
+    reportDisk(0, 100, 0, 50);
+    reportDisk(1, 99, 0, 40);
+
+    assertThat(scheduler.usage(state()).diskFull()).isTrue();
+  }
+
+  @Test
   void aBatchThatOnlyViewsLeaveNoRoomForIsNoReasonForAging() {
     nowMillis += 60_000;
     reportViews(89, 80);
