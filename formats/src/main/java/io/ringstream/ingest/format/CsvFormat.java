@@ -15,6 +15,8 @@ import io.ringstream.ingest.format.table.TableLayout;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Parses CSV: gathers lines into records, and reads each by the layout that holds for it. */
 final class CsvFormat {
@@ -95,11 +97,26 @@ final class CsvFormat {
 
   private void readAsOne(List<Line> lines) {
     TableLayout layout = table.layout();
-    if (layout.fitsWithoutQuoting(lines.getFirst().text())
-        && layout.fitsWithoutQuoting(lines.getLast().text())) {
-      lines.forEach(line -> packer.unreadable(line.number(), ROW_OR_CELL));
-    } else {
-      read(joined(lines));
+    Line record = joined(lines);
+    if (layout.rowWithoutQuoting(lines.getFirst().text()).isEmpty()
+        || layout.rowWithoutQuoting(lines.getLast().text()).isEmpty()) {
+      read(record);
+      return;
+    }
+    // The lines may be one row or several. A link that both readings give is saved.
+    Optional<Line> certain =
+        Stream.of(lines.getFirst(), lines.getLast())
+            .filter(
+                line ->
+                    layout.givesSameLink(
+                        record.text(), layout.rowWithoutQuoting(line.text()).orElseThrow()))
+            .findFirst();
+    for (Line line : lines) {
+      if (certain.filter(line::equals).isPresent()) {
+        read(record);
+      } else {
+        packer.unreadable(line.number(), ROW_OR_CELL);
+      }
     }
   }
 

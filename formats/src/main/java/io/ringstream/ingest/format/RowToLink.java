@@ -14,6 +14,7 @@ import io.ringstream.ingest.format.table.Field;
 import io.ringstream.ingest.format.table.TableLayout;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /** Turns a row of CSV or of an edge list into a link, unless its cells cannot be meant as one. */
 final class RowToLink {
@@ -24,6 +25,12 @@ final class RowToLink {
       "Some cells of tags have commas, and each was saved as one tag. Separate tags by semicolons.";
   private static final String SHARED_NAME_WARNING =
       "Some rows name loopback or an anonymous or built-in account, which would join strangers. Those names were left out, and any other name in such a row was linked to itself. To keep them, use the links format.";
+
+  /** R and pandas write these for a missing value, but people and machines have them too. */
+  private static final Set<String> SHORT_NAMES = Set.of("NA", "nan", "NaT");
+
+  private static final String SHORT_NAME_WARNING =
+      "Some names are NA, nan or NaT after their prefix, and were saved as they are. If those stand for missing values, they join strangers: cut their links.";
 
   /** The first title in Wireshark's exports, whose times count from the start of the capture. */
   private static final String PACKET_NUMBER = "No.";
@@ -80,7 +87,7 @@ final class RowToLink {
   }
 
   /** One entity called NULL would join everything that lacks a name. */
-  private static void requireNames(String from, String to) throws BadRecordException {
+  private void requireNames(String from, String to) throws BadRecordException {
     requireValue(Field.SRC, from);
     requireValue(Field.DST, to);
     if (CellText.isTotal(from, to) || CellText.isTotal(to, from)) {
@@ -88,8 +95,12 @@ final class RowToLink {
     }
   }
 
-  private static void requireValue(Field end, String name) throws BadRecordException {
+  private void requireValue(Field end, String name) throws BadRecordException {
     String bare = SharedNames.withoutPrefix(name);
+    if (bare.length() < name.length() && SHORT_NAMES.contains(bare)) {
+      packer.warn(SHORT_NAME_WARNING);
+      return;
+    }
     boolean isOnlyPrefix = bare.isEmpty() && !name.isEmpty();
     if (isOnlyPrefix || CellText.meansNoValue(bare.startsWith("'-") ? bare.substring(1) : bare)) {
       throw new BadRecordException(

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The less obvious ways in which devices, shippers and databases write their fields. */
 class VendorLayoutsTest {
@@ -234,8 +235,8 @@ class VendorLayoutsTest {
 
     ParsedBody body = read(as(BodyFormat.CSV), json(table));
 
-    assertThat(Bodies.pairs(body)).containsExactly("g h");
-    assertThat(body.skipped()).isEqualTo(Map.of("unreadable", 3L));
+    assertThat(Bodies.pairs(body)).containsExactly("a b", "g h");
+    assertThat(body.skipped()).isEqualTo(Map.of("unreadable", 2L));
   }
 
   @ParameterizedTest
@@ -284,6 +285,48 @@ class VendorLayoutsTest {
 
     assertThat(body.warnings()).singleElement().asString().contains("semicolons");
     assertThat(body.skipped()).isEqualTo(Map.of("unreadable", 1L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"account:nan", "host:NA", "user:NaT"})
+  void aShortNameBehindAPrefixIsSaved(String name) {
+    ParsedBody body = read(as(BodyFormat.CSV), "src,dst\nb,c\na," + name);
+
+    assertThat(Bodies.pairs(body)).containsExactly("b c", "a " + name);
+  }
+
+  @Test
+  void aQuotedCellWithLinesAndTabsCostsNoRowOfATableWithTabs() {
+    String table = "src\tdst\tnote\na\tb\t'Subject:\n\tName:\tann'\nc\td\tx\n";
+
+    ParsedBody body = read(as(BodyFormat.CSV), json(table));
+
+    assertThat(Bodies.pairs(body)).containsExactly("a b", "c d");
+    assertThat(body.skipped()).isEmpty();
+  }
+
+  @Test
+  void twoQuotesInATableWithTabsInventNoLink() {
+    String table = "src\tnote\tdst\na\t'odd\tb\nc\t27'\td\ne\tx\tf\n";
+
+    ParsedBody body = read(as(BodyFormat.CSV), json(table));
+
+    assertThat(Bodies.pairs(body)).containsExactly("e f");
+    assertThat(body.skipped()).isEqualTo(Map.of("unreadable", 2L));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A flow row without its header is read by the default columns if it fits them",
+      withExceptions = AssertionError.class)
+  void aFlowRowWithSwappedPortsGivesTheSameLinkWithoutItsHeader() {
+    String header =
+        "version account-id interface-id srcaddr dstaddr dstport srcport protocol packets bytes start end action log-status\n";
+    String row =
+        "2 123456789010 eni-1 10.0.0.1 10.0.0.2 22 50000 6 1 60 1767225600 1767225660 ACCEPT OK\n";
+
+    assertThat(Bodies.pairs(read(as(BodyFormat.VPCFLOW), row)))
+        .isEqualTo(Bodies.pairs(read(as(BodyFormat.VPCFLOW), header + row)));
   }
 
   private static ParsedBody cloudTrail(String identity, String error) {

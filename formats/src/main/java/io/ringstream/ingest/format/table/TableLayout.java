@@ -1,10 +1,13 @@
 package io.ringstream.ingest.format.table;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import io.ringstream.ingest.format.field.BadRecordException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Which column of a table holds which field. */
 public final class TableLayout {
@@ -76,9 +79,27 @@ public final class TableLayout {
     return row.texts().size() == titles.size();
   }
 
-  /** Tables with tabs often have no quoting, so that a quote there is a cell's own text. */
-  public boolean fitsWithoutQuoting(String line) {
-    return separator.character == '\t' && CharMatcher.is('\t').countIn(line) + 1 == titles.size();
+  /**
+   * Tables with tabs often have no quoting. This is the line's row in such a one, if it has both
+   * names.
+   */
+  public Optional<Cells> rowWithoutQuoting(String line) {
+    if (separator.character != '\t' || CharMatcher.is('\t').countIn(line) + 1 != titles.size()) {
+      return Optional.empty();
+    }
+    return Optional.of(new Cells(Splitter.on('\t').splitToList(line), new BitSet()))
+        .filter(row -> !text(row, Field.SRC).isEmpty() && !text(row, Field.DST).isEmpty());
+  }
+
+  /** Whether the record, read with its quotes, has the same text as that row in every field. */
+  public boolean givesSameLink(String record, Cells row) {
+    try {
+      Cells own = split(record);
+      return fits(own)
+          && Arrays.stream(Field.values()).allMatch(it -> text(own, it).equals(text(row, it)));
+    } catch (BadRecordException _) {
+      return false;
+    }
   }
 
   public boolean has(Field field) {
