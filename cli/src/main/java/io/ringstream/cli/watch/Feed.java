@@ -1,5 +1,6 @@
 package io.ringstream.cli.watch;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -9,10 +10,10 @@ import com.google.common.base.CharMatcher;
 import com.google.common.collect.Comparators;
 import com.google.common.net.InetAddresses;
 import com.google.common.net.InternetDomainName;
+import com.ibm.icu.text.IDNA;
 import io.ringstream.api.Json;
 import io.ringstream.api.Link;
 import io.ringstream.cli.terminal.Failure;
-import java.net.IDN;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,8 +35,12 @@ final class Feed {
   private static final Pattern WITH_PORT = Pattern.compile("^(?:([^:]+)|\\[(.+)]):\\d{1,5}$");
   private static final Pattern HASH = Pattern.compile("\\p{XDigit}{32,128}");
 
-  /** {@link IDN} follows IDNA 2003, which turns a domain with one of these into another domain. */
-  private static final CharMatcher DEVIATIONS = CharMatcher.anyOf("\u00df\u03c2\u200c\u200d");
+  /** The JDK's converter follows IDNA 2003, which turns a domain with ß into another domain. */
+  private static final IDNA DOMAINS =
+      IDNA.getUTS46Instance(IDNA.NONTRANSITIONAL_TO_ASCII | IDNA.NONTRANSITIONAL_TO_UNICODE);
+
+  /** Real hosts have names such as r3---sn.example. */
+  private static final Set<IDNA.Error> TOLERATED = Set.of(IDNA.Error.HYPHEN_3_4);
 
   private final Instant now;
   private final Map<String, Instant> expiries = new LinkedHashMap<>();
@@ -92,9 +98,7 @@ final class Feed {
   void add(String value, Instant expiry) {
     String written = value.strip().replace("[.]", ".").toLowerCase(Locale.ROOT);
     Optional<String> name = nameOf(written);
-    if (DEVIATIONS.matchesAnyOf(written)) {
-      skip("domain that must be written in its xn-- form");
-    } else if (name.isEmpty()) {
+    if (name.isEmpty()) {
       skip("neither an address nor a domain");
     } else if (expiry.isAfter(now)) {
       for (String spelling : List.of(name.get(), inUnicode(name.get()))) {
@@ -111,8 +115,24 @@ final class Feed {
   /** A log's domain is stored as it was written, in either form that is short enough for a name. */
   private static String inUnicode(String name) {
     String kind = name.startsWith("domain:") ? "domain:" : "";
-    String unicode = kind + IDN.toUnicode(name.substring(kind.length()));
-    return unicode.getBytes(UTF_8).length <= Link.MAX_NAME_BYTES ? unicode : name;
+    var faults = new IDNA.Info();
+    String unicode =
+        kind + DOMAINS.nameToUnicode(name.substring(kind.length()), new StringBuilder(), faults);
+    return TOLERATED.containsAll(faults.getErrors())
+            && unicode.getBytes(UTF_8).length <= Link.MAX_NAME_BYTES
+        ? unicode
+        : name;
+  }
+
+  private static String inAscii(String domain) {
+    var faults = new IDNA.Info();
+    String ascii = DOMAINS.nameToASCII(domain, new StringBuilder(), faults).toString();
+    if (TOLERATED.containsAll(faults.getErrors())) {
+      return ascii;
+    }
+    // DNS also answers for an xn-- label that stands for no Unicode.
+    checkArgument(CharMatcher.ascii().matchesAllOf(domain));
+    return domain;
   }
 
   private void addLine(String line) {
@@ -143,7 +163,7 @@ final class Feed {
     }
     try {
       boolean isSuffix = value.startsWith("*.");
-      var domain = InternetDomainName.from(IDN.toASCII(value.substring(isSuffix ? 2 : 0)));
+      var domain = InternetDomainName.from(inAscii(value.substring(isSuffix ? 2 : 0)));
       return Optional.of((isSuffix ? "*." : "domain:") + domain)
           .filter(_ -> isSuffix || domain.hasParent());
     } catch (IllegalArgumentException noDomain) {

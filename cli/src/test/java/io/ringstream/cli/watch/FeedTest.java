@@ -114,10 +114,16 @@ class FeedTest {
 
   @Test
   void aDomainIsNeverWatchedAsAnotherOne() {
-    feed.read("straße.example", Feed.Format.PLAIN);
+    feed.read("straße.example\n*.xn--fa-hia.example\nab--c.bü.example", Feed.Format.PLAIN);
 
-    assertThat(feed.expiries()).isEmpty();
-    assertThat(feed.skipped().values()).containsExactly(1);
+    assertThat(feed.expiries())
+        .containsOnlyKeys(
+            "domain:straße.example",
+            "domain:xn--strae-oqa.example",
+            "*.faß.example",
+            "*.xn--fa-hia.example",
+            "domain:ab--c.bü.example",
+            "domain:ab--c.xn--b-eha.example");
   }
 
   @Test
