@@ -28,6 +28,17 @@ final class OpenFiles {
         .anyMatch(descriptor -> writesTo(descriptor.toPath(), real));
   }
 
+  /** False if the file is another user's, or other machines may write to it. */
+  static boolean showsWritersOf(Path file) {
+    try {
+      String user = System.getProperty("user.name");
+      return (user.equals("root") || user.equals(Files.getOwner(file).getName()))
+          && !Files.getFileStore(file).type().matches("nfs.*|cifs|smb.*|fuse.*|9p|ceph|virtiofs");
+    } catch (IOException unknown) {
+      return false;
+    }
+  }
+
   private static boolean writesTo(Path descriptor, Path file) {
     try {
       return Files.readSymbolicLink(descriptor).equals(file)

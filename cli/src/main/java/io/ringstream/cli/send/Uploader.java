@@ -10,6 +10,7 @@ import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.client.BodyOptions;
 import io.ringstream.ingest.format.BodyFormat;
+import io.ringstream.ingest.format.EdgeListTitle;
 import io.ringstream.ingest.format.Utf16Check;
 import io.ringstream.ingest.format.mapping.RecordArrayStream;
 import io.ringstream.ingest.format.table.Columns;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
@@ -41,6 +43,8 @@ final class Uploader implements AutoCloseable {
   private static final int EXCERPT_BYTES = 512 << 10;
   private static final int READ_BYTES = 64 << 10;
   private static final Duration SIGNAL_DELAY = Duration.ofSeconds(1);
+  private static final Duration SHORT_QUIET = Duration.ofSeconds(2);
+  private static final Duration LONG_QUIET = Duration.ofSeconds(30);
   private static final long TICK_MILLIS = 200;
   private static final Set<BodyFormat> PLAIN_TEXT = Set.of(BodyFormat.CSV, BodyFormat.EDGES);
 
@@ -124,11 +128,13 @@ final class Uploader implements AutoCloseable {
     var trickle = everyTick(splitter::flush);
     try {
       byte[] bytes = new byte[READ_BYTES];
+      long modifiedMillis = 0;
       for (int count = in.read(bytes); count >= 0 && !isOver(); count = in.read(bytes)) {
         splitter.feed(bytes, count);
+        modifiedMillis = input.path().toFile().lastModified();
       }
       if (!isJson && !splitter.unfinished().isBlank()) {
-        doubtEnd(input);
+        doubtEnd(input, modifiedMillis);
       }
       if (!isOver()) {
         splitter.finish();
@@ -143,9 +149,10 @@ final class Uploader implements AutoCloseable {
    * Half a line can pass for a whole one. Ctrl-C ends a pipe's writer at once, and this command
    * hears of it a moment later.
    */
-  private void doubtEnd(Input input) throws IOException {
+  private void doubtEnd(Input input, long modifiedMillis) throws IOException {
     if (Files.isRegularFile(input.path())) {
-      if (!isOver() && OpenFiles.hasWriter(input.path())) {
+      if (!isOver()
+          && (OpenFiles.hasWriter(input.path()) || changesSoon(input.path(), modifiedMillis))) {
         throw new Failure(
             "a program is still writing it, and its last line has no end, so that line was not sent. Use --follow for a log that is in use. If the line is whole, end it.");
       }
@@ -157,6 +164,19 @@ final class Uploader implements AutoCloseable {
           input.name()
               + " ended amid a line or a quote, and was read as if it were whole. If its writer was stopped, its last link may be wrong.");
     }
+  }
+
+  /** A writer that cannot be seen shows only by writing, so a new file is watched for a while. */
+  private boolean changesSoon(Path file, long modifiedMillis) {
+    long quietMillis = (OpenFiles.showsWritersOf(file) ? SHORT_QUIET : LONG_QUIET).toMillis();
+    long leftMillis =
+        Math.min(quietMillis, modifiedMillis + quietMillis - System.currentTimeMillis());
+    for (;
+        leftMillis > 0 && !isOver() && file.toFile().lastModified() <= modifiedMillis;
+        leftMillis -= TICK_MILLIS) {
+      totals.awaitFailure(Duration.ofMillis(TICK_MILLIS));
+    }
+    return file.toFile().lastModified() > modifiedMillis;
   }
 
   private void post(Input input, Excerpt excerpt, BodyOptions reading) {
@@ -219,6 +239,13 @@ final class Uploader implements AutoCloseable {
     requireNoUtf16(head);
     if (format.isEmpty()) {
       throw new Failure(UNRECOGNISED);
+    }
+    // A node cannot refuse this, since it does not know which batch begins a file.
+    if (format.get() == BodyFormat.EDGES
+        && columns.listed().isEmpty()
+        && EdgeListTitle.mayBegin(wholeLines(head))) {
+      throw new Failure(
+          "its first line has two plain words above other kinds of name, so it may be a title. If it is, put # before it. If it is a link, add --columns src,dst.");
     }
     return format;
   }

@@ -14,12 +14,16 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class UploaderTest {
@@ -65,6 +69,39 @@ class UploaderTest {
 
     assertThat(messagesOfSending(dir))
         .contains("pod.log: it is a symbolic link", "Nothing was sent");
+  }
+
+  @Test
+  void anEdgeListThatMayBeginWithATitleIsRefused(@TempDir Path dir) throws IOException {
+    Path list = Files.writeString(dir.resolve("list"), "# x\nSales network\nhost:a host:b\n1 2\n");
+
+    assertThat(messagesOfSending(list)).contains("may be a title", "--columns src,dst");
+  }
+
+  @Test
+  void halfALineIsNotSentIfItsWriterDoesNotKeepTheFileOpen(@TempDir Path dir) throws Exception {
+    Path log = Files.writeString(dir.resolve("log"), "1 2\n10.0.0.1 10.0.0.2");
+    var sending = new FutureTask<>(() -> messagesOfSending(log));
+    // As on a file server whose clock is ahead. The file stays new however slow this test is.
+    Files.setLastModifiedTime(log, FileTime.from(Instant.now().plusSeconds(3600)));
+    Thread.ofPlatform().start(sending);
+    for (int tick = 1; !sending.isDone(); tick++) {
+      Files.setLastModifiedTime(log, FileTime.from(Instant.now().plusSeconds(3600 + tick)));
+      Thread.sleep(10);
+    }
+
+    assertThat(sending.get()).contains("still writing it");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Half a line passes for a whole one once its writer has been quiet for a while",
+      withExceptions = AssertionError.class)
+  void halfALineIsNotSentIfItsWriterPauses(@TempDir Path dir) throws IOException {
+    Path log = Files.writeString(dir.resolve("log"), "1 2\n10.0.0.1 10.0.0.2");
+    Files.setLastModifiedTime(log, FileTime.from(Instant.now().minusSeconds(60)));
+
+    assertThat(messagesOfSending(log)).contains("that line was not sent");
   }
 
   private static String messagesOfSending(Path path) throws IOException {

@@ -3,6 +3,7 @@ package io.ringstream.ingest.format;
 import com.google.common.base.CharMatcher;
 import io.ringstream.ingest.format.table.CellText;
 import io.ringstream.ingest.format.table.Cells;
+import io.ringstream.ingest.format.table.ColumnTitles;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -59,6 +60,10 @@ record EdgeLine(List<String> words, boolean hasTabs, boolean hasSpaces, boolean 
   /** Whether both names are such as no title is: numbers, addresses, or names with a prefix. */
   boolean hasSureNames() {
     return isSureName(words.get(0)) && isSureName(words.get(1));
+  }
+
+  boolean hasUsualTitles() {
+    return ColumnTitles.isUsual(words.get(0)) && ColumnTitles.isUsual(words.get(1));
   }
 
   boolean hasOnlyPlainNames() {

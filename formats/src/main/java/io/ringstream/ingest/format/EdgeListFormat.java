@@ -6,7 +6,6 @@ import io.ringstream.api.Refusal;
 import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.table.CellText;
 import io.ringstream.ingest.format.table.Cells;
-import io.ringstream.ingest.format.table.ColumnTitles;
 import io.ringstream.ingest.format.table.Columns;
 import io.ringstream.ingest.format.table.LayoutException;
 import io.ringstream.ingest.format.table.TableLayout;
@@ -32,14 +31,10 @@ final class EdgeListFormat implements LineSplitter.Reader {
   private final Optional<TableLayout> listed;
   private final IntSupplier lineNumber;
   private final BitSet noQuotes = new BitSet();
+  private final EdgeListTitle title = new EdgeListTitle();
   private boolean sawTime;
   private boolean sawNoTime;
   private boolean sawTabs;
-  private int links;
-  private int sureLinks;
-
-  /** Whether both names of the first link are plain words. */
-  private boolean beginsPlainly;
 
   /** The first link that would turn out to be a title, if the table below it had another shape. */
   private @Nullable EdgeLine possibleTitle;
@@ -59,7 +54,7 @@ final class EdgeListFormat implements LineSplitter.Reader {
 
   void readAll(LineSplitter lines) throws IOException {
     lines.readAll(this);
-    if (beginsPlainly && sureLinks >= 2 && sureLinks == links - 1) {
+    if (title.isPossible()) {
       // A batch may begin anywhere in its file, so a refusal would stop a list that has no title.
       packer.warn(
           "A batch began with two plain words above other kinds of name. They were saved as a link: if they are a title, put # before it.");
@@ -117,7 +112,7 @@ final class EdgeListFormat implements LineSplitter.Reader {
   private void requireTwoNames(EdgeLine line) throws BadRecordException {
     String first = line.words().getFirst();
     String second = line.words().getLast();
-    if (ColumnTitles.isUsual(first) && ColumnTitles.isUsual(second)) {
+    if (line.hasUsualTitles()) {
       throw doubt("this line reads like a header");
     }
     if (CellText.beginsWithDigit(second)
@@ -132,10 +127,7 @@ final class EdgeListFormat implements LineSplitter.Reader {
   }
 
   private void noteShape(EdgeLine line, boolean hasTime) {
-    if (links++ == 0 && !hasTime && line.hasOnlyPlainNames()) {
-      beginsPlainly = true;
-    }
-    sureLinks += beginsPlainly && line.hasSureNames() ? 1 : 0;
+    title.add(line);
     sawTime |= hasTime;
     sawNoTime |= !hasTime;
     sawTabs |= line.hasTabs();
