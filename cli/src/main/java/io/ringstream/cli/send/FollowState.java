@@ -9,10 +9,16 @@ import org.jspecify.annotations.Nullable;
  * retry.
  *
  * @param places in the files that are open, oldest first
+ * @param known null before the first batch, and in what 0.3.0 stored
  * @param resumedAt the {@code --resume-at} of the run that wrote this, or empty
  * @param open the last batch, until it is known to be saved
  */
-record FollowState(int version, List<Place> places, String resumedAt, @Nullable OpenBatch open) {
+record FollowState(
+    int version,
+    List<Place> places,
+    @Nullable KnownFiles known,
+    String resumedAt,
+    @Nullable OpenBatch open) {
   static final int VERSION = 2;
 
   /**
@@ -29,10 +35,14 @@ record FollowState(int version, List<Place> places, String resumedAt, @Nullable 
   }
 
   static FollowState at(List<Place> places, String resumedAt) {
-    return new FollowState(VERSION, places, resumedAt, null);
+    return new FollowState(VERSION, places, null, resumedAt, null);
+  }
+
+  FollowState knowing(@Nullable KnownFiles files) {
+    return new FollowState(version, places, files, resumedAt, open);
   }
 
   FollowState with(@Nullable OpenBatch batch) {
-    return new FollowState(version, places, resumedAt, batch);
+    return new FollowState(version, places, known, resumedAt, batch);
   }
 }

@@ -47,6 +47,8 @@ final class FollowedLog implements AutoCloseable {
   /** Where to go on while no file is open. */
   private List<Place> saved = List.of();
 
+  private @Nullable KnownFiles known;
+  private long knownMillis;
   private @Nullable ResumePoint resumePoint;
   private boolean isAnchorDeleted;
 
@@ -91,6 +93,15 @@ final class FollowedLog implements AutoCloseable {
     goOnFrom(List.of(Place.atStart(Math.max(newestMillis + 1, unclaimedMillis))), point);
   }
 
+  /** Takes what an earlier run stored of {@link #known}, before {@link #resume}. */
+  void recall(@Nullable KnownFiles stored) {
+    known = stored;
+  }
+
+  @Nullable KnownFiles known() {
+    return known;
+  }
+
   void resume(List<Place> places, @Nullable ResumePoint point) {
     if (point == null && !places.getLast().hasSentAny()) {
       onWarning.accept(
@@ -110,7 +121,10 @@ final class FollowedLog implements AutoCloseable {
       boolean isForeign =
           point == null
               && !isOld
-              && listing.log().filter(log -> unclaimed.isForeign(file, log, places)).isPresent();
+              && listing
+                  .log()
+                  .filter(log -> unclaimed.isForeign(file, log, places, known))
+                  .isPresent();
       if (isOld || isForeign || unclaimed.isSent(file, places)) {
         leftBeside.add(file.path());
       }
@@ -134,6 +148,47 @@ final class FollowedLog implements AutoCloseable {
       if (wasEmpty && !isEmpty() && !unclaimed.after(places(), files).isEmpty()) {
         status = new Status.Unmatched();
       }
+      noteKnownFiles();
+    }
+  }
+
+  /** The files after the anchor are left out, since a restart must find them again. */
+  private void noteKnownFiles() throws IOException {
+    long nowMillis = System.currentTimeMillis();
+    // A folder that changes all the time is not listed at every poll.
+    boolean isRecent =
+        Math.abs(nowMillis - knownMillis) < Duration.ofNanos(patienceNanos).toMillis();
+    if (knownMillis != 0 && (isRecent || !rotations.hasFolderChangedSince(knownMillis))) {
+      return;
+    }
+    List<LogFile> unsent = files.stream().skip(anchorIndex() + 1L).toList();
+    var now =
+        KnownFiles.of(
+            rotations,
+            without(unsent, listing.rotations()),
+            without(files, rotations.neighbours()));
+    if (isMatched()) {
+      known = now;
+      knownMillis = nowMillis;
+    }
+  }
+
+  private static List<Listed> without(List<LogFile> open, List<Listed> names) {
+    return names.stream()
+        .filter(it -> open.stream().noneMatch(file -> file.hasInodeOf(it)))
+        .toList();
+  }
+
+  /** If the log was rotated during a stop, any file that came meanwhile may have had its name. */
+  private void requireNoNewFiles(KnownFiles before, List<LogFile> found) throws LostPlace {
+    List<Path> dated =
+        unclaimed.withOtherLines(before.newAmong(rotations, listing.rotations()), found);
+    if (!dated.isEmpty()) {
+      throw LostPlace.unknownAge(dated, anchorOf(found).orElseThrow().path());
+    }
+    List<Path> others = unclaimed.withOtherLines(before.newNeighbours(rotations), found);
+    if (!others.isEmpty()) {
+      throw LostPlace.unknownNames(others);
     }
   }
 
@@ -280,6 +335,9 @@ final class FollowedLog implements AutoCloseable {
         matcher.restartAt(resumePoint, saved);
       } else {
         matcher.restart(saved);
+        if (known != null && anchorOf(matcher.files()).isPresent() && !matcher.isAnchorTheLog()) {
+          requireNoNewFiles(known, matcher.files());
+        }
       }
       List<Path> unknown =
           resumePoint != null || matcher.isAnchorTheLog()
@@ -296,6 +354,7 @@ final class FollowedLog implements AutoCloseable {
   private void adopt(FileMatcher matcher) throws IOException {
     saved = places();
     resumePoint = null;
+    knownMillis = 0;
     LogFile nextCopy =
         listing.endsWithCopyOfLog() ? matcher.unreadFileOf(listing.rotations().getLast()) : null;
     if (possibleCopy != null && !possibleCopy.equals(nextCopy)) {
@@ -338,7 +397,9 @@ final class FollowedLog implements AutoCloseable {
       boolean isDeleted = listing.rotations().reversed().stream().noneMatch(file::hasInodeOf);
       if (kept >= MAX_FINISHED_FILES || (isDeleted && (++deleted > MAX_DELETED_FILES || isQuiet))) {
         int at = files.indexOf(file);
-        if (at > 0 && file.place().hasSentAny() && !files.get(at - 1).place().hasSentAny()) {
+        if (at > 0
+            && (file.place().hasSentAny() || file.hasForgottenPosition())
+            && !files.get(at - 1).place().hasSentAny()) {
           files.get(at - 1).forgetPosition(); // It was known as the file before this one.
         }
         files.remove(at);

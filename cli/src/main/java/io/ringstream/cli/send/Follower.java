@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -86,13 +87,18 @@ final class Follower {
       log.poll();
       LogReader.Batch batch = stopNanos == null ? reader.next().orElse(null) : null;
       if (batch != null) {
-        state = FollowState.at(batch.places(), resumeAt).with(open(batch.excerpt()));
+        state =
+            FollowState.at(batch.places(), resumeAt)
+                .knowing(log.known())
+                .with(open(batch.excerpt()));
         stateFile.write(state);
       } else if (state.open() != null) {
         state = state.with(null);
         stateFile.write(state);
-      } else if (log.places().getLast().hasSentAny() && !log.idlePlaces().equals(state.places())) {
-        state = FollowState.at(log.idlePlaces(), resumeAt);
+      } else if (log.places().getLast().hasSentAny()
+          && !(log.idlePlaces().equals(state.places())
+              && Objects.equals(log.known(), state.known()))) {
+        state = FollowState.at(log.idlePlaces(), resumeAt).knowing(log.known());
         stateFile.write(state);
       } else if (stopNanos == null) {
         idle();
@@ -132,8 +138,9 @@ final class Follower {
     } else if (open != null) {
       requireKnownAsRetry(open);
     }
-    state = FollowState.at(state.places(), "").with(open);
+    state = FollowState.at(state.places(), "").knowing(state.known()).with(open);
     stateFile.write(state);
+    log.recall(state.known());
     reader.resume(state.places(), point);
     return state;
   }

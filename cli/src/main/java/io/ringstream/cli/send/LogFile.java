@@ -193,6 +193,10 @@ final class LogFile implements AutoCloseable {
     place = Place.atStart(Long.MAX_VALUE);
   }
 
+  boolean hasForgottenPosition() {
+    return place.sinceMillis() == Long.MAX_VALUE;
+  }
+
   Path path() {
     return listed.path();
   }

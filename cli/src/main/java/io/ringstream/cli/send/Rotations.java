@@ -101,7 +101,7 @@ class Rotations {
         .orElse("");
   }
 
-  private String plainName(Listed rotation) {
+  String plainName(Listed rotation) {
     return nameBelow(root(), withoutCompression(rotation.path()));
   }
 
@@ -188,7 +188,7 @@ class Rotations {
     return root.relativize(rotation).toString().replace(stemOf(realLog), "");
   }
 
-  private boolean isDated(Path rotation) {
+  boolean isDated(Path rotation) {
     return DATED.matcher(nameBelow(root(), rotation)).find();
   }
 
@@ -217,23 +217,61 @@ class Rotations {
       return List.of();
     }
     PathMatcher archived = matcher(glob);
-    return filesIn(realLog.resolveSibling(""), usualNames()).stream()
+    return filesIn(realLog.resolveSibling(""), usualNames(), 1).stream()
         .filter(it -> !archived.matches(it.path()) && listing.stream().noneMatch(it::isSameFile))
         .filter(it -> !isLog(it.path()))
         .toList();
   }
 
-  /** There are none once {@code --rotated} has said which files are the log's. */
-  private List<Listed> unclaimedIn(Path folder, Predicate<Path> name) {
-    return glob == null ? filesIn(folder, name) : List.of();
+  /**
+   * The files beside the log that begin with its name or have a usual one, but are no rotations.
+   */
+  List<Listed> neighbours() {
+    Pattern form =
+        Pattern.compile(Pattern.quote(String.valueOf(realLog.getFileName())) + "[._-].+");
+    Predicate<Path> usual = usualNames();
+    Predicate<Path> isRotation =
+        glob == null
+            ? it -> usual.test(withoutCompression(it).getFileName())
+            : matcher(glob)::matches;
+    return filesIn(
+            realLog.resolveSibling(""),
+            usual.or(name -> form.matcher(name.toString()).matches()),
+            0)
+        .stream()
+        .filter(it -> !isRotation.test(it.path()) && !isLog(it.path()))
+        .toList();
   }
 
-  private static List<Listed> filesIn(Path folder, Predicate<Path> name) {
+  /** What a neighbour such as app.log.err has in common with its own rotations. */
+  String familyOf(String neighbour) {
+    return neighbour.replace(stemOf(realLog), "").replaceFirst("[._-]*\\d.*", "");
+  }
+
+  /** Whether a file may have come to the log's folder, or left it, since that time. */
+  boolean hasFolderChangedSince(long millis) {
+    long changedMillis = realLog.resolveSibling("").toFile().lastModified();
+    return changedMillis + TIME_STEP_MILLIS >= millis
+        && changedMillis <= System.currentTimeMillis();
+  }
+
+  String pattern() {
+    return glob == null ? "" : glob.toString();
+  }
+
+  /** There are none once {@code --rotated} has said which files are the log's. */
+  private List<Listed> unclaimedIn(Path folder, Predicate<Path> name) {
+    return glob == null ? filesIn(folder, name, 1) : List.of();
+  }
+
+  private static List<Listed> filesIn(Path folder, Predicate<Path> name, int minBytes) {
     var found = new ArrayList<Listed>();
     for (Path path : readableEntries(folder)) {
       Path plain = withoutCompression(path);
       try {
-        if (name.test(plain.getFileName()) && Files.isRegularFile(path) && Files.size(path) > 0) {
+        if (name.test(plain.getFileName())
+            && Files.isRegularFile(path)
+            && Files.size(path) >= minBytes) {
           found.add(describe(path, !plain.equals(path)));
         }
       } catch (IOException _) {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds files that may be missed rotations, though only {@code --rotated} can say so. They are
@@ -35,10 +36,10 @@ final class UnclaimedFiles {
   }
 
   /**
-   * Whether it is another log's: nothing was sent from it, and the last place is still in the log,
-   * so that there has been no rotation since.
+   * Whether it is another log's: nothing was sent from it, and it was there before the stop, or the
+   * last place is still in the log, so that there has been no rotation since.
    */
-  boolean isForeign(Listed file, Listed log, List<Place> places) {
+  boolean isForeign(Listed file, Listed log, List<Place> places, @Nullable KnownFiles known) {
     Place last = places.getLast();
     try (LogFile live = rotations.open(log);
         LogFile other = rotations.open(file)) {
@@ -47,7 +48,8 @@ final class UnclaimedFiles {
           return false;
         }
       }
-      return log.inode().equals(last.inode()) && last.hasSentAny() && live.resumeAt(last);
+      return (known != null && known.hasNeighbour(rotations, file))
+          || (log.inode().equals(last.inode()) && last.hasSentAny() && live.resumeAt(last));
     } catch (IOException unreadable) {
       return false;
     }
@@ -77,6 +79,20 @@ final class UnclaimedFiles {
         .filter(it -> !isSent(it, places))
         .map(Listed::path)
         .toList();
+  }
+
+  /** Those of the files that have lines with which no open file begins. */
+  List<Path> withOtherLines(List<Listed> names, List<LogFile> open) {
+    return names.stream().filter(it -> !beginsAny(it, open)).map(Listed::path).toList();
+  }
+
+  private boolean beginsAny(Listed name, List<LogFile> open) {
+    try (LogFile file = rotations.open(name)) {
+      return open.stream().anyMatch(it -> it.hasInodeOf(name))
+          || open.stream().anyMatch(file::isPrefixOf);
+    } catch (IOException unreadable) {
+      return false;
+    }
   }
 
   /** A file that was sent and has a usual name shows that app.1.log is another log's. */

@@ -62,6 +62,7 @@ class FollowModelTest {
     private FollowedLog log;
     private LogReader reader;
     private List<Place> places;
+    private KnownFiles known;
 
     Run(Path dir, int seed, boolean hasDumps) throws IOException {
       this.dir = dir;
@@ -150,6 +151,7 @@ class FollowModelTest {
           return;
         }
         places = FollowedLogFixture.asStored(batch.places());
+        known = log.known();
         List<String> rows =
             new String(batch.excerpt().body(), UTF_8)
                 .lines()
@@ -164,6 +166,7 @@ class FollowModelTest {
       trace.add("RESTART");
       log.close();
       open();
+      log.recall(known);
       reader.resume(places, null);
     }
 

@@ -36,6 +36,7 @@ abstract class FollowedLogFixture {
   FollowedLog log;
   LogReader reader;
   List<Place> places;
+  KnownFiles known;
 
   /** What happens once, just before the file of some name is opened. */
   final Map<String, Step> beforeOpening = new HashMap<>();
@@ -75,11 +76,13 @@ abstract class FollowedLogFixture {
 
   void restart() throws IOException {
     open();
+    log.recall(known);
     reader.resume(places, null);
   }
 
   void restartAt(String fileAndLine) throws IOException {
     open();
+    log.recall(known);
     reader.resume(places, ResumePoint.parse(dir + "/" + fileAndLine));
   }
 
@@ -90,6 +93,7 @@ abstract class FollowedLogFixture {
     for (var batch = reader.next(); batch.isPresent(); batch = reader.next()) {
       new String(batch.get().excerpt().body(), UTF_8).lines().forEach(lines::add);
       places = asStored(batch.get().places());
+      known = Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(log.known()), KnownFiles.class);
     }
     return lines;
   }
@@ -107,6 +111,7 @@ abstract class FollowedLogFixture {
     log.start(null);
     log.poll();
     places = log.places();
+    known = null;
   }
 
   /** Begins anew with that format, or with none. */

@@ -95,6 +95,7 @@ class LogReaderTest extends FollowedLogFixture {
 
   @Test
   void restartReadsWhatWasRotatedAndCompressedMeanwhileAndNothingOlder() throws IOException {
+    Files.writeString(dir.resolve("log.other"), "not ours\n");
     write("old line\n");
     read();
     rename("log.3");
@@ -106,7 +107,6 @@ class LogReaderTest extends FollowedLogFixture {
     write("e f\n");
     copyAndEmpty("log.1");
     write("g h\n");
-    Files.writeString(dir.resolve("log.other"), "not ours\n");
     restart();
 
     assertThat(read()).containsExactly("c d", "e f", "g h");

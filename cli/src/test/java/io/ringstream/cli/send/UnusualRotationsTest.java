@@ -240,15 +240,71 @@ class UnusualRotationsTest extends FollowedLogFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "After a rotation during a stop, another live log is taken for a rotation",
-      withExceptions = AssertionError.class)
   void aRestartAfterARotationDoesNotAwaitAnotherLiveLog() throws IOException {
     stopBesideAnotherLiveLog();
     rename("old/log-20260101");
     restart();
 
     assertThat(read()).containsExactly("b 2");
+  }
+
+  @Test
+  void aRestartAsksAboutANewRotationWithAnEarlierDateAndTime() throws IOException {
+    write("a 1\n");
+    read();
+    rename("log-20260109");
+    clockMillis -= 86_400_000;
+    write("b 2\n");
+    rename("log-20260108");
+    write("c 3\n");
+    restart();
+
+    assertThatThrownBy(this::read).hasMessageContaining("log-20260108");
+    restartAt("log-20260109");
+    assertThat(read()).containsExactly("c 3");
+  }
+
+  @Test
+  void aRestartAsksAboutANewFileThatIsNamedAfterTheLog() throws IOException {
+    missRotationTo("log.old");
+
+    assertThatThrownBy(this::read).hasMessageContainingAll("log.old", "--rotated");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A rotation to an unrelated name during a stop is missed",
+      withExceptions = AssertionError.class)
+  void aRestartAsksAboutARotationToAnyName() throws IOException {
+    missRotationTo("kept");
+
+    assertThatThrownBy(this::read).hasMessageContaining("kept");
+  }
+
+  @Test
+  void aRestartIgnoresACopyOfTheLogAndTheRotationsOfAnotherLog() throws IOException {
+    write("a 1\n");
+    append("log.err", "x 1\n");
+    read();
+    write("b 2\n");
+    Files.copy(path, dir.resolve("log.bak"));
+    rename("log-20260101");
+    Files.move(dir.resolve("log.err"), dir.resolve("log.err-20260101"));
+    append("log.err", "y 2\n");
+    write("c 3\n");
+    restart();
+
+    assertThat(read()).containsExactly("b 2", "c 3");
+  }
+
+  private void missRotationTo(String name) throws IOException {
+    write("a 1\n");
+    read();
+    rename("log-20260101");
+    write("b 2\n");
+    rename(name);
+    write("c 3\n");
+    restart();
   }
 
   private void stopBesideAnotherLiveLog() throws IOException {

@@ -1,0 +1,11 @@
+# After a stop, `send --follow` could not tell new files from old ones
+
+**Found by:** an independent test of the senders.
+
+**How it showed:** A rotation named `app.log.old`, or one with an earlier date after the clock was set back, was passed over in silence. Another live log, `app.log.2`, was awaited as a rotation.
+
+**Cause:** A restart went by the files' times and names alone.
+
+**Fix:** The state lists the newest dated rotations, and the files that are named after the log. If the log was rotated during a stop, a new such file that would not be sent stops the command, which says what to do. A file that was there before is not awaited. A rotation to an unrelated name is still missed, and so is one while the command is frozen.
+
+**Test:** Four tests of restarts in `UnusualRotationsTest`. `aRestartAsksAboutARotationToAnyName` is expected to fail.
