@@ -195,6 +195,19 @@ public final class Ringstream implements AutoCloseable {
     return transport.save(producer, sequence, body, options, timeout, Set.of());
   }
 
+  /**
+   * The same, but an unreadable record refuses the batch in any format. A node of 0.3.0 skips it.
+   */
+  public Receipt saveWhole(String producer, long sequence, byte[] body, BodyOptions options) {
+    Request batch =
+        options
+            .addTo(new Request("POST", "/v1/links"))
+            .header("Ringstream-Producer", producer)
+            .header("Ringstream-Sequence", Long.toString(sequence))
+            .header("Prefer", "handling=strict");
+    return transport.call(batch.body(body), Receipt.class, timeout);
+  }
+
   /** Look at the answer's {@code unknown} before you trust a "no": see {@link #suggestions}. */
   public Answer.Connected connected(String a, String b) {
     return ask(get("/v1/connected").query("a", a).query("b", b), Answer.Connected.class);

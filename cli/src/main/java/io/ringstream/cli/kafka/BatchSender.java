@@ -94,20 +94,24 @@ final class BatchSender {
         }
         return true;
       }
-      throw refusal;
+      throw refusal.code() == Code.INVALID_LINK ? unreadable(refusal.detail()) : refusal;
     }
   }
 
   /**
-   * Only this receipt tells what was left out: a retry saves nothing, and is read by the rules of
-   * its own time.
+   * A node of 0.3.0 saves the rest of such a batch. Only this receipt tells what was left out: a
+   * retry saves nothing, and is read by the rules of its own time.
    */
   private void requireAllRead(Sorted batch, Receipt receipt) throws InterruptedException {
     if (!receipt.problems().isEmpty()) {
       deadLetters.post(validator.unreadByCluster(batch.readable(), receipt));
-      throw new Failure(
-          "The cluster could not read a message that this command could: %s. If the mapping has changed, start the command again. If not, use the command of the cluster's version."
-              .formatted(receipt.problems().getFirst().detail()));
+      throw unreadable(receipt.problems().getFirst().detail() + ".");
     }
+  }
+
+  private static Failure unreadable(String why) {
+    return new Failure(
+        "The cluster could not read a message that this command could: %s If the mapping has changed, start the command again. If not, use the command of the cluster's version."
+            .formatted(why));
   }
 }

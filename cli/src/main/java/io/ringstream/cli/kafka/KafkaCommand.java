@@ -143,7 +143,8 @@ public final class KafkaCommand implements Callable<Integer> {
       topics.forEach(topic -> requireExists(topic, consumer));
       var sender =
           new BatchSender(
-              (intent, body) -> cluster.save(intent.producer(), intent.sequence(), body, options),
+              (intent, body) ->
+                  cluster.saveWhole(intent.producer(), intent.sequence(), body, options),
               validator,
               new DeadLetters(producer, deadLetterTopic),
               totals);

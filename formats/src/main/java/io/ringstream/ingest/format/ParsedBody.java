@@ -1,6 +1,7 @@
 package io.ringstream.ingest.format;
 
 import io.ringstream.api.Receipt.Problem;
+import io.ringstream.api.Refusal;
 import io.ringstream.model.PackedChunk;
 import java.util.List;
 import java.util.Map;
@@ -23,4 +24,8 @@ public record ParsedBody(
     List<Problem> firstProblems,
     List<String> warnings,
     List<String> newRealms,
-    LogLinks ofLogs) {}
+    LogLinks ofLogs) {
+  public Refusal refusalOfFirstProblem() {
+    return ParsedBodyBuilder.refusal("", firstProblems.getFirst());
+  }
+}

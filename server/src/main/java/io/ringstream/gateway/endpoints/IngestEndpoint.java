@@ -127,6 +127,7 @@ public final class IngestEndpoint implements AutoCloseable {
         call.sender(),
         call.producer(),
         sequence,
+        Objects.requireNonNullElse(call.header("Prefer"), "").contains("handling=strict"),
         call.deadline(),
         call.attempt(),
         call.isDeferrable(),

@@ -178,7 +178,10 @@ public final class IngestPipeline implements AutoCloseable {
      * or its format or its token would now refuse it.
      */
     private CompletableFuture<Receipt> recall(Refusal refusal) {
-      OptionalLong hash = READER.get().hashOfRefusedBody();
+      return recall(refusal, READER.get().hashOfRefusedBody());
+    }
+
+    private CompletableFuture<Receipt> recall(Refusal refusal, OptionalLong hash) {
       String producer = batch.producer();
       if (producer == null || hash.isEmpty()) {
         throw refusal;
@@ -250,6 +253,9 @@ public final class IngestPipeline implements AutoCloseable {
     }
 
     private CompletableFuture<Receipt> nameAndSave(ParsedBody body) {
+      if (batch.isStrict() && !body.firstProblems().isEmpty()) {
+        return recall(body.refusalOfFirstProblem(), OptionalLong.of(body.hash()));
+      }
       if (body.newRealms().isEmpty()) {
         return save(body);
       }

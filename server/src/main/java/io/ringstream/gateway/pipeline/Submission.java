@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param agent the protocol in which the records are wrapped, if any
  * @param sequence zero and unused without a producer
+ * @param isStrict whether one unreadable record refuses it, in any format
  * @param deferrable whether it may wait a moment, to be saved together with others
  */
 public record Submission(
@@ -24,6 +25,7 @@ public record Submission(
     ClientKey sender,
     @Nullable String producer,
     long sequence,
+    boolean isStrict,
     RequestDeadline deadline,
     BatchAttempt attempt,
     boolean deferrable,

@@ -205,6 +205,19 @@ class LinksOverHttpTest extends GatewayFixture {
     assertThat(cluster.calls).contains(List.of("findSaved"));
   }
 
+  @Test
+  void aStrictBatchOfALogIsSavedWholeOrNotAtAll() throws IOException {
+    String strict = "Ringstream-Producer: p\r\nRingstream-Sequence: 0\r\nPrefer: handling=strict";
+    String good =
+        "{\"ts\":1767225600,\"id.orig_h\":\"10.0.0.1\",\"id.resp_h\":\"10.0.0.2\",\"_path\":\"ssh\"}\n";
+
+    assertThat(wire.call(POST + "?format=zeek", good + "{\"cut\n", strict).code())
+        .isEqualTo("invalid_link");
+    assertThat(cluster.batches).isEmpty();
+    assertThat(cluster.calls).contains(List.of("findSaved"));
+    assertThat(wire.call(POST + "?format=zeek", good, strict).status()).isEqualTo(200);
+  }
+
   private static byte[] gzip(String text) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (GZIPOutputStream out = new GZIPOutputStream(bytes)) {
