@@ -549,12 +549,14 @@ class Client:
         max_alerts: "int | None" = None,
         expires: "collections.abc.Mapping[str, datetime.datetime] | None" = None,
         owner: "str | None" = None,
+        verbatim: bool = False,
     ):
         """Sets a watch, which alerts once for each name in `a` that is connected to one in `b`.
 
         Without `b`, it alerts for each name that a link has, or with `each_neighbor` for each of its
         neighbours. A name may then be a network or a suffix such as `*.bad.example`. The `format` of
         a webhook's posts may be "slack" or "splunk". An analyst may give it to another `owner`.
+        With `verbatim`, a network or suffix that cannot match is taken for an entity's name.
         The same call again changes nothing.
         """
         lists = {"a": _names(a), "b": None if b is None else _names(b)}
@@ -574,7 +576,14 @@ class Client:
         }
         lists.update({field: value for field, value in options.items() if value is not None})
         body = _encode({**lists, "webhook": webhook, "authorization": authorization})
-        return self._call("PUT", "/v1/watches/" + urllib.parse.quote(id, safe=""), body=body)
+        path = "/v1/watches/" + urllib.parse.quote(id, safe="")
+        try:
+            # A node of 0.3.0 takes every name, and refuses the parameter.
+            return self._call("PUT", path, body=body)
+        except Refusal as refusal:
+            if not verbatim or refusal.code != "invalid_request":
+                raise
+        return self._call("PUT", path, {"verbatim": "true"}, body)
 
     def watches(self):
         return self._call("GET", "/v1/watches")["watches"]

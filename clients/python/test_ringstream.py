@@ -232,6 +232,14 @@ class ClientTest(unittest.TestCase):
         self.client.unwatch(watch)
         self.assertNotIn(watch, [each["id"] for each in self.client.watches()])
 
+    def test_a_name_like_a_malformed_network_is_watched_only_verbatim(self) -> None:
+        watch = "w" + secrets.token_hex(4)
+        with self.assertRaises(Refusal):
+            self.client.watch(watch, "host:203.0/16")
+
+        self.assertEqual(self.client.watch(watch, "host:203.0/16", verbatim=True)["watch"]["names"], 1)
+        self.client.unwatch(watch)
+
     def test_a_cut_drops_what_its_dry_run_said(self):
         self.client.send([(self.hub, self.hub)] * 3, tags=[self.hub])
         drop = f'"{self.hub}" in tags'

@@ -15,6 +15,7 @@ import java.net.URLEncoder;
 import java.time.Instant;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.openqa.selenium.Keys;
 
 /** A cut deletes no more than the user agreed to, and a form says nothing that has become false. */
 class ConsoleChangesIT extends ConsoleFixture {
@@ -134,6 +135,16 @@ class ConsoleChangesIT extends ConsoleFixture {
     browser.click("[aria-label='Lift mute brief']");
 
     browser.await(".result", "brief has been lifted");
+  }
+
+  @Test
+  void theWatchFormCanTakeAMalformedNetworkForAName() {
+    open("#/watches?id=literal&a=host:203.0%2F16");
+    browser.tabTo("[name=verbatim]");
+    browser.press(Keys.ARROW_DOWN);
+    browser.click("#set-watch");
+
+    browser.await(".result", "literal watches 1 name");
   }
 
   private void saveOneLinkAndTenHeldOnes(String name) {

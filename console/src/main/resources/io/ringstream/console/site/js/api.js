@@ -57,15 +57,16 @@ export function call(method, path, body, tries = USUAL_TRIES) {
  * the same request however often it is called, so that no try can undo a newer change.
  *
  * @param {string} path
- * @returns {Promise<{change: (method: "PUT" | "DELETE", body?: object) => () => Promise<any>}>}
+ * @returns {Promise<{change: (method: "PUT" | "DELETE", body?: object, query?: string) => () => Promise<any>}>}
  */
 export async function readRevision(path) {
   const { etag } = await call("GET", `${path}?revision_only=true`);
   return {
-    change(method, body) {
+    change(method, body, query = "") {
       const key = crypto.getRandomValues(new BigUint64Array(2)).join("-");
       const condition = { "if-match": etag, "idempotency-key": key };
-      return () => request(method, () => path, body, USUAL_TRIES, `${method} ${path}`, condition);
+      return () =>
+        request(method, () => path + query, body, USUAL_TRIES, `${method} ${path}`, condition);
     },
   };
 }

@@ -42,6 +42,17 @@ export function watchForm(terms) {
       list("a", { rows: 7, required: true, placeholder: "domain:bad.example\nhost:203.0.113.9" }),
     ),
     el("label", {}, "Targets (optional)", list("b", { rows: 3, placeholder: "host:10.0.0.7" })),
+    el(
+      "label",
+      {},
+      "A network or suffix that cannot match",
+      el(
+        "select",
+        { name: "verbatim" },
+        el("option", { value: "" }, "Is refused"),
+        el("option", { value: "true" }, "Is an entity's name"),
+      ),
+    ),
     el("label", {}, "View, with targets (optional)", el("input", { name: "view", ...PLAIN })),
     el(
       "label",
@@ -133,7 +144,7 @@ async function save(form, result, waiting) {
   }
   const next = { ...body, names: new Set(a).size, targets: new Set(b).size || null };
   if (old && !(await confirmReplacing(old, next))) return;
-  const send = revision.change("PUT", body);
+  const send = revision.change("PUT", body, form.elements.verbatim.value ? "?verbatim=true" : "");
   const subject = () => el("p", {}, `The watch ${id}, of ${count(next.names, "name")}:`);
   await sendFromForm(result, subject, async () => receipt(a, b, await send()));
 }
