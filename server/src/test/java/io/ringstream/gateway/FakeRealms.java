@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Gives one made-up table to every request, as {@code answer} allows. */
-record FakeRealms(Function<Realm.Table, CompletableFuture<Realm.Table>> answer)
+public record FakeRealms(Function<Realm.Table, CompletableFuture<Realm.Table>> answer)
     implements ClusterApi.Realms {
   @Override
   public Realm.Table known() {

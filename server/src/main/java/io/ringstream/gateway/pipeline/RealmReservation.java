@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * saved, and releases them if it surely is not. In doubt, they stay reserved.
  */
 final class RealmReservation {
+  private static final long FIRST_PAUSE_MILLIS = 1_000;
+  private static final long LAST_PAUSE_MILLIS = 256_000;
+
   private final long id = ThreadLocalRandom.current().nextLong();
   private final ClusterApi.Realms realms;
   private final String sender;
@@ -55,6 +58,24 @@ final class RealmReservation {
     }
     boolean isRefused =
         RpcException.cause(failure) instanceof Refusal refusal && !refusal.isInDoubt();
-    return isRefused || !wasSent ? realms.release(id) : completedFuture(realms.known());
+    return isRefused || !wasSent
+        ? release(!wasSent, FIRST_PAUSE_MILLIS)
+        : completedFuture(realms.known());
+  }
+
+  /**
+   * Returns the first try, and goes on in the background if that fails. If the reservation itself
+   * got no reply, it may still arrive after a release, so all tries are made.
+   */
+  private CompletableFuture<Realm.Table> release(boolean mayArriveLate, long pauseMillis) {
+    return realms
+        .release(id)
+        .whenComplete(
+            (_, failure) -> {
+              if ((failure != null || mayArriveLate) && pauseMillis <= LAST_PAUSE_MILLIS) {
+                CompletableFuture.delayedExecutor(pauseMillis, MILLISECONDS)
+                    .execute(() -> release(mayArriveLate, 4 * pauseMillis));
+              }
+            });
   }
 }
