@@ -14,3 +14,14 @@ One run of it, with buffers of 1 MiB, also lacked 25 records beyond the 100 of t
 
 **Cost:** Up to 10 GiB of the sensor's disk for each worker. An outage that fills it can still lose a file. Lowering `workers`
 strands the last worker's buffer, as an independent test showed, so the page no longer ties their number to the URLs.
+
+**Later:** We tried other configurations against a stand-in for a node, with 60,200 records and two rotations during an outage.
+
+| Source | Buffer | Missing | With a restart too |
+|---|---|---|---|
+| `file` | 1 MiB | 129 | 54,917 |
+| `file` | 12 MB, with a `mem-buf-size` of 10 MB | 100 | 40,083 |
+| `wildcard-file` over renamed files | None | 0, but 60,000 came twice | 0 |
+| `wildcard-file` over files that the writer dates | None | 0 | 0 |
+
+The guide now recommends the last, which `SyslogNgIT.losesNoDatedFileThroughAnOutageAndARestart` runs. For a log that is renamed, the bug is open.

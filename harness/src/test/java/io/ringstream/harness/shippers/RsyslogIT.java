@@ -6,12 +6,13 @@ import io.ringstream.api.Token;
 import io.ringstream.client.Ringstream;
 import io.ringstream.harness.Clusters;
 import io.ringstream.harness.cluster.ClusterSpec;
+import io.ringstream.harness.cluster.Io;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
-import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -29,6 +30,9 @@ import org.junit.jupiter.api.io.TempDir;
 class RsyslogIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
 
+  /** By default, rsyslog gives its batch up within this time. */
+  private static final Duration USUAL_STOP = Duration.ofSeconds(4);
+
   private static final int RECORDS = 2000;
   private static final String QUESTION =
       """
@@ -37,7 +41,7 @@ class RsyslogIT {
 
   @Test
   void losesNothingThatANodeHoldsBack(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
-      throws IOException {
+      throws Exception {
     LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(1));
     URI url = cluster.endpoint(0).url();
     String secret;
@@ -61,8 +65,21 @@ class RsyslogIT {
                     .replace("https://ringstream:7400", url.toString())
                     .replace("tls.cacert=\"/etc/ringstream/ca.pem\"", "")
                     .replace("/var/log/suricata/eve.json", log.toString()));
-    List<String> words = List.of("rsyslogd", "-n", "-f", file.toString(), "-i", folder + "/pid");
+    List<String> words = List.of("rsyslogd", "-n", "-f", file.toString(), "-i", "NONE");
 
+    try (var stopped = new Background(words, Map.of("RINGSTREAM_TOKEN", secret), folder)) {
+      Path own = folder.resolve("own.log");
+      Await.until(
+          "a batch that is held back",
+          () -> Files.exists(own) && Io.get(() -> Files.readString(own)).contains("suspending"),
+          it -> it);
+      cluster.pause(0);
+      stopped.signal("TERM");
+      Thread.sleep(USUAL_STOP);
+      stopped.signal("KILL");
+    } finally {
+      cluster.resume(0);
+    }
     try (var _ = new Background(words, Map.of("RINGSTREAM_TOKEN", secret), folder)) {
       Await.until(
           "every record's link", cluster.client()::summary, it -> it.entities() == RECORDS + 1);

@@ -207,6 +207,29 @@ class SyslogNgIT {
     }
   }
 
+  @Test
+  void losesNoDatedFileThroughAnOutageAndARestart() throws IOException {
+    String source = documented(2).replace("/var/log/suricata", folder.toString());
+    UnaryOperator<String> dated =
+        page ->
+            source + page.substring(page.indexOf("destination ")).replaceFirst("disk-buffer.*", "");
+    log = Files.createFile(folder.resolve("eve-1.json"));
+    write(12_000, "");
+    try (var doorman = new Doorman(cluster.endpoint(0).url(), Mood.PUSHING_BACK)) {
+      try (var _ = ship(_ -> doorman.url(), dated)) {
+        Await.until("a first try", doorman::pushedBack, count -> count > 0);
+        for (int day = 2; day <= 3; day++) {
+          log = Files.createFile(folder.resolve("eve-" + day + ".json"));
+          write(100, "");
+        }
+      }
+      doorman.turn(Mood.OPEN);
+      try (var _ = ship(_ -> doorman.url(), dated)) {
+        awaitAll();
+      }
+    }
+  }
+
   private void send(Path file) {
     String launcher = cluster.spec().launcher().toString();
     Command.run(
@@ -221,13 +244,11 @@ class SyslogNgIT {
 
   private Background ship(IntFunction<String> urlOfNode, UnaryOperator<String> edit)
       throws IOException {
-    Path page = Path.of(System.getProperty("ringstream.home"), "docs", "shippers.md");
-    String documented = Files.readString(page).split("```syslog-ng")[1].split("```")[0];
     Path authority = Files.writeString(folder.resolve("ca.pem"), "");
     String local =
         Pattern.compile("https://node-(\\d):7400")
             .matcher(
-                edit.apply(documented)
+                edit.apply(documented(1))
                     .replace("/var/log/suricata/eve.json", log.toString())
                     .replace("/var/lib/syslog-ng", folder.toString())
                     .replace("/etc/ringstream/ca.pem", authority.toString()))
@@ -245,6 +266,11 @@ class SyslogNgIT {
             "--pidfile=" + folder.resolve("pid"),
             "--control=" + folder.resolve("control"));
     return new Background(words, Map.of("RINGSTREAM_TOKEN", cluster.token()), folder);
+  }
+
+  private static String documented(int block) throws IOException {
+    Path page = Path.of(System.getProperty("ringstream.home"), "docs", "shippers.md");
+    return Files.readString(page).split("```syslog-ng")[block].split("```")[0];
   }
 
   private void write(int count, String padding) {
