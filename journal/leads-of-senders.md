@@ -45,7 +45,8 @@ CEF's "Connection denied", Splunk's `index`, Logstash's default index, and Windo
 - An export to a full disk exits with 130. `path --where` does not say that other links may connect the two. Questions take `‹U+202E›` literally.
 - `CET` in summer is read as the region. A device may mean either.
 - An asset's short name holds at every site, as a host's name does.
-- A realm's reservation stays if its release fails or overtakes it. A realm that arrives meanwhile stays whole, with a warning. `realm remove` or `realm set` ends both.
+- An `Idempotency-Key` that is used again with another body passes `If-Match` while its first change is the subject's latest. The second body takes effect, and nobody else's change is undone. Hashing the body would give 412 to a true retry that goes from a node of 0.3.0 to a newer one, so it must wait for a feature level. `ChangeGateTest` has a test that is expected to fail.
+- A realm's reservation stays if its gateway dies. A realm that arrives meanwhile stays whole, with a warning. `realm remove` or `realm set` ends both.
 - Logstash with a rollover alias stops before it sends. That was only read.
 - The leads about Slack and about S3's listings concern no sender, and were not tried here.
 
@@ -63,6 +64,6 @@ CEF's "Connection denied", Splunk's `index`, Logstash's default index, and Windo
 | `vpcflow` | "Flow log records" in AWS's guide to VPC | The columns, their order and `pkt-srcaddr` agree. The default layout is always version 2, and an account may be `unknown`. |
 | `cloudtrail` | "CloudTrail userIdentity element" in AWS's guide | `invokedBy` and `onBehalfOf` were missing. The error codes were not checked, since each service has its own. |
 | `okta` | The reference of the System Log API | `actor`, `target`, `client` and the values of `outcome.result` agree. The catalogue of event types was not checked. |
-| `windows` | Microsoft's pages or samples of 4624, 4768 to 4770, 4778 and 5156, and Sysmon's schema of event 3 | The fields agree. The page on 5156 calls the source the initiator, while its inbound sample has the server there, so the ports still decide. 4625, 4771, 5152, 5157 and Sysmon's 22 were not checked. |
-| `cef` | Other readers' copies of the dictionary and of the forms of dates | `outcome` and the forms of dates agree. Only the first pages of ArcSight's own standard were to be had. |
+| `windows` | Microsoft's pages or samples of 4624, 4768 to 4770, 4778, 5152 and 5156, and Sysmon's schema of event 3 | The fields agree. The page on 5156 calls the source the initiator, while its inbound sample has the server there, so the ports still decide. 4625, 4771, 5157 and Sysmon's 22 were not checked. |
+| `cef` | Other readers' copies of the dictionary and of the forms of dates | `outcome` and the forms of dates agree. A copy of ArcSight's chapter on syntax agrees on the header, versions, spaces and escapes, except that we keep `\n` and `\r` as they are. The standard keys agree with Microsoft's table for Sentinel, which lacks `suser`, `c6a2` and `c6a3`. Single vendors' keys and words were not checked. |
 | `entra` | Microsoft's documents, when it was written | The two new rules were not checked. |

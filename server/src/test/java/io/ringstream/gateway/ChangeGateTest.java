@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.gateway.admission.GatewayFixture;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -13,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change goes to the controller only if its client can still be waiting for it. */
 class ChangeGateTest extends GatewayFixture {
@@ -108,5 +111,25 @@ class ChangeGateTest extends GatewayFixture {
       gate.tick();
       assertThat(gate.fence("hold", loop, () -> true)).succeedsWithin(Duration.ofMinutes(1));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A key that is used again with another body passes for a retry",
+      withExceptions = AssertionError.class)
+  void aKeyThatComesAgainWithAnotherBodyIsNoRetry() throws Exception {
+    start();
+    var ids = new ArrayList<Long>();
+    for (String keep : List.of("true", "true", "false")) {
+      connect()
+          .call(
+              "DELETE /v1/holds/case",
+              "{\"keep\":\"" + keep + "\"}",
+              "If-Match: \"7\"",
+              "Idempotency-Key: k");
+      ids.add(cluster.lastAuthor.precondition().changeId());
+    }
+
+    assertThat(ids.get(1)).isEqualTo(ids.get(0)).isNotEqualTo(ids.get(2));
   }
 }

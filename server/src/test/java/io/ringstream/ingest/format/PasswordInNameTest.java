@@ -3,6 +3,7 @@ package io.ringstream.ingest.format;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PasswordInNameTest {
   @Test
@@ -43,5 +44,17 @@ class PasswordInNameTest {
 
     assertThat(Bodies.pairs(Bodies.read(Bodies.as(BodyFormat.ZEEK), log)))
         .containsExactly("account:autumn2031 host:10.0.0.1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A password that is typed as a guest's name becomes an account",
+      withExceptions = AssertionError.class)
+  void aPasswordThatIsTheWholeNameIsNotSaved() {
+    String zeek =
+        "{'_path':'ntlm','ts':1,'id.orig_h':'10.0.0.1','success':true,'username':'Autumn2031'}";
+
+    assertThat(Bodies.pairs(Bodies.read(Bodies.as(BodyFormat.ZEEK), Bodies.json(zeek))))
+        .noneMatch(it -> it.contains("autumn2031"));
   }
 }
