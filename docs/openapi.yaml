@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Ringstream
-  version: 0.3.0
+  version: 0.3.1
   summary: Keeps the connected groups of an endless stream of links current.
   license: {name: Apache-2.0, identifier: Apache-2.0}
   description: |
@@ -928,7 +928,7 @@ paths:
         cancelled, the waiting cuts and taggings that may read its tag fail, also if only a hold reads it. After a
         failure, new ones get 409 until a tagging with the same tag and predicate is ordered, or this one is dismissed.
         The same request again returns the same tagging; another under that id gets 409.
-        Unless a mute reads tags, it does not wait for earlier cuts and mutes. A cut that was ordered earlier never
+        Unless a mute reads tags or a view reads this tag, it does not wait for earlier cuts and mutes. A cut that was ordered earlier never
         sees the tag, and may drop the tagged links. The reply names such cuts: only a hold or a cancellation stops them.
         It reads all stored links once to count `matched`, and is final once it is done. It fails if it would
         give a link more than 516 tags. Up to 500 taggings, or fewer with costly predicates, may be waiting for

@@ -364,7 +364,7 @@ The README lists [those that are still open](../../README.md#known-issues). [The
 - [Logons from `0.0.0.0` joined unrelated accounts](logon-from-the-unspecified-address-joins-accounts.md)
 - [A long watch could not be read, or backed up, while links arrived](long-watch-cannot-be-read-or-backed-up-during-ingest.md)
 - [A lost member cannot be removed while a disk is full](lost-member-cannot-be-removed-beside-a-full-disk.md)
-- [Members, trees and paths of a group that spans thousands of stages may never be answered (open)](members-over-thousands-of-stages-time-out.md)
+- [Members, trees and paths of a group that spans thousands of stages might never be answered](members-over-thousands-of-stages-time-out.md)
 - [A log without its empty folder of snapshots stopped the node at every start](missing-empty-sm-folder-stops-the-node-for-good.md)
 - [A sum of durations got 422 if it was negative and had a fraction of a second](negative-duration-with-a-fraction-gets-422.md)
 - [Neighbours were in another order than search results](neighbors-are-in-utf-16-order.md)

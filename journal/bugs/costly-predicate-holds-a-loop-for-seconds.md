@@ -7,6 +7,6 @@
   A reader may stop after any part.
 - **Test:** `CostlyPredicateTest`
 - **Cost:** Under a costly predicate, a chunk's names are fingerprinted once for each part.
-- **Still open:** A purge rewrites a segment in one turn of the loop for maintenance (`ReplicaMaintenanceTest.otherWorkGoesOnWhileACostlyCutIsPurged`, expected to fail). To give way, it would have to keep a half-written segment across turns in which repairs and merges change its source.
+- **The purge:** It rewrote a segment in one turn of the loop for maintenance. Since `42801a58` it gives way, and `ReplicaMaintenanceTest.otherWorkGoesOnWhileACostlyCutIsPurged` passes.
 
 Holds still have no limit on their total cost, on purpose: a refused hold would leave evidence unprotected, and a slow cut can be cancelled.

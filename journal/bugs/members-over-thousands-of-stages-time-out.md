@@ -1,4 +1,4 @@
-# Members, trees and paths of a group that spans thousands of stages may never be answered (open)
+# Members, trees and paths of a group that spans thousands of stages might never be answered
 
 **Found by:** a review of answers.
 
@@ -7,7 +7,6 @@ That takes billions of entities, so it has not been seen on real nodes.
 
 **Cause:** Only a stage can say which earlier set one of its blocks stands for.
 
-**Fix:** None yet. Ending a page when time runs out would do for members and trees, but every page except the last is promised to be full. A path has no such way out,
-because its first link may lie in the oldest stage. The directory would have to give all stages of a label in one lookup, so that they can be read side by side.
+**Fix:** The directory gives all stages of a label in one lookup, and [they are read side by side](../many-stages.md). A large page that still runs out of time [ends early](full-page-of-members-always-times-out-and-stalls-the-ring.md).
 
-**Test:** `ManyStagesTest`, which is expected to fail.
+**Test:** `ManyStagesTest`

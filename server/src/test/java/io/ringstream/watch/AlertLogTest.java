@@ -2,6 +2,7 @@ package io.ringstream.watch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.platform.codec.CborCodec;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -10,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AlertLogTest {
   @Test
@@ -33,6 +35,14 @@ class AlertLogTest {
     assertThat(log.isShortened()).isTrue();
     assertThat((long) CborCodec.encode(log).length).isLessThan(AlertLog.MAX_BYTES + (1 << 20));
     assertThat(log.after(139_999, 5)).containsExactly(huge(140_000));
+  }
+
+  @Test
+  @ExpectedToFail(value = "Alerts are kept only in memory", withExceptions = KnownBug.class)
+  void theNewestMillionAreKeptWhateverTheirNames() {
+    AlertLog log = logOf(140_000, AlertLogTest::huge);
+
+    KnownBug.showsIn(() -> assertThat(log.oldest()).isEqualTo(1));
   }
 
   @Test
