@@ -24,6 +24,11 @@ info:
     Lifting or changing a hold requires `If-Match`.
     A token's revocation gets 412 only if the token was created since.
 
+    A client can notice a cluster that has gone back to older disks. Send `Ringstream-Seen: 0` at first,
+    and then the greatest text, compared as ASCII, that any reply had in that header. A cluster that
+    lacks anything those replies showed gives 503 to all but the status, which warns of it. A text that
+    this cluster did not give counts as `0`. Replies lack the header until an upgrade from 0.3.0 is finalized.
+
     Names are compared byte for byte. A query is percent-encoded UTF-8 in which `+` is a space and
     only `&` separates parameters. An unknown parameter or body field gets 422, an unknown path 404,
     and an unknown method 405. Only the records in a batch of links may have other fields, which are

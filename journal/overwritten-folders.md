@@ -31,7 +31,6 @@ The cluster promises that five nodes go on without an operator if one is lost an
 A, B, D and E start with the same bytes, inodes and file times in both runs, at the same time of day, and hear the same messages. They must answer in the second run, so they answer in the first, without the hold.
 To wait for C would break the promise about restarts. To need four members for a hold would break the one about zones.
 
-A client can know more, but only about watermarks, and it need not call before the cut does. A question with a newer `min_watermark` gets no answer from the older state. Letting that number stop the whole cluster would
-give any viewer's typing error that power, unless watermarks were signed, which changes the API. It was not built.
+A client can know more, and [is then refused](clients-as-witnesses.md). But it need not call before the cut does.
 
 `VoteCounterTest.twoOldDisksAndTwoThatLagElectNobodyWithoutTheFifth` asks for the safe result, and is expected to fail.

@@ -740,6 +740,7 @@ class _Nodes:
         self._shunned_until = dict.fromkeys(self._urls, 0)
         self._untrusted = set()
         self._has_had_reply = False
+        self._mark = "0"  # By this a cluster that has gone back to older disks knows to refuse this client.
         self._upload_seconds = 0
 
     def call(self, method, target, body=None, headers=None):
@@ -803,6 +804,7 @@ class _Nodes:
             connection.sock.settimeout(seconds)
             parts = body and (body[at : at + (1 << 16)] for at in range(0, len(body), 1 << 16))
             length = {"Content-Length": str(len(body))} if body else {}
+            headers = headers | {"Ringstream-Seen": self._mark}
             if method in _CHANGES:
                 headers = headers | {"Ringstream-Sent": str(int(1000 * time.time()))}
             # In parts, because the limit is on each write: an upload that moves is never cut off.
@@ -817,6 +819,8 @@ class _Nodes:
             if reply is None:
                 return _unavailable(url, f"not a node's reply (HTTP {response.status})", wait)
             self._has_had_reply = True
+            if (mark := response.getheader("Ringstream-Seen", "")) > self._mark:
+                self._mark = mark
             if body and time.monotonic() - began < _REPLY_SECONDS / 4:
                 self._upload_seconds = 0
             return response.status, wait, reply

@@ -74,6 +74,9 @@ public record Status(
   /** A node sets this header on every reply while it is {@linkplain Node#slow slow}. */
   public static final String SLOW_HEADER = "Ringstream-Slow";
 
+  /** Names what a client has seen of the cluster's history. It sends back the greatest it got. */
+  public static final String SEEN_HEADER = "Ringstream-Seen";
+
   /**
    * A member.
    *

@@ -27,6 +27,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLHandshakeException;
@@ -54,6 +56,9 @@ final class Transport implements AutoCloseable {
   private volatile boolean closing;
   private volatile boolean closed;
   private final AtomicLong watermark = new AtomicLong();
+
+  /** By this a cluster that has gone back to older disks knows to refuse this client. */
+  private final AtomicReference<String> mark = new AtomicReference<>("0");
 
   private sealed interface Outcome<T> {
     record Served<T>(T reply) implements Outcome<T> {}
@@ -277,6 +282,10 @@ final class Transport implements AutoCloseable {
         return new Outcome.Refused<>(Refusal.unavailable(detail), retryAfter(reply));
       }
       rotation.replied(node);
+      reply
+          .headers()
+          .firstValue(Status.SEEN_HEADER)
+          .ifPresent(seen -> mark.accumulateAndGet(seen, BinaryOperator.maxBy(String::compareTo)));
       if (reply.headers().firstValue(Status.SLOW_HEADER).isPresent()) {
         rotation.shun(node, System.nanoTime());
       }
@@ -295,7 +304,7 @@ final class Transport implements AutoCloseable {
 
   private HttpResponse<byte[]> exchange(Request request, URI node, long limitNanos)
       throws InterruptedException, ExecutionException, TimeoutException {
-    HttpRequest.Builder addressed = request.to(node);
+    HttpRequest.Builder addressed = request.to(node).header(Status.SEEN_HEADER, mark.get());
     if (request.isChange()) {
       addressed.header(ConfirmedTime.SENT_HEADER, Long.toString(System.currentTimeMillis()));
     }

@@ -46,11 +46,13 @@ import io.ringstream.controller.protocol.ControllerMessages.ShardProgressRespons
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
 import io.ringstream.controller.protocol.ControllerMessages.Usage;
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
+import io.ringstream.controller.protocol.HistoryMark;
 import io.ringstream.controller.protocol.IngestFileMessages.MetadataVersion;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.protocol.RealmMessages.StoredRealms;
 import io.ringstream.controller.protocol.RestoreMessages.CurrentRestore;
 import io.ringstream.controller.protocol.ShardCountMessages.GrowShards;
+import io.ringstream.controller.protocol.WitnessMessages.CheckMark;
 import io.ringstream.controller.reconcile.DirectoryReconciler;
 import io.ringstream.controller.reconcile.ForestRebuilder;
 import io.ringstream.controller.reconcile.MembershipReconciler;
@@ -146,6 +148,7 @@ final class ActiveController implements CommitBatcher.Listener {
   private final List<ShardProgress> reported;
   private final BuildPace pace;
   private final LongPolls polls;
+  private final ClientMarkCheck clientMarks;
   private @Nullable DiskRoom diskRoom;
   private long nextReconcileMillis = Long.MIN_VALUE;
 
@@ -203,6 +206,7 @@ final class ActiveController implements CommitBatcher.Listener {
     this.heartbeats = new Heartbeats(endpoint, liveness, () -> calendar.reading().millis());
     this.pace = new BuildPace(loop::nowMillis);
     this.polls = new LongPolls(loop, rounds::state, pace);
+    this.clientMarks = new ClientMarkCheck(loop);
     this.fence = new ChangeFence(log, loop.nowMillis());
     this.progressFence = new ProgressFence(fence::issue);
     this.watches =
@@ -516,6 +520,14 @@ final class ActiveController implements CommitBatcher.Listener {
     return rounds.read(state -> AuthorCheck.check(state.metadata(), request.sha256()));
   }
 
+  CompletableFuture<Done> checkMark(CheckMark request) {
+    return rounds.read(state -> clientMarks.check(state, request));
+  }
+
+  HistoryMark mark() {
+    return rounds.state().mark(LogEntryId.NONE);
+  }
+
   CompletableFuture<AuditPage> audit(ReadAudit request) {
     return rounds.read(
         state ->
@@ -567,6 +579,7 @@ final class ActiveController implements CommitBatcher.Listener {
             state ->
                 new StatusBuilder(state, liveness, ringProgress, throttle, security)
                     .describe(self, asker, watches.warnings())
+                    .withMoreWarnings(clientMarks.warnings())
                     .withMoreWarnings(growth.warnings(state.metadata()))
                     .withMoreWarnings(heartbeats.clockWarnings(state.metadata())))
         .thenApply(status -> viewDescriptions.addTo(status, rounds.state()))

@@ -51,6 +51,8 @@ import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.protocol.ShardCountMessages.CountShards;
 import io.ringstream.controller.protocol.ShardCountMessages.GrowShards;
 import io.ringstream.controller.protocol.UpgradeMessages.RaiseFeatureLevel;
+import io.ringstream.controller.protocol.WitnessMessages.CheckMark;
+import io.ringstream.controller.protocol.WitnessMessages.ReadMark;
 import io.ringstream.controller.state.AuditEntryBuilder;
 import io.ringstream.controller.state.ControllerStateMachine;
 import io.ringstream.controller.state.NextControllerState;
@@ -156,6 +158,8 @@ public final class ControllerReplica {
     endpoint.serve(ReportRingFailure.class, request -> activeController().broken(request));
     endpoint.answer(IssueFence.class, ask -> activeController().fence().issue(ask.subject()));
     endpoint.serve(ReadRevision.class, request -> activeController().revision(request));
+    endpoint.answer(ReadMark.class, _ -> activeController().mark());
+    endpoint.serve(CheckMark.class, request -> activeController().checkMark(request));
     endpoint.serve(SubmitJob.class, request -> activeController().place(request));
     endpoint.serve(CancelJob.class, request -> activeController().withdraw(request));
     endpoint.serve(ReadUsage.class, _ -> activeController().usage());

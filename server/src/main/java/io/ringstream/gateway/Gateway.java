@@ -45,6 +45,7 @@ public final class Gateway implements AutoCloseable {
   private final GatewayLimits limits;
   private final Authenticator authenticator;
   private final ChangeGate changes;
+  private final HistoryGate history;
   private final AdmissionControl admission;
   private final ClusterApi.RefusedBatches refusedBatches;
   private final IngestEndpoint ingest;
@@ -71,6 +72,7 @@ public final class Gateway implements AutoCloseable {
     this.watching = new MonitoringEndpoints(cluster, counters, questions);
     this.authenticator = new Authenticator(cluster.tokens(), watching::forbiddenByRole);
     this.changes = new ChangeGate(cluster, System::nanoTime);
+    this.history = new HistoryGate(cluster);
     this.routes = new Routes(cluster, ingest, watching);
     this.agents = new AgentRoutes(ingest, watching);
     this.connections = new ConnectionLimiter(limits.connections(), tls, priorityBoost::crowded);
@@ -210,7 +212,8 @@ public final class Gateway implements AutoCloseable {
     if (connection != null) {
       watching.warnIfSlow(request);
       HttpExchange exchange =
-          new HttpExchange(request, connection, limits, authenticator, changes, watching, deferral);
+          new HttpExchange(
+              request, connection, limits, authenticator, changes, history, watching, deferral);
       AgentRoutes.Match agent = agents.find(request);
       if (connection.requestBegan(exchange)
           && !watching.probe(request, exchange)

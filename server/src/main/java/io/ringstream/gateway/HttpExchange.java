@@ -9,6 +9,7 @@ import io.ringstream.api.Answer;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Revision;
+import io.ringstream.api.Status;
 import io.ringstream.gateway.admission.AdmissionControl;
 import io.ringstream.gateway.admission.DeferralPolicy;
 import io.ringstream.gateway.admission.GatewayLimits;
@@ -24,6 +25,7 @@ import io.ringstream.gateway.request.Route;
 import io.ringstream.gateway.request.RoutePermission;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.ClusterApi.RefusedBatches;
+import io.ringstream.service.SeenHistory;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
@@ -31,6 +33,7 @@ import io.vertx.core.http.HttpServerRequest;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledFuture;
@@ -54,6 +57,7 @@ final class HttpExchange {
   private final GatewayLimits limits;
   private final Authenticator authenticator;
   private final ChangeGate changes;
+  private final HistoryGate history;
   private final MonitoringEndpoints watching;
   private final DeferralPolicy deferral;
   private final MinimumUploadRate arrivalRate = new MinimumUploadRate();
@@ -65,6 +69,9 @@ final class HttpExchange {
   private @Nullable AdmittedRequest question;
 
   private @Nullable Long watermark;
+
+  /** The mark that covers the reply. The thread that completes the request sets it. */
+  private volatile Optional<String> mark = Optional.empty();
 
   /** Set once there is a reply. There is never a second. */
   private @Nullable Future<Void> written;
@@ -90,6 +97,7 @@ final class HttpExchange {
       GatewayLimits limits,
       Authenticator authenticator,
       ChangeGate changes,
+      HistoryGate history,
       MonitoringEndpoints watching,
       DeferralPolicy deferral) {
     this.request = request;
@@ -97,6 +105,7 @@ final class HttpExchange {
     this.limits = limits;
     this.authenticator = authenticator;
     this.changes = changes;
+    this.history = history;
     this.watching = watching;
     this.deferral = deferral;
     this.idleMillis = connection.idleMillis();
@@ -303,7 +312,9 @@ final class HttpExchange {
   private CompletableFuture<?> serve(AdmittedRequest call) {
     try {
       call.claim().start();
-      CompletableFuture<?> checked = call.reauthenticate(authenticator);
+      SeenHistory seen = history.of(call);
+      CompletableFuture<?> checked =
+          CompletableFuture.allOf(call.reauthenticate(authenticator), seen.admit());
       if (call.route().isChange()) {
         checked =
             CompletableFuture.allOf(
@@ -315,20 +326,27 @@ final class HttpExchange {
                         () -> written == null && connection.isOpen())
                     .thenAccept(call::fenced));
       }
-      Route.Endpoint endpoint = call.route().endpoint();
       return checked.isDone()
-          ? checked.thenCompose(_ -> endpoint.serve(call))
+          ? checked.thenCompose(_ -> serve(call, seen))
           : checked.thenComposeAsync(
               _ -> {
                 if (written != null) {
                   throw Authenticator.cannotCheck();
                 }
-                return endpoint.serve(call);
+                return serve(call, seen);
               },
               connection.loop());
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  private CompletableFuture<?> serve(AdmittedRequest call, SeenHistory seen) {
+    CompletableFuture<?> outcome = call.route().endpoint().serve(call);
+    return outcome
+        .thenCompose(_ -> seen.afterReply(call.deadline().leftMillis()))
+        .thenAccept(next -> mark = next)
+        .thenCompose(_ -> outcome);
   }
 
   /** The claim lasts as long as the work does, even if the client has gone or has been refused. */
@@ -476,6 +494,7 @@ final class HttpExchange {
 
   private Future<Void> write(HttpReply reply) {
     if (written == null) {
+      mark.ifPresent(seen -> request.response().putHeader(Status.SEEN_HEADER, seen));
       written =
           connection.isOpen()
               ? reply.writeTo(request.response(), connection.loop())

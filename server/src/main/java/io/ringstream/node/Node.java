@@ -23,6 +23,7 @@ import io.ringstream.backup.store.BackupStore;
 import io.ringstream.build.BuildWorker;
 import io.ringstream.controller.ControllerReplica;
 import io.ringstream.controller.client.ArchiveFollower;
+import io.ringstream.controller.client.ClientMarks;
 import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.client.WatchService;
@@ -63,6 +64,7 @@ import io.ringstream.ring.protocol.RingMessages.LookupRequest;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ClusterApi.LinkQueries;
 import io.ringstream.service.FencingToken;
+import io.ringstream.service.SeenHistory;
 import io.ringstream.service.SignOnApi;
 import io.ringstream.service.StoredBackups;
 import io.ringstream.shard.LocalShardReplicas;
@@ -95,6 +97,7 @@ public final class Node implements ClusterApi {
   private final MetadataCache metadataCache;
   private final ClusterClock clock;
   private final ControllerClient controller;
+  private final ClientMarks clientMarks;
   private final WatchedLinkLookup watchedLinks;
   private final AlertPaths alertPaths;
   private final ControllerReplica replicaHandle;
@@ -134,6 +137,7 @@ public final class Node implements ClusterApi {
     this.metadataCache = new MetadataCache(config.data().resolve("plan"));
     this.clock = world.calendar();
     this.controller = new ControllerClient(config, main, metadataCache);
+    this.clientMarks = new ClientMarks(controller, metadataCache, loops.main());
     world.peers().identify(metadataCache::clusterId, this::refuseFolder);
     metadataCache.watch(loops.main(), it -> world.peers().requireFeatureLevel(it.featureLevel()));
     var migration = new ClusterMigration(main, metadataCache, clock, config.replaceAfter());
@@ -463,6 +467,11 @@ public final class Node implements ClusterApi {
   @Override
   public CompletableFuture<FencingToken> fence(String subject) {
     return asMember(controller).call(new IssueFence(subject), FENCE_TIMEOUT_MILLIS);
+  }
+
+  @Override
+  public SeenHistory seenHistory(String mark, String token, boolean isChange) {
+    return clientMarks.of(mark, token, isChange);
   }
 
   @Override

@@ -86,6 +86,9 @@ public interface ClusterApi extends GraphQueries {
   /** The revision of {@code subject}. It covers every change that was accepted before the call. */
   CompletableFuture<Long> revision(String subject);
 
+  /** For one request, whose client has sent that mark with the token of that name. */
+  SeenHistory seenHistory(String mark, String token, boolean isChange);
+
   /** Never fails: a node that cannot reach the controller says so. */
   CompletableFuture<Status> status();
 

@@ -37,6 +37,7 @@ import io.ringstream.service.ClusterApi.LinkQueries;
 import io.ringstream.service.ClusterApi.LinkQueries.Options;
 import io.ringstream.service.FencingToken;
 import io.ringstream.service.ReplyMemory;
+import io.ringstream.service.SeenHistory;
 import io.ringstream.service.SignOnApi;
 import io.ringstream.service.StoredBackups;
 import java.time.Instant;
@@ -122,6 +123,11 @@ public final class FakeCluster
   public CompletableFuture<FencingToken> fence(String subject) {
     fencedSubjects.add(subject);
     return fenceGate.thenApply(_ -> new FencingToken(subject, 1, 1));
+  }
+
+  @Override
+  public SeenHistory seenHistory(String mark, String token, boolean isChange) {
+    return SeenHistory.UNSTATED;
   }
 
   @Override

@@ -1,9 +1,14 @@
 package io.ringstream.harness.faults;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.api.Status;
 import io.ringstream.api.StoredBackup;
+import io.ringstream.client.BodyOptions;
+import io.ringstream.client.Ringstream;
 import io.ringstream.harness.Clusters;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
@@ -21,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -108,6 +114,63 @@ class OlderDisksIT {
     assertThat(cluster.client().connected("a", "b")).isTrue();
     StoredBackup after = backUp("after");
     assertThat(after.uploadedBytes()).as("it shares no page").isEqualTo(after.bytes());
+  }
+
+  @Test
+  void aClientThatSawALostHoldIsRefusedAndTheStatusSaysSo() {
+    start(1);
+    snapshot(List.of(0));
+    try (Ringstream early = connect();
+        Ringstream late = connect()) {
+      Await.until("an answer", () -> cluster.client().connected("a", "b"), yes -> yes);
+      early.setHold("legal", "true");
+      nodes.restart(0);
+      succeed(0, HOLDS);
+      assertThat(early.holds().toString()).contains("legal");
+      String seen = seenAfter("0");
+      seenAfter("f" + seen.substring(1));
+      seenAfter(seen.substring(0, 8) + "7" + seen.substring(9));
+      assertThat(succeed(0, Client.STATUS).body()).doesNotContain("A client with");
+
+      goBack(List.of(0));
+      nodes.restart(0);
+      Await.until(
+          "the numbers of the lost rounds to be used again",
+          () -> {
+            cluster.client().save("{\"src\":\"c\",\"dst\":\"d\"}");
+            return seenAfter("0");
+          },
+          now -> now.compareTo(seen) > 0);
+
+      byte[] link = "{\"src\":\"a\",\"dst\":\"c\"}".getBytes(UTF_8);
+      List<ThrowingCallable> requests =
+          List.of(
+              early::summary,
+              () -> early.save("early", 0, link, BodyOptions.LINKS),
+              () -> early.cut("all", "true"));
+      requests.forEach(request -> assertThatThrownBy(request).hasMessageContaining("older disks"));
+      assertThat(early.status().warnings()).anyMatch(it -> it.contains("has seen changes"));
+      assertThat(late.connected("a", "b").connected()).isTrue();
+      assertThat(late.connected("a", "c").connected()).isFalse();
+    }
+  }
+
+  private String seenAfter(String seen) {
+    Reply reply = succeed(0, HOLDS.header(Status.SEEN_HEADER, seen));
+    return requireNonNull(reply.headers().get("ringstream-seen"));
+  }
+
+  private Ringstream connect() {
+    return Ringstream.at(List.of(cluster.endpoint(0).url()))
+        .token(cluster.token())
+        .timeout(Await.LIMIT)
+        .onRetry(
+            refusal -> {
+              if (String.valueOf(refusal.getMessage()).contains("older disks")) {
+                throw refusal;
+              }
+            })
+        .connect();
   }
 
   private StoredBackup backUp(String id) {

@@ -26,4 +26,10 @@ public final class WitnessMessages {
   public record AskWhoKnowsMore() implements RpcRequest<WitnessesAhead> {}
 
   public record WitnessesAhead(List<Integer> nodes) {}
+
+  /** Asks the active controller for its newest mark. It needs the second feature level. */
+  public record ReadMark() implements RpcRequest<HistoryMark> {}
+
+  /** Is refused if the controller lacks a client's mark. It needs the second feature level. */
+  public record CheckMark(HistoryMark mark, String token) implements RpcRequest<RpcRequest.Done> {}
 }

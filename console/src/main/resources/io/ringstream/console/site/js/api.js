@@ -27,11 +27,11 @@ const POSTED_QUESTION = /^(lookup|dry-runs)\b/;
 /** The changes that have had a try with an unknown outcome, and no success since. */
 const inDoubt = new Set();
 
-/** The newest watermark answered so far. Another token may be another cluster's, so it starts over. */
-let newest = { token: null, watermark: 0 };
+/** The newest watermark and mark so far. Another token may be another cluster's, so they start over. */
+let newest = { token: null, watermark: 0, mark: "0" };
 
 function see(watermark) {
-  if (newest.token !== token()) newest = { token: token(), watermark: 0 };
+  if (newest.token !== token()) newest = { token: token(), watermark: 0, mark: "0" };
   return (newest.watermark = Math.max(newest.watermark, watermark));
 }
 
@@ -135,10 +135,13 @@ async function request(method, path, body, tries, change = `${method} ${path()}`
 
 async function exchange(method, path, body, bearer, condition) {
   const isUpload = body instanceof Upload;
+  see(0);
+  const seen = newest;
   try {
     const reply = await fetch(`v1/${path}`, {
       method,
       headers: {
+        "ringstream-seen": seen.mark,
         ...(bearer && { authorization: `Bearer ${bearer}` }),
         ...(condition && { ...condition, "ringstream-sent": String(Date.now()) }),
         ...(isUpload ? body.headers : body && { "content-type": "application/json" }),
@@ -147,6 +150,8 @@ async function exchange(method, path, body, bearer, condition) {
       cache: "no-store",
       signal: AbortSignal.timeout(isUpload ? UPLOAD_MILLIS : TIMEOUT_MILLIS),
     });
+    const mark = reply.headers.get("ringstream-seen") ?? "";
+    if (mark > seen.mark) seen.mark = mark;
     return { status: reply.status, json: await reply.json() };
   } catch {
     return { json: { code: "no_reply", detail: `No reply came from ${location.host}.` } };

@@ -1,0 +1,49 @@
+package io.ringstream.controller;
+
+import io.ringstream.api.Refusal;
+import io.ringstream.controller.protocol.WitnessMessages.CheckMark;
+import io.ringstream.controller.state.ControllerState;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.rpc.RpcRequest.Done;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Refuses the clients that have seen a round which the controller lacks, and tells of them in the
+ * status. Unlike a node, a client does not stop the cluster: it may have its mark from another that
+ * runs on copies of these folders, and so has the same key.
+ */
+final class ClientMarkCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientMarkCheck.class);
+  private static final long WARN_MILLIS = Duration.ofDays(1).toMillis();
+
+  private final EventLoop loop;
+  private String warning = "";
+  private long warnUntilMillis = Long.MIN_VALUE;
+
+  ClientMarkCheck(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  /** {@code state} must be a confirmed leader's. A loss that the operator has accepted passes. */
+  Done check(ControllerState state, CheckMark seen) {
+    if (state.includes(seen.mark()) || state.history().vouches() > seen.mark().vouches()) {
+      return Done.DONE;
+    }
+    warning =
+        "A client with the token %s has seen changes that this cluster lacks, which may be links, holds or cuts, and is refused. The controller's disks are older ones, unless that client has used a copy of this cluster. Stop the nodes and give each its latest disk, or restore a backup."
+            .formatted(seen.token());
+    if (warnings().isEmpty()) {
+      LOG.warn(warning);
+    }
+    warnUntilMillis = loop.nowMillis() + WARN_MILLIS;
+    throw Refusal.unavailable(
+        "The cluster has gone back to older disks, or is a copy, and lacks changes that this client has seen. Tell its operator. To go on without those changes, start this client again.");
+  }
+
+  List<String> warnings() {
+    return loop.nowMillis() < warnUntilMillis ? List.of(warning) : List.of();
+  }
+}
