@@ -17,7 +17,7 @@
 | A discarded file of late pairs returns beside a new main file | Harmless now, since a late file names its main file. |
 | A kill during a snapshot's install drops the open segment's links | Open. The snapshot's sender has those links, so a loss also takes its disk and the third replica's. |
 | Salvaging a log, or a tagging's purge, needs more room than it reserves | Not tried. |
-| A node that restarts more often than `scrub-every` never scrubs | True by reading, and open. Reads still verify checksums. |
+| A node that restarts more often than `scrub-every` never scrubs | [Fixed](bugs/node-that-restarts-often-never-scrubs.md). |
 | A cluster of one without `control/` gives no answer and no warning | Not tried. `check` names the folder. |
 | In a cluster of one, a damaged side file hides its sound main file | True by reading. The side file may have held links of those chunks, so the node refuses them. |
 | Reads that hang | Not tried here. |

@@ -64,6 +64,7 @@ import io.ringstream.model.Label;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.loop.ScrubSchedule;
 import io.ringstream.platform.raft.RaftReplicaHandle;
 import io.ringstream.platform.raft.RecoveryEpoch;
 import io.ringstream.platform.raft.ReplicatedLog;
@@ -266,8 +267,8 @@ public final class ControllerReplica {
                 .status(request)
                 .thenApply(status -> status.withMoreWarnings(moreWarnings.get())));
     endpoint.loop().every(CHECK_EVERY_MILLIS, this::check);
-    endpoint.loop().afterEvery(config.scrubEvery().toMillis(), replicaHandle::scrub);
-    endpoint.loop().afterEvery(config.scrubEvery().toMillis(), metadataCache::scrub);
+    ScrubSchedule.repeat(endpoint.loop(), config.scrubEvery(), replicaHandle::scrub);
+    ScrubSchedule.repeat(endpoint.loop(), config.scrubEvery(), metadataCache::scrub);
   }
 
   /**

@@ -14,6 +14,7 @@ import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.disk.DiskLedger.Priority;
 import io.ringstream.platform.disk.DiskLedger.Reservation;
 import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.loop.ScrubSchedule;
 import io.ringstream.platform.os.PageCache;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -100,7 +101,7 @@ final class PartitionReplica {
     this.mayGrow = mayGrow;
     this.ledger = ledger;
     this.merges = new PartitionMerges(endpoint.loop(), store, partition, ledger, this::getsLookups);
-    this.nextScrubMillis = endpoint.loop().nowMillis() + scrubEveryMillis;
+    this.nextScrubMillis = endpoint.loop().nowMillis() + ScrubSchedule.firstDelayMillis(scrubEvery);
     store.open(partition);
     follow();
     endpoint.loop().execute(this::tick);

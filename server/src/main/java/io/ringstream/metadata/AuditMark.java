@@ -19,7 +19,7 @@ public final class AuditMark {
   private final Path file;
   private long number;
 
-  AuditMark(Path file) {
+  public AuditMark(Path file) {
     this.file = file;
     try {
       number = read(file);
@@ -31,6 +31,11 @@ public final class AuditMark {
   /** 0 if there is no mark. */
   public static long read(Path file) throws CorruptFileException {
     return Files.exists(file) ? Longs.fromByteArray(ChecksummedFile.read(file, MAGIC)) : 0;
+  }
+
+  /** 0 if the mark is missing or damaged. */
+  public long number() {
+    return number;
   }
 
   /** Writes only when the log has a new file. Only one thread may call. */

@@ -18,7 +18,7 @@ public record DataFolderIdentity(String cluster, int node) {
     return CborCodec.decodeStored(ChecksummedFile.read(file, MAGIC), DataFolderIdentity.class);
   }
 
-  void write(Path file) {
+  public void write(Path file) {
     ChecksummedFile.write(file, MAGIC, CborCodec.encode(this));
   }
 }

@@ -20,6 +20,7 @@ import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.loop.FatalExit;
 import io.ringstream.platform.loop.LogOutput;
 import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.loop.ScrubSchedule;
 import io.ringstream.platform.loop.ThreadEventLoop;
 import io.ringstream.platform.metrics.Metric;
 import io.ringstream.platform.os.CompilerPriority;
@@ -86,6 +87,9 @@ public final class Main {
     loops.besidesMain().forEach(loop -> EventLoopWatchdog.watchForSpinning(loop, watchdog));
     EventLoopWatchdog.watchForDeadlocks(watchdog);
     var folder = new DataFolder(config, loops.maintenance());
+    var smallFiles =
+        new SmallFileScrubber(config.data(), new DataFolderIdentity(config.cluster(), config.id()));
+    ScrubSchedule.repeat(loops.maintenance(), config.scrubEvery(), smallFiles::scrub);
     var peers = new TcpRpc(config, tls);
     Gateway.requireFreePort(config);
     SecurityConfig.LogFolder logFolder = config.security().questionLog();

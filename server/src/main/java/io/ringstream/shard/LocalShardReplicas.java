@@ -13,6 +13,7 @@ import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.loop.ScrubSchedule;
 import io.ringstream.platform.raft.RaftReplicaHandle;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.rpc.Rpc;
@@ -145,10 +146,10 @@ public final class LocalShardReplicas {
     main.serve(Save.class, this::save);
     main.serve(SaveAll.class, all -> BatchCoalescer.arrive(all, this::save));
     metadataCache.watch(main.loop(), this::arrange);
-    main.loop()
-        .afterEvery(
-            config.scrubEvery().toMillis(),
-            () -> replicas.values().forEach(replica -> replica.replicaHandle.scrub()));
+    ScrubSchedule.repeat(
+        main.loop(),
+        config.scrubEvery(),
+        () -> replicas.values().forEach(replica -> replica.replicaHandle.scrub()));
     main.loop().every(TICK_MILLIS, () -> replicas.forEach(this::tick));
   }
 

@@ -1,5 +1,6 @@
 package io.ringstream.shard;
 
+import io.ringstream.platform.loop.ScrubSchedule;
 import io.ringstream.shard.index.IndexScrubber;
 import io.ringstream.shard.state.ShardStateMachine;
 import io.ringstream.shard.store.LinkStore;
@@ -30,7 +31,7 @@ final class ReplicaScrubber {
     indexes.add(new IndexScrubber(replica.index()));
     indexes.addAll(replica.pairCounts().newScrubbers());
     everyMillis = every.toMillis();
-    nextPassMillis = nowMillis + everyMillis;
+    nextPassMillis = nowMillis + ScrubSchedule.firstDelayMillis(every);
   }
 
   void step(long nowMillis) {

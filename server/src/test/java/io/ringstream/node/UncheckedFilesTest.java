@@ -13,6 +13,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage to small files that a node writes again, which {@code check} reports all the same. */
 class UncheckedFilesTest {
@@ -56,6 +58,25 @@ class UncheckedFilesTest {
         .filteredOn(it -> it.fault().contains("shard-0"))
         .singleElement()
         .matches(it -> it.remedy().contains("may be the only complete replica"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"shard-0/purged-files", "shard-0/links/migrated", "control/log/g/copied"})
+  void aDamagedMarkIsReported(String name) throws IOException {
+    Files.createDirectories(data.resolve(name).getParent());
+    Files.write(data.resolve(name), new byte[40]);
+
+    assertReported(name);
+  }
+
+  @Test
+  void theScrubRepairsTheIdentity() throws IOException {
+    var own = new DataFolderIdentity("c", 0);
+    Files.write(data.resolve("identity"), new byte[40]);
+
+    new SmallFileScrubber(data, own).scrub();
+
+    assertThat(DataFolderIdentity.read(data.resolve("identity"))).isEqualTo(own);
   }
 
   private void assertReported(String name) throws IOException {

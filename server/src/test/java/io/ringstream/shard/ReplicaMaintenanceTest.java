@@ -2,6 +2,7 @@ package io.ringstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Job;
 import io.ringstream.api.Link;
 import io.ringstream.forest.ForestTotals;
@@ -51,6 +52,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica that has lost its log, and so has set aside links that the ring once took from it. */
 class ReplicaMaintenanceTest {
@@ -104,6 +106,28 @@ class ReplicaMaintenanceTest {
     LongStream.range(5, 9).forEach(scrubber::step);
 
     assertThat(kept).doesNotExist();
+  }
+
+  @Test
+  void aNodeThatIsRestartedEveryHourScrubsToo() throws IOException {
+    Path kept = Path.of(saveDamagedSegment() + ".damaged");
+    var scrubber = new ReplicaScrubber(0, machine, Duration.ofHours(6), 0);
+
+    LongStream.range(0, 60).forEach(minute -> scrubber.step(minute * 60_000));
+
+    assertThat(kept).exists();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A cluster of one purges no cut while it keeps a damaged segment",
+      withExceptions = KnownBug.class)
+  void aCutOfAllLinksIsPurgedDespiteADamagedSegment() throws IOException {
+    saveDamagedSegment();
+
+    careAfter(Job.Kind.CUT, machine.store().end());
+
+    KnownBug.showsIn(() -> assertThat(machine.purgedThrough()).isEqualTo(1));
   }
 
   @Test

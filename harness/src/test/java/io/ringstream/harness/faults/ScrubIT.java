@@ -2,12 +2,16 @@ package io.ringstream.harness.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Files;
 import io.ringstream.api.Status;
 import io.ringstream.harness.Clusters;
 import io.ringstream.harness.Ring;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.recorder.Pace;
 import io.ringstream.harness.workload.Traffic;
+import io.ringstream.node.StoredFile;
+import java.io.File;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -44,6 +48,13 @@ class ScrubIT {
       drill.recorder.hireAnalysts(4);
       drill.recorder.sendUpTo(1, Pace.of(20_000));
       drill.finish();
+
+      for (int node : drill.nodes.all()) {
+        Path data = drill.nodes.data(node);
+        assertThat(Files.fileTraverser().breadthFirst(data.toFile()))
+            .filteredOn(File::isFile)
+            .allMatch(file -> StoredFile.of(data, file.toPath()).isPresent(), "is on the list");
+      }
     }
   }
 

@@ -10,6 +10,7 @@ import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.loop.ScrubSchedule;
 import io.ringstream.platform.rpc.RpcException;
 import java.time.Duration;
 import java.util.List;
@@ -41,7 +42,7 @@ public final class ArchiveFollower {
     this.controller = controller;
     this.archive = metadataCache.archive();
     maintenance.answer(CopyHistory.class, this::readPage);
-    maintenance.loop().afterEvery(scrubEvery.toMillis(), archive::scrub);
+    ScrubSchedule.repeat(maintenance.loop(), scrubEvery, archive::scrub);
     maintenance.loop().execute(this::pull);
   }
 

@@ -124,6 +124,11 @@ public final class ControllerClient {
     if (metadata != null && metadata.hasMoved(config.self())) {
       return "This node has a new address, and cannot reach the controller: start the other nodes, and if they have moved too, correct their entries in its members setting and restart it.";
     }
+    if (metadata != null
+        && metadata.control().members().equals(List.of(config.id()))
+        && config.members().size() > 1) {
+      return "This node cannot reach the controller. It was its only member, and after a restart it waits for the other nodes in its members setting, in case they have joined since: start them, or see the trust-disk setting if they never joined.";
+    }
     return metadata == null
         ? "This node knows of no cluster yet: start all the nodes in its members setting, or, if the cluster exists, list a living member there and restart this one. A new cluster also needs the file new-cluster in each data folder."
         : "This node cannot reach the controller, which needs most of its members up. After a restart it needs one more: four of five, three of four, or all three of three. If one too many is gone for good, or folders were copied, see the trust-disk setting.";

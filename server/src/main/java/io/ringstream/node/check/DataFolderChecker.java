@@ -1,6 +1,5 @@
 package io.ringstream.node.check;
 
-import io.ringstream.controller.client.Witness;
 import io.ringstream.directory.ForestFolders;
 import io.ringstream.forest.file.CorruptPageException;
 import io.ringstream.forest.file.ForestFileId;
@@ -13,7 +12,7 @@ import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.ReplicaPlacement;
 import io.ringstream.node.DataFolderIdentity;
-import io.ringstream.node.LastTimeFile;
+import io.ringstream.node.StoredFile;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.config.StartupException;
 import io.ringstream.platform.disk.ChecksummedFile;
@@ -30,7 +29,6 @@ import io.ringstream.shard.index.PairCounts;
 import io.ringstream.shard.state.ShardStateMachine;
 import io.ringstream.shard.store.PositionRange;
 import io.ringstream.shard.store.SegmentFile;
-import io.ringstream.shard.store.TermHistory;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -43,19 +41,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Verifies a node's data folder in one pass.
- *
- * <pre>
- * identity, cluster-id, plan, witness, last-time, audit-mark, lock, probe, disk-ballast
- * control/log/…                      a Raft log, its vote and its snapshot
- * history/orders/…, history/audit/…  settled jobs, and the audit log
- * shard-N/log/…, links/…, purged     the same, and the segments up to that snapshot
- * shard-N/index/…                    the index of those segments
- * shard-N/producers/…                the producers that have left the table in that snapshot
- * forest/G/P/                        partition P of the directory of generation G
- * </pre>
- */
+/** Verifies a node's data folder in one pass. {@link StoredFile} lists what it holds. */
 public final class DataFolderChecker {
   private static final String SHARD_PREFIX = "shard-";
   private static final String ONLY_REPLICA =
@@ -70,7 +56,6 @@ public final class DataFolderChecker {
   private final List<CheckReport.Damage> damage = new ArrayList<>();
   private @Nullable DataFolderIdentity identity;
   private @Nullable ClusterMetadata metadata;
-  private long auditMark;
   private int files;
   private long bytes;
 
@@ -97,13 +82,13 @@ public final class DataFolderChecker {
   }
 
   private CheckReport run() throws IOException {
-    check(
-        data.resolve("identity"),
-        file -> identity = DataFolderIdentity.read(file),
-        "If you are sure that the folder is this node's, delete that file and start the node.");
-    check(data.resolve(Witness.FILE), Witness::read, "Start the node: it repairs that.");
-    check(data.resolve(ClusterId.FILE), ClusterId::read, "Start the node: it repairs that.");
-    check(data.resolve(LastTimeFile.NAME), LastTimeFile::read, "Start the node: it repairs that.");
+    for (var small : StoredFile.smallOnesIn(data).entrySet()) {
+      StoredFile kind = small.getValue();
+      check(
+          small.getKey(),
+          kind == StoredFile.IDENTITY ? it -> identity = DataFolderIdentity.read(it) : kind::verify,
+          kind.remedy());
+    }
     check(
         data.resolve("plan"),
         file ->
@@ -118,10 +103,6 @@ public final class DataFolderChecker {
         checkShard(folder, Integer.parseInt(name.substring(SHARD_PREFIX.length())));
       }
     }
-    check(
-        data.resolve(AuditMark.FILE),
-        file -> auditMark = AuditMark.read(file),
-        "Start the node: it repairs that.");
     int foundBefore = damage.size();
     for (Path log : list(data.resolve("history"))) {
       for (Path file : list(log)) {
@@ -185,7 +166,7 @@ public final class DataFolderChecker {
     if (archived < retiredJobs) {
       archiveLacks("the jobs %d to %d".formatted(archived + 1, retiredJobs));
     }
-    if (archive.audit().last() < auditMark) {
+    if (archive.audit().last() < new AuditMark(data.resolve(AuditMark.FILE)).number()) {
       archiveLacks("entries of the audit log from %d on".formatted(archive.audit().last() + 1));
     }
   }
@@ -244,14 +225,6 @@ public final class DataFolderChecker {
           snapshotSpills.add(ShardStateMachine.spillsOf(snapshot));
         });
     checkProducers(folder.resolve(ProducerArchive.FOLDER), shard, snapshotSpills);
-    check(
-        folder.resolve("purged"),
-        file -> ChecksummedFile.read(file, ShardStateMachine.PURGED_MAGIC),
-        "Start the node: it goes through its cuts again.");
-    check(
-        folder.resolve("links").resolve(TermHistory.FILE),
-        TermHistory::read,
-        "Start the node: it repairs that.");
     var indexFiles = new ArrayList<>(list(folder.resolve("index")));
     for (String name : PairCounts.FOLDERS) {
       indexFiles.addAll(list(folder.resolve(name)));

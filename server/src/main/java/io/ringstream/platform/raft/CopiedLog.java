@@ -21,7 +21,7 @@ import java.util.Optional;
 record CopiedLog(Path folder, long lastTerm, boolean wentBack) {
   static final String FILE = "copied";
 
-  private static final int MAGIC = 0x52534350; // RSCP
+  static final int MAGIC = 0x52534350; // RSCP
 
   /** Also true if that was found at an earlier start, and the member has not caught up since. */
   static boolean isIn(Path folder) throws IOException {

@@ -68,6 +68,10 @@ public final class RaftLogVerifier {
     ChecksummedFile.verify(file, SnapshotStore.MAGIC);
   }
 
+  public static void checkCopyMark(Path file) throws CorruptFileException {
+    ChecksummedFile.read(file, CopiedLog.MAGIC);
+  }
+
   public static boolean holdsEntries(Path file) {
     return LogFile.isOne(file);
   }

@@ -7,6 +7,7 @@ import io.ringstream.forest.Stage;
 import io.ringstream.forest.journal.JournalOffset;
 import io.ringstream.forest.journal.StageJournal;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.platform.loop.ScrubSchedule;
 import io.ringstream.ring.protocol.RingContext;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ public final class HostedStage {
     int capacity = requireNonNull(generation.ring().homes()).stageBlocks();
     this.runner = new StageRunner(context, generation, index, new Stage(index, capacity, journal));
     this.scrubEveryMillis = scrubEvery.toMillis();
-    this.nextScrubMillis = context.loop().nowMillis() + scrubEveryMillis;
+    this.nextScrubMillis = context.loop().nowMillis() + ScrubSchedule.firstDelayMillis(scrubEvery);
     context.loop().execute(this::tick);
   }
 

@@ -18,8 +18,8 @@ import java.util.TreeSet;
  * the position where the migrated links end i64 | the serial of each segment before it i64*
  * </pre>
  */
-final class MigratedMark {
-  private static final String FILE = "migrated";
+public final class MigratedMark {
+  public static final String FILE = "migrated";
   private static final int MAGIC = 0x52534d47; // RSMG
 
   private MigratedMark() {}
@@ -29,6 +29,10 @@ final class MigratedMark {
     ByteBuffer bytes = ByteBuffer.allocate((1 + serials.size()) * Long.BYTES).putLong(end);
     serials.forEach(bytes::putLong);
     ChecksummedFile.write(store.resolve(FILE), MAGIC, bytes.array());
+  }
+
+  public static byte[] read(Path file) throws CorruptFileException {
+    return ChecksummedFile.readIntact(file, MAGIC);
   }
 
   static boolean isIn(Path store) {
@@ -45,8 +49,10 @@ final class MigratedMark {
   private static boolean isUntrue(Path file, long snapshotEnd, List<ClosedSegment> segments) {
     ByteBuffer bytes;
     try {
-      bytes = ByteBuffer.wrap(ChecksummedFile.readIntact(file, MAGIC));
+      bytes = ByteBuffer.wrap(read(file));
     } catch (CorruptFileException _) {
+      // A mark that ends at position 0 exposes nothing.
+      ChecksummedFile.write(file, MAGIC, new byte[Long.BYTES]);
       return false;
     }
     long end = bytes.getLong();

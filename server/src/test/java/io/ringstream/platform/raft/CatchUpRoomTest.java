@@ -3,14 +3,17 @@ package io.ringstream.platform.raft;
 import static io.ringstream.platform.raft.InProcessGroup.FOUNDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.platform.raft.RaftMessages.RaftCall;
 import io.ringstream.platform.raft.RaftMessages.Verb;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class CatchUpRoomTest {
@@ -79,6 +82,25 @@ class CatchUpRoomTest {
       group.fullDisk = folder;
 
       group.awaitText(List.of(away), text);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "A shard has no leader if one node has no room for what it missed and another is down",
+      withExceptions = KnownBug.class)
+  void theGroupKeepsALeaderMeanwhile(@TempDir Path folder) throws Exception {
+    try (var group = new InProcessGroup(folder, 0)) {
+      group.found();
+      int leader = group.leaderAmong(FOUNDERS);
+      missEntries(group, (leader + 1) % 3);
+      int down = (leader + 2) % 3;
+      group.network = (from, to, _) -> from != down && to != down;
+
+      var next = group.log(leader).append(new byte[] {'!'});
+
+      KnownBug.showsIn(() -> assertThat(next).succeedsWithin(Duration.ofSeconds(4)));
     }
   }
 

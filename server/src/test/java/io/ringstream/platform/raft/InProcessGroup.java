@@ -40,6 +40,9 @@ final class InProcessGroup implements AutoCloseable {
   /** The log in this folder has a megabyte of room. */
   volatile Path fullDisk = Path.of("none");
 
+  /** Whether the members that are opened from now on have the setting {@code trust-disk}. */
+  volatile boolean trustsDisks;
+
   interface Network {
     Network SOUND = (_, _, _) -> true;
 
@@ -76,7 +79,7 @@ final class InProcessGroup implements AutoCloseable {
         node,
         new RatisLogFactory(
                 endpoint,
-                false,
+                trustsDisks,
                 TestLedgers.of(() -> folderOf(node).equals(fullDisk) ? 1 << 20 : 1L << 40))
             .open(group, folderOf(node), members, epoch, Long.MAX_VALUE, machine));
     return log(node);

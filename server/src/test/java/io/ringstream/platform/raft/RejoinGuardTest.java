@@ -55,6 +55,18 @@ class RejoinGuardTest {
   }
 
   @Test
+  void aListThatCameEarlyWithASnapshotLosesOnlyWhereTheSnapshotsOwnListWould() {
+    var between = new TermAndConfig(5, 15, List.of(Set.of(0, 1, 3), THREE), false);
+    var early = new TermAndConfig(5, 10, List.of(Set.of(0, 1, 3)), false);
+    var ofTheSnapshot = new TermAndConfig(5, 4, List.of(THREE), false);
+    rejoinGuard.heard(1, between);
+
+    assertThat(rejoinGuard.review(ofTheSnapshot)).containsExactly(2, 3);
+    assertThat(rejoinGuard.review(early)).containsExactly(2, 3);
+    assertThat(rejoinGuard.knowsTerm()).isFalse();
+  }
+
+  @Test
   void aNewcomerNeedsOnlyAMajorityOfTheGroupThatItJoins() {
     Set<Integer> others = Set.of(1, 2, 3);
     rejoinGuard.heard(1, standing(5, others));

@@ -4,9 +4,12 @@ import static io.ringstream.platform.raft.InProcessGroup.FOUNDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.KnownBug;
+import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.raft.RaftMessages.RaftCall;
 import io.ringstream.platform.rpc.RpcRequest;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.junit.jupiter.api.Test;
@@ -72,6 +75,31 @@ class TwoFaultsTest {
       Thread.sleep(500);
 
       KnownBug.showsIn(() -> assertThat(group.text(last)).isEqualTo("first second"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "trust-disk lets an older disk lead if no running node can tell",
+      withExceptions = KnownBug.class)
+  void aTrustedDiskThatIsOlderLosesNothing(@TempDir Path folder) throws Exception {
+    try (var group = new InProcessGroup(folder)) {
+      group.found();
+      group.stop(2);
+      Path older = folder.resolve("older");
+      SecondMemberTest.copy(group.folderOf(1), older);
+      group.append(List.of(0, 1), "second ");
+      group.stop(0);
+      group.stop(1);
+      DurableFiles.deleteTree(group.folderOf(1));
+      Files.move(older, group.folderOf(1));
+      group.trustsDisks = true;
+      group.open(1, RecoveryEpoch.ONLY);
+      group.open(2, RecoveryEpoch.ONLY);
+
+      int leader = group.leaderAmong(List.of(1, 2));
+
+      KnownBug.showsIn(() -> assertThat(group.text(leader)).contains("second"));
     }
   }
 

@@ -117,6 +117,16 @@ class VoteCounterTest {
     KnownBug.showsIn(() -> assertThat(elects).isFalse());
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a majority of empty disks stops the controller, though another has everything",
+      withExceptions = KnownBug.class)
+  void theOneDiskWithEverythingLeadsTwoEmptyOnes() {
+    Map<Integer, Memory> votes = Map.of(0, Memory.SOUND, 1, Memory.EMPTY, 2, Memory.EMPTY);
+
+    KnownBug.showsIn(() -> assertThat(VoteCounter.elects(first(3), votes)).isTrue());
+  }
+
   private static Set<Integer> first(int members) {
     return IntStream.range(0, members).boxed().collect(Collectors.toSet());
   }
