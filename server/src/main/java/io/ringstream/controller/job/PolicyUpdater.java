@@ -47,7 +47,7 @@ public final class PolicyUpdater {
   }
 
   private static boolean mayDeleteMore(Policy wanted, @Nullable Policy known) {
-    return wanted instanceof Policy.Backup next && known instanceof Policy.Backup present
+    return (wanted instanceof Policy.Backup next && known instanceof Policy.Backup present)
         ? next.keep() < present.keep()
         : !wanted.equals(known);
   }
