@@ -27,4 +27,4 @@ Each of the first four has a twin, in which the running nodes have the same file
 
 ## A removed node that still runs 0.3.0
 
-Once the upgrade is finalized, 0.3.0 itself closes every connection to the cluster, so that node cannot hear of its removal, and keeps its replicas. To tell it, a member would have to claim a level that the cluster has left.
+Once the upgrade is finalized, 0.3.0 itself closes every connection to the cluster, so that node cannot hear of its removal, and keeps its replicas. To tell it, a member would have to claim a level that the cluster has left. On real processes the same folder lost its replicas within seconds when it was started with this release.
