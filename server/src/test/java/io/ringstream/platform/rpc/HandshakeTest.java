@@ -2,8 +2,10 @@ package io.ringstream.platform.rpc;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.KnownBug;
 import io.ringstream.platform.codec.FeatureLevels;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HandshakeTest {
   private final Handshake own = new Handshake(1, "desk", 4, 0, FeatureLevels.SUPPORTED);
@@ -37,6 +39,17 @@ class HandshakeTest {
         .hasMessageContaining("feature level 2, and this node at level 1");
     assertThatThrownBy(() -> at(newer.from(2)).requireCompatible(older))
         .hasMessageContaining("feature level 1, and this node at level 2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A removed node of 0.3.0 cannot hear of its removal once the upgrade is finalized",
+      withExceptions = KnownBug.class)
+  void aRemovedNodeOfTheLastReleaseCanStillBeToldSo() {
+    Handshake removed = at(new FeatureLevels(FeatureLevels.FIRST, FeatureLevels.FIRST));
+    Handshake member = at(FeatureLevels.SUPPORTED.from(FeatureLevels.SECOND));
+
+    KnownBug.showsAs(IllegalArgumentException.class, () -> removed.requireCompatible(member));
   }
 
   private static Handshake at(FeatureLevels levels) {
