@@ -29,11 +29,23 @@ public record Batch(
     /** No token has this name. So any admin can resume a restore, and no sensor can disturb one. */
     public static final String RESTORER = "(restore)";
 
+    private static final String IDS = "ids-";
+    private static final int IDS_DIGITS = 32;
+
     /**
      * Each token has producers of its own. It goes by the token's name, which outlasts its secrets.
      */
     public static Origin of(String token, String producer, long sequence, long bodyHash) {
       return new Origin(token + "/" + producer, sequence, bodyHash);
+    }
+
+    /** The origin of a shipper's request, which is named after a hash of its ids and links. */
+    public static Origin ofIds(String token, String hash) {
+      return of(token, IDS + hash.substring(0, IDS_DIGITS), 0, 0);
+    }
+
+    public static boolean isOfIds(String producer) {
+      return producer.startsWith("/" + IDS, producer.length() - IDS_DIGITS - IDS.length() - 1);
     }
 
     public static String tokenOf(String producer) {

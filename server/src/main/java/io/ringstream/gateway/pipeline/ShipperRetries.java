@@ -15,8 +15,6 @@ import java.util.List;
  * Gives a request whose events all have ids a producer of its own, so that its retry counts once.
  */
 final class ShipperRetries {
-  private static final int NAME_DIGITS = 32;
-
   private ShipperRetries() {}
 
   /**
@@ -37,7 +35,7 @@ final class ShipperRetries {
         putAll(link.tags(), hash);
       }
     }
-    return Batch.Origin.of(token, "ids-" + hash.hash().toString().substring(0, NAME_DIGITS), 0, 0);
+    return Batch.Origin.ofIds(token, hash.hash().toString());
   }
 
   private static void putAll(List<String> texts, Hasher hash) {

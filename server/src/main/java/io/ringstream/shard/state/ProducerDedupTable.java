@@ -81,7 +81,9 @@ public final class ProducerDedupTable {
   }
 
   synchronized boolean hasRoomFor(String producer, long maxNames) {
-    return calendar.hasRoomFor(Batch.Origin.tokenOf(producer), maxNames);
+    // A shipper's request is saved without its name too, so it leaves half of the room to others.
+    return calendar.hasRoomFor(
+        Batch.Origin.tokenOf(producer), Batch.Origin.isOfIds(producer) ? maxNames / 2 : maxNames);
   }
 
   synchronized int spillCount() {

@@ -218,6 +218,15 @@ class ProducerDedupTableTest {
         .containsExactly(new AppendResult.Stored(1));
   }
 
+  @Test
+  void theIdsOfBulkRequestsLeaveRoomForTheirTokensProducers() {
+    for (int names = 0; arrive(named("tap/ids-%032x".formatted(names))) == null; names++) {
+      save(named("tap/ids-%032x".formatted(names)));
+    }
+
+    assertThat(arrive(named("tap/send-1"))).isNull();
+  }
+
   /** As releases before 0.3 wrote it. Each producer has one batch, at watermark 5. */
   private static byte[] earlierSnapshot(List<String> names) throws IOException {
     var bytes = new ByteArrayOutputStream();
