@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RealmTableTest {
   private static final String ONE = "corp.one.example";
@@ -77,6 +78,20 @@ class RealmTableTest {
 
     assertThatThrownBy(() -> full.set(ONE, "corp")).hasMessageContaining("remove one");
     assertThat(full.remove("r0.example").set(ONE, "corp").realms()).containsKey(ONE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The reservation of a gateway that died keeps its short name",
+      withExceptions = AssertionError.class)
+  void aReservationThatNobodyEndsKeepsNoNameFromASavedLogon() {
+    RealmTable after =
+        new RealmTable(Map.of())
+            .reserve(1, List.of("corp.one.example"))
+            .reserve(2, List.of("corp.two.example"))
+            .claim(2);
+
+    assertThat(after.realms().get("corp.two.example").realm().name()).isEqualTo("corp");
   }
 
   private static Realm entry(RealmTable table, String realm) {

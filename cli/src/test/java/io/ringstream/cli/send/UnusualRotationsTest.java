@@ -297,6 +297,20 @@ class UnusualRotationsTest extends FollowedLogFixture {
     assertThat(read()).containsExactly("b 2", "c 3");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A line that copytruncate destroys leaves no trace",
+      withExceptions = AssertionError.class)
+  void aLineBetweenACopyAndItsTruncationIsSent() throws IOException {
+    write("a 1\n");
+    read();
+    stamp(Files.copy(path, dir.resolve("log.1")));
+    write("b 2\n");
+    stamp(Files.writeString(path, "c 3\n"));
+
+    assertThat(read()).containsExactly("b 2", "c 3");
+  }
+
   private void missRotationTo(String name) throws IOException {
     write("a 1\n");
     read();

@@ -1,7 +1,10 @@
 package io.ringstream.harness.shippers;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import io.ringstream.api.Token;
 import io.ringstream.client.Ringstream;
 import io.ringstream.harness.Clusters;
@@ -9,18 +12,22 @@ import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Io;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs the configuration in {@code docs/agents.md}. Needs {@code rsyslogd} on the path, with its
@@ -50,22 +57,7 @@ class RsyslogIT {
       secret = admin.tokens().create("branch", Token.Role.SENSOR);
       admin.tokens().limit("branch", new Token.Limits(null, null, 100L));
     }
-    Path log =
-        Files.write(
-            folder.resolve("eve.json"),
-            IntStream.range(0, RECORDS).mapToObj(QUESTION::formatted).toList());
-    Path page = Path.of(System.getProperty("ringstream.home"), "docs", "agents.md");
-    String documented = Files.readString(page).split("```rsyslog")[1].split("```")[0];
-    Path file =
-        Files.writeString(
-            folder.resolve("rsyslog.conf"),
-            "global(processInternalMessages=\"on\" workDirectory=\"%s\")\naction(type=\"omfile\" file=\"%<s/own.log\")"
-                    .formatted(folder)
-                + documented
-                    .replace("https://ringstream:7400", url.toString())
-                    .replace("tls.cacert=\"/etc/ringstream/ca.pem\"", "")
-                    .replace("/var/log/suricata/eve.json", log.toString()));
-    List<String> words = List.of("rsyslogd", "-n", "-f", file.toString(), "-i", "NONE");
+    List<String> words = command(folder, url, RECORDS);
 
     try (var stopped = new Background(words, Map.of("RINGSTREAM_TOKEN", secret), folder)) {
       Path own = folder.resolve("own.log");
@@ -86,5 +78,51 @@ class RsyslogIT {
     }
 
     assertThat(folder.resolve("own.log")).content().contains("suspending");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "rsyslog takes a balancer's own 503 for success",
+      withExceptions = AssertionError.class)
+  void sendsAgainWhatABalancerRefuses(@TempDir Path folder) throws Exception {
+    var posts = new Semaphore(0);
+    var balancer = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    balancer.createContext(
+        "/",
+        exchange -> {
+          exchange.getRequestBody().readAllBytes();
+          exchange.sendResponseHeaders(503, -1);
+          exchange.close();
+          posts.release(exchange.getRequestMethod().equals("POST") ? 1 : 0);
+        });
+    balancer.start();
+    URI url = URI.create("http://127.0.0.1:" + balancer.getAddress().getPort());
+    try (var _ =
+        new Background(command(folder, url, 1), Map.of("RINGSTREAM_TOKEN", "any"), folder)) {
+      checkState(posts.tryAcquire(Await.LIMIT.toSeconds(), SECONDS), "There was no first try.");
+
+      assertThat(posts.tryAcquire(4, SECONDS)).as("a second try").isTrue();
+    } finally {
+      balancer.stop(0);
+    }
+  }
+
+  private static List<String> command(Path folder, URI url, int records) throws IOException {
+    Path log =
+        Files.write(
+            folder.resolve("eve.json"),
+            IntStream.range(0, records).mapToObj(QUESTION::formatted).toList());
+    Path page = Path.of(System.getProperty("ringstream.home"), "docs", "agents.md");
+    String documented = Files.readString(page).split("```rsyslog")[1].split("```")[0];
+    Path file =
+        Files.writeString(
+            folder.resolve("rsyslog.conf"),
+            "global(processInternalMessages=\"on\" workDirectory=\"%s\")\naction(type=\"omfile\" file=\"%<s/own.log\")"
+                    .formatted(folder)
+                + documented
+                    .replace("https://ringstream:7400", url.toString())
+                    .replace("tls.cacert=\"/etc/ringstream/ca.pem\"", "")
+                    .replace("/var/log/suricata/eve.json", log.toString()));
+    return List.of("rsyslogd", "-n", "-f", file.toString(), "-i", "NONE");
   }
 }

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs the configuration in {@code docs/shippers.md}, with nothing changed but URLs, which are
@@ -227,6 +228,27 @@ class SyslogNgIT {
       try (var _ = ship(_ -> doorman.url(), dated)) {
         awaitAll();
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "With a full buffer, syslog-ng skips a renamed file",
+      withExceptions = AssertionError.class)
+  void losesNoRenamedFileWhileItCannotReadOn() throws IOException {
+    write(12_000, "");
+    try (var doorman = new Doorman(cluster.endpoint(0).url(), Mood.PUSHING_BACK);
+        var _ = ship(_ -> doorman.url(), page -> page.replaceFirst("disk-buffer.*", ""))) {
+      Await.until("a first try", doorman::pushedBack, count -> count > 0);
+      for (int rotation = 0; rotation < 2; rotation++) {
+        Files.move(log, folder.resolve("eve.json." + rotation));
+        Files.createFile(log);
+        write(100, "");
+      }
+      doorman.turn(Mood.OPEN);
+      Await.until("the newest file", () -> hasAnyOf(12_100, 12_200), it -> it);
+
+      assertThat(hasAnyOf(12_000, 12_100)).as("the file between them").isTrue();
     }
   }
 
