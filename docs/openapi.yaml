@@ -135,6 +135,10 @@ paths:
             Required with a producer, and only then. Any 64 consecutive sequences may be under way,
             in any order. An older one may get 409, and a known one with another body does.
           schema: {type: integer, minimum: 0, maximum: 9007199254740992}
+        - name: Prefer
+          in: header
+          description: With `handling=strict`, one unreadable record refuses the whole batch in any format.
+          schema: {type: string}
         - name: Content-Encoding
           in: header
           schema: {enum: [identity, gzip, zstd]}
@@ -2916,7 +2920,7 @@ components:
         created_by: {type: string}
         created_at: {type: string, format: date-time}
         limits: {$ref: "#/components/schemas/TokenLimits"}
-        site: {type: string, description: Empty if the token has no site.}
+        site: {type: string, description: "Empty if the token has no site, and `?` while an admin must still state it."}
         expires_at: {type: string, format: date-time, description: Absent if the token never expires.}
     SignOnOffer:
       type: object

@@ -43,3 +43,13 @@ A search for the beginning of a name was left exact. The clients find an address
 ## What remains
 
 `CORP\ann` from the second realm is the same record as from the first, and goes to the holder of `corp`. A correction does not rename stored links.
+
+A refusal helps only if the cluster has a sign, and the user has a right answer to give. These were weighed:
+
+| Sign | Outcome |
+|---|---|
+| A sensor token is created without a site, beside one with a site and one without | Its private addresses get 503, which shippers retry. No sender that already works is stopped. |
+| Any token has a site, and this one has none | Not taken. Giving the first branch its site would stop every sensor of the head office, and a single token without a site joins nobody. |
+| Two sensor tokens have no site | No sign. A desk with one network and a desk with two send the same requests, and the first must go on working. |
+| Two realms share a first label | Not taken. A desk with `corp.local` and the mail domain `corp.com` has the same table, and there `CORP\ann` is one account. Records fill the table, so one logon at `corp.evil.example` would stop every sensor that sees `CORP`. And the right answer differs by sender, which nothing can state yet. |
+| Two plain words above an edge list of other names | `send` refuses the file. A node only warns, since a batch may begin anywhere in a file. |

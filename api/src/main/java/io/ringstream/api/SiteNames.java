@@ -5,6 +5,11 @@ import java.util.regex.Pattern;
 
 /** Checks the name of a site, which becomes part of names such as {@code host:oslo/10.0.0.5}. */
 public final class SiteNames {
+  /**
+   * In place of the site of a token for which an admin must still state one, or that it has none.
+   */
+  public static final String AWAITED = "?";
+
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
   private SiteNames() {}
@@ -17,5 +22,10 @@ public final class SiteNames {
           "A site's name has up to 64 letters, digits, dots, dashes and underscores, and begins with a letter or a digit.");
     }
     return site.toLowerCase(Locale.ROOT);
+  }
+
+  public static String howToState(String token) {
+    return "The cluster has several sites, so logs with private addresses from the token %s wait until an admin runs \"ringstream token site %<s SITE\". If it shares the network of the tokens without a site, give '' as the site."
+        .formatted(token);
   }
 }

@@ -88,6 +88,10 @@ public record Token(
     site = Objects.requireNonNullElse(site, "");
   }
 
+  public boolean awaitsSite() {
+    return site.equals(SiteNames.AWAITED);
+  }
+
   /** A token without limits or a site. */
   public Token(
       String name,

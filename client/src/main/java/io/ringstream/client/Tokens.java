@@ -75,9 +75,10 @@ public final class Tokens {
     }
     String secret = Secrets.generate();
     keep.accept(secret);
-    var body =
-        new HashMap<String, Object>(
-            Map.of("role", role, "sha256", Secrets.sha256(secret), "site", normalized));
+    var body = new HashMap<String, Object>(Map.of("role", role, "sha256", Secrets.sha256(secret)));
+    if (!normalized.isEmpty()) {
+      body.put("site", normalized);
+    }
     if (expiresAt != null) {
       body.put("expires_at", expiresAt);
     }

@@ -176,6 +176,27 @@ class SitesAndRealmsIT {
     assertThat(search("10.1.0.0/24")).containsExactly("host:10.1.0.5", "host:kyiv/10.1.0.6");
   }
 
+  @Test
+  void aFurtherSensorOfADeskWithSitesWaitsUntilItsOwnIsStated() {
+    admin.tokens().create("branch", Token.Role.SENSOR, "rome", _ -> {});
+    admin.tokens().create("head", Token.Role.SENSOR);
+    String secret = admin.tokens().create("further", Token.Role.SENSOR);
+    try {
+      assertThat(send(0, secret, logon("ida", "10.2.0.5")).status()).isEqualTo(503);
+      assertThat(send(0, secret, logon("ida", "198.51.100.5")).status()).isEqualTo(200);
+      assertThat(send(0, secret, logon("ida", "10.2.0.6").with("site", "bern")).status())
+          .isEqualTo(200);
+
+      admin.tokens().setSite("further", "");
+
+      assertThat(send(1, secret, logon("ida", "10.2.0.7")).status()).isEqualTo(200);
+      assertThat(search("10.2.0.0/24"))
+          .containsExactlyInAnyOrder("host:10.2.0.7", "host:bern/10.2.0.6");
+    } finally {
+      List.of("branch", "head", "further").forEach(admin.tokens()::revoke);
+    }
+  }
+
   private static List<String> search(String pattern) {
     return admin.linkQueries(LinkFilter.NONE).search(pattern, 100).entities();
   }

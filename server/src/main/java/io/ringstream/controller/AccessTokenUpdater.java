@@ -1,11 +1,15 @@
 package io.ringstream.controller;
 
 import io.ringstream.api.Refusal;
+import io.ringstream.api.SiteNames;
 import io.ringstream.api.Token;
 import io.ringstream.controller.protocol.ControllerMessages;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.AccessTokens;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.platform.codec.FeatureLevels;
 import java.time.Instant;
+import java.util.List;
 
 /** Applies requests to create, change and revoke access tokens to the metadata. */
 public final class AccessTokenUpdater {
@@ -16,12 +20,29 @@ public final class AccessTokenUpdater {
   }
 
   static void set(NextControllerState pendingState, ControllerMessages.SetToken request) {
+    String site =
+        request.site() == null && needsSite(pendingState.metadata(), request.token())
+            ? SiteNames.AWAITED
+            : request.site();
     set(pendingState, request.token());
-    if (request.site() != null) {
+    if (site != null) {
       revise(
           pendingState,
-          pendingState.metadata().accessTokens().withSite(request.token().name(), request.site()));
+          pendingState.metadata().accessTokens().withSite(request.token().name(), site));
     }
+  }
+
+  /**
+   * At a desk with several sites, a further sensor without one may be at any of them. This is
+   * decided only when the token is created, so that no sender that works is ever stopped.
+   */
+  private static boolean needsSite(ClusterMetadata metadata, Token wanted) {
+    List<Token> all = metadata.accessTokens().tokens();
+    return metadata.featureLevel() >= FeatureLevels.SECOND
+        && wanted.role() == Token.Role.SENSOR
+        && metadata.accessTokens().named(wanted.name()).isEmpty()
+        && all.stream().anyMatch(it -> !it.site().isEmpty() && !it.awaitsSite())
+        && all.stream().anyMatch(it -> it.role() == Token.Role.SENSOR && it.site().isEmpty());
   }
 
   static void limit(NextControllerState pendingState, ControllerMessages.LimitToken request) {

@@ -2,6 +2,7 @@ package io.ringstream.cli.access;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
+import io.ringstream.api.SiteNames;
 import io.ringstream.api.Token;
 import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.terminal.Exit;
@@ -123,6 +124,12 @@ public final class TokenCommand implements Callable<Integer> {
             "There is a token named " + name + " already: rotate it, or revoke it first.");
       }
       issue(name, keep -> cluster.tokens().create(name, role, site, end, keep));
+      if (role == Token.Role.SENSOR
+          && site.isEmpty()
+          && cluster.tokens().list().stream()
+              .anyMatch(it -> it.name().equals(name) && it.awaitsSite())) {
+        remote.terminal().note(SiteNames.howToState(name));
+      }
     }
   }
 

@@ -26,6 +26,9 @@ public record Naming(
 
   /** Returns the body's site or the empty string, and refuses a site that cannot be used. */
   String siteFor(Declarations declared) {
+    if (awaitsSite()) {
+      return NONE.siteFor(declared);
+    }
     String site = declared.get(Declarations.SITE).map(SiteNames::normalize).orElse(tokenSite);
     if (!tokenSite.isEmpty() && !site.equals(tokenSite)) {
       throw new Refusal(
@@ -34,5 +37,9 @@ public record Naming(
               .formatted(tokenSite, site));
     }
     return site;
+  }
+
+  boolean awaitsSite() {
+    return tokenSite.equals(SiteNames.AWAITED);
   }
 }

@@ -8,6 +8,7 @@ import io.ringstream.api.Code;
 import io.ringstream.api.Link;
 import io.ringstream.api.Receipt.Problem;
 import io.ringstream.api.Refusal;
+import io.ringstream.api.SiteNames;
 import io.ringstream.ingest.format.field.Assets;
 import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.field.EntityNameNormalizer;
@@ -137,6 +138,17 @@ final class ParsedBodyBuilder implements RecordFaults {
   /** The last {@code count} links were those of one record of a log. */
   void endLogRecord(int count, boolean keepsSelfLinks) {
     ofLogs.addRecord(links - count, links, keepsSelfLinks);
+  }
+
+  boolean awaitsSite() {
+    return site.isEmpty() && reading.naming().awaitsSite();
+  }
+
+  /** The refusal is a temporary one, so that a shipper keeps its batch. */
+  void requireSiteOf(String entity) {
+    if (awaitsSite() && EntityNameNormalizer.isPrivateHost(entity)) {
+      throw new Refusal(Code.UNAVAILABLE, SiteNames.howToState(reading.sender()));
+    }
   }
 
   void doubtSiteOf(String entity) {

@@ -121,7 +121,7 @@ final class RecordLinks {
               && drafts.stream().anyMatch(it -> Ascii.equalsIgnoreCase(it.dst(), logger));
       rename(name -> packer.realms().inRealmOf(sensorName, name, isLogonThere));
     }
-    if (assets.rows() > 0 || !packer.site().isEmpty()) {
+    if (assets.rows() > 0 || !packer.site().isEmpty() || packer.awaitsSite()) {
       rename(name -> locate(name, timeMillis));
     }
     if (!hasWantedSelfLinks
@@ -162,6 +162,7 @@ final class RecordLinks {
   }
 
   private String locate(String entity, long timeMillis) {
+    packer.requireSiteOf(entity);
     if (assets.dependsOnNewRealms(entity, realms)) {
       packer.renameAtEnd();
       return entity;

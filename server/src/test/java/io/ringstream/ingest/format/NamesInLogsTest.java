@@ -5,12 +5,16 @@ import static io.ringstream.ingest.format.Bodies.links;
 import static io.ringstream.ingest.format.Bodies.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.KnownBug;
 import io.ringstream.api.Link;
 import io.ringstream.api.Realm;
+import io.ringstream.api.Refusal;
+import io.ringstream.api.SiteNames;
 import io.ringstream.api.Token;
 import io.ringstream.ingest.format.field.AssetCsv;
+import java.io.ByteArrayInputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -137,6 +141,41 @@ class NamesInLogsTest {
     String name = links(RealmNames.rename(body, table, _ -> {})).getFirst().src();
 
     assertThat(name).isEqualTo("account:zed@mill.example");
+  }
+
+  @Test
+  void aShipperWhoseSiteIsAwaitedIsToldToTryItsWholeRequestAgain() {
+    var naming = new Naming(SiteNames.AWAITED, new Realm.Table(Map.of()));
+    var reading =
+        new ParseOptions(
+            BodyFormat.LINKS,
+            true,
+            "",
+            null,
+            List.of(),
+            Set.of(),
+            0,
+            "tap",
+            Token.Limits.NONE,
+            Declarations.NONE,
+            false,
+            naming);
+    var events =
+        new ByteArrayInputStream(
+            (json("{'index':{}}\n") + logon("ann", "CORP", 1) + "\n").getBytes(UTF_8));
+
+    assertThatThrownBy(
+            () ->
+                new BodyParser()
+                    .read(
+                        events,
+                        null,
+                        reading,
+                        _ -> {},
+                        () -> {},
+                        new BulkBody(BodyFormat::find, "windows", "")))
+        .hasMessageContaining("token site tap")
+        .isInstanceOfSatisfying(Refusal.class, it -> assertThat(it.code().isTemporary()).isTrue());
   }
 
   private static String at(String computer, String logon) {
