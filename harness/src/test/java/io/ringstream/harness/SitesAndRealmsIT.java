@@ -182,8 +182,9 @@ class SitesAndRealmsIT {
     admin.tokens().create("head", Token.Role.SENSOR);
     String secret = admin.tokens().create("further", Token.Role.SENSOR);
     try {
-      assertThat(send(0, secret, logon("ida", "10.2.0.5")).status()).isEqualTo(503);
       assertThat(send(0, secret, logon("ida", "198.51.100.5")).status()).isEqualTo(200);
+      assertThat(cluster.endpoint(0).bearing(secret).send(logon("ida", "10.2.0.5")).status())
+          .isEqualTo(503);
       assertThat(send(0, secret, logon("ida", "10.2.0.6").with("site", "bern")).status())
           .isEqualTo(200);
 
