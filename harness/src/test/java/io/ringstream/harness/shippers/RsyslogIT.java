@@ -68,7 +68,6 @@ class RsyslogIT {
       cluster.pause(0);
       stopped.signal("TERM");
       Thread.sleep(USUAL_STOP);
-      stopped.signal("KILL");
     } finally {
       cluster.resume(0);
     }
