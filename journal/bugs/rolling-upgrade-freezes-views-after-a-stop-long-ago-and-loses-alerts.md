@@ -10,4 +10,4 @@
 
 **Test:** `TimeGuardTest.aStopUnderTheLastReleaseFreezesNoView`.
 
-**What remains:** After a later stop, such a view misses the matches that both enter and leave its window before the time is confirmed. The status warns meanwhile.
+**What remains:** After a later stop, such a view misses the matches that both enter and leave its window before the time is confirmed. The status warns meanwhile. Making up for each refresh would take as many builds, for the length of the stop too, and all new alerts would wait behind them. That was not built, and `WatchedViewsTest.aWatchedViewMakesUpForTheRefreshesThatItHasMissed` is expected to fail.

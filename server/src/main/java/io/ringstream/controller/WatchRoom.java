@@ -52,7 +52,7 @@ record WatchRoom(ToLongFunction<WatchLists> size, long most, String what) {
         WatchMemory.ALERT_BYTES
             + added
             + state.watches().values().stream()
-                .map(StoredWatch::lists)
+                .map(StoredWatch::listsAsCounted)
                 .mapToLong(WatchMemory::bytesOf)
                 .sum();
     if (added > 0 && needed > memoryBytes) {
@@ -69,7 +69,7 @@ record WatchRoom(ToLongFunction<WatchLists> size, long most, String what) {
     long own = wanted;
     long replaced = 0;
     for (StoredWatch watch : state.watches().values()) {
-      long taken = size.applyAsLong(watch.lists());
+      long taken = size.applyAsLong(watch.listsAsCounted());
       if (watch.id().equals(request.id())) {
         replaced = taken;
       } else {

@@ -317,6 +317,20 @@ class WatchedViewsTest extends WatchCoordinatorFixture {
     KnownBug.showsIn(() -> assertThat(cutIsDone()).isTrue());
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A view leaps over the refreshes that it missed while the time was in doubt",
+      withExceptions = KnownBug.class)
+  void aWatchedViewMakesUpForTheRefreshesThatItHasMissed() {
+    endBuild(false);
+    decide(state -> ViewUpdater.refresh(state, new RefreshView("v", "true", selection(600_000))));
+    runFor(1_000);
+
+    long nextNowMillis = forest().building().scope().selection().nowMillis();
+
+    KnownBug.showsIn(() -> assertThat(nextNowMillis).isEqualTo(60_000));
+  }
+
   private CompletableFuture<?> watchWithoutTargets(String id, Author author) {
     var lists = new WatchLists(PackedNameList.of(List.of("bad")), null);
     return await(watches.put(new PutWatch(id, lists, null, null, null, null, null, author)));

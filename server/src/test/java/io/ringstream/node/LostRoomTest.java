@@ -2,8 +2,10 @@ package io.ringstream.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LostRoomTest {
   private static final long MARGIN = 50;
@@ -20,6 +22,18 @@ class LostRoomTest {
     assertThat(room.bytes(2_000, 100, MARGIN)).isEqualTo(500);
     assertThat(room.bytes(Duration.ofHours(24).toMillis(), 100, MARGIN)).isEqualTo(500);
     assertThat(room.bytes(Duration.ofHours(25).toMillis(), 100, MARGIN)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A node that restarts takes the files of other programs for a smaller disk",
+      withExceptions = KnownBug.class)
+  void aRestartDoesNotForgetTheLostRoom() {
+    assertThat(new LostRoom(() -> own, Long.MAX_VALUE).bytes(0, 900, MARGIN)).isZero();
+
+    long lost = new LostRoom(() -> own, Long.MAX_VALUE).bytes(1_000, 100, MARGIN);
+
+    KnownBug.showsIn(() -> assertThat(lost).isEqualTo(800));
   }
 
   @Test

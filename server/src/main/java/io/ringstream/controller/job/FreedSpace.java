@@ -8,6 +8,7 @@ import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestProgress;
 import io.ringstream.metadata.JobRecord;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -24,10 +25,14 @@ final class FreedSpace {
    */
   private static final long NEGLIGIBLE = 1_000;
 
+  /** How long a member that has returned may take to get its replicas back. */
+  private static final long RETURN_MILLIS = Duration.ofHours(6).toMillis();
+
   private final NodeLiveness liveness;
   private final LongSupplier nowMillis;
   private final NavigableMap<Long, Double> recentFills = new TreeMap<>();
   private long lastUnpurgedMillis;
+  private long standInsUntilMillis = Long.MIN_VALUE;
 
   FreedSpace(NodeLiveness liveness, LongSupplier nowMillis) {
     this.liveness = liveness;
@@ -42,6 +47,9 @@ final class FreedSpace {
   /** It must be called regularly. */
   void observe(ClusterMetadata metadata) {
     long now = nowMillis.getAsLong();
+    if (metadata.workers().stream().anyMatch(liveness::isDown)) {
+      standInsUntilMillis = now + RETURN_MILLIS;
+    }
     recentFills.headMap(now - MEASURED_WITHIN_MILLIS).clear();
     recentFills.put(now, lastingFill(metadata));
     // A member that returns with an old disk has yet to purge even the cuts that count as purged.
@@ -87,11 +95,22 @@ final class FreedSpace {
 
   /** A disk as it would be without views, and without what other programs have lately put there. */
   private record OwnUse(double fill, boolean needsACut) {
-    static OwnUse of(NodeReport.Disk disk, long foreignBytes) {
+    static OwnUse of(NodeReport.Disk disk, long foreignBytes, double ownShare) {
       return new OwnUse(
-          disk.fill() - disk.viewFill() - (foreignBytes > 0 ? disk.lostFill() : 0),
+          ownShare * (disk.fill() - disk.viewFill() - (foreignBytes > 0 ? disk.lostFill() : 0)),
           disk.full() && !disk.isFullOnlyWith(disk.viewBytes() + foreignBytes));
     }
+  }
+
+  /** The part of a node's replicas that it would also have if no member were away. */
+  private double ownShare(ClusterMetadata metadata, int node) {
+    if (nowMillis.getAsLong() >= standInsUntilMillis) {
+      return 1;
+    }
+    int all = metadata.shards().stream().mapToInt(shard -> shard.target().size()).sum();
+    int even = Math.ceilDiv(all, Math.max(1, metadata.workers().size()));
+    long held = metadata.shards().stream().filter(shard -> shard.holders().contains(node)).count();
+    return held <= even ? 1 : (double) even / held;
   }
 
   /** No cut makes room on a node that has been drained. */
@@ -105,7 +124,9 @@ final class FreedSpace {
         .flatMap(
             node ->
                 liveness.nodeReport(node).stream()
-                    .map(it -> OwnUse.of(it.disk(), foreign.bytesOn(node))))
+                    .map(
+                        it ->
+                            OwnUse.of(it.disk(), foreign.bytesOn(node), ownShare(metadata, node))))
         .toList();
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Code;
 import io.ringstream.api.Job;
 import io.ringstream.api.Refusal;
@@ -38,6 +39,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobSchedulerTest {
   private final NodeLiveness liveness = new NodeLiveness(() -> 0);
@@ -165,6 +167,40 @@ class JobSchedulerTest {
     assertThat(pendingState.metadata().building()).isNull();
     assertThat(pendingState.metadata().jobs().getLast().state())
         .isInstanceOf(JobRecord.Failed.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A watch with targets needs the forest from before a cut, even if that does not fit",
+      withExceptions = KnownBug.class)
+  void aCutStartsThoughAWatchedForestHasNoRoomToBeRebuilt() {
+    var lists = new WatchLists(PackedNameList.of(List.of("a")), PackedNameList.of(List.of("b")));
+    pendingState.change(new WatchLogRecord.Upload(0, CborCodec.encode(lists)));
+    pendingState.change(new WatchLogRecord.Put("w", null, "ann", 0, "ann"));
+    pendingState.revise(pendingState.metadata().building(0));
+    placeLargeCut(1);
+
+    reconcileWithDiskAt(1);
+
+    KnownBug.showsIn(() -> assertThat(pendingState.metadata().isReplacingForest()).isFalse());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A job without room fails, and does not wait for room",
+      withExceptions = KnownBug.class)
+  void aCutOutlastsAMomentWithoutRoom() {
+    placeLargeCut(1);
+    reconciler.reconcile(pendingState, _ -> true);
+    ForestGeneration building = requireNonNull(pendingState.metadata().building());
+    var directory = new DirectoryAssignment(List.of(List.of(0)), 1, 0);
+    pendingState.revise(pendingState.metadata().with(building.with(directory)));
+
+    reconcileWithUnused(40, building, true);
+    reconcileWithUnused(1 << 30, building, false);
+
+    KnownBug.showsIn(
+        () -> assertThat(pendingState.metadata().jobs().getLast().hasEnded()).isFalse());
   }
 
   private void reconcileWithPausedJournal(int node, ForestGeneration forest) {
