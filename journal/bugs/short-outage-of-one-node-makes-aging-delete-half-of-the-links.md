@@ -6,8 +6,10 @@
 
 **Cause:** Aging took the replicas that stand in for an absent member for lasting fill.
 
-**Fix:** While a member is down, and for six hours after that, a node's fill is scaled down to its even share of the shards' replicas. Keeping repairs below the threshold was the alternative, but it leaves shards with two replicas, and the next links would cross the threshold anyway.
+**Fix:** For six hours after a member goes down, a node's fill is scaled down to its even share of the shards' replicas, and a node with more does not count as full. The scaling alone was tried first, and failed on real nodes, because the repair had filled them to the margin. Keeping repairs below the threshold was the alternative, but it leaves shards with two replicas, and the next links would cross the threshold anyway.
 
 **Test:** `FreedSpaceTest`.
 
-**What remains:** A disk that is full still sets off aging, or a node that is lost for good would stop ingest. A new active controller does not know of an absence that has ended.
+**Cost:** Such disks may refuse links for six hours. A new active controller begins that time anew.
+
+**What remains:** After that time the replicas count, or a node that is lost for good would stop ingest. A new active controller does not know of an absence that has ended. A smaller node that is added can also be filled beyond the threshold, which `oneSmallDiskAmongEmptyOnesIsNoReasonForAging` shows.

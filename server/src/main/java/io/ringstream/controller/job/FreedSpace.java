@@ -25,13 +25,14 @@ final class FreedSpace {
    */
   private static final long NEGLIGIBLE = 1_000;
 
-  /** How long a member that has returned may take to get its replicas back. */
+  /** How long a member may take to return and to get its replicas back. */
   private static final long RETURN_MILLIS = Duration.ofHours(6).toMillis();
 
   private final NodeLiveness liveness;
   private final LongSupplier nowMillis;
   private final NavigableMap<Long, Double> recentFills = new TreeMap<>();
   private long lastUnpurgedMillis;
+  private List<Integer> absent = List.of();
   private long standInsUntilMillis = Long.MIN_VALUE;
 
   FreedSpace(NodeLiveness liveness, LongSupplier nowMillis) {
@@ -47,9 +48,11 @@ final class FreedSpace {
   /** It must be called regularly. */
   void observe(ClusterMetadata metadata) {
     long now = nowMillis.getAsLong();
-    if (metadata.workers().stream().anyMatch(liveness::isDown)) {
+    List<Integer> down = metadata.workers().stream().filter(liveness::isDown).toList();
+    if (!absent.containsAll(down)) {
       standInsUntilMillis = now + RETURN_MILLIS;
     }
+    absent = down;
     recentFills.headMap(now - MEASURED_WITHIN_MILLIS).clear();
     recentFills.put(now, lastingFill(metadata));
     // A member that returns with an old disk has yet to purge even the cuts that count as purged.
@@ -77,7 +80,8 @@ final class FreedSpace {
         Collections.min(recentFills.values()),
         disks(metadata).stream().anyMatch(OwnUse::needsACut)
             // A disk that refuses a batch is full too, unless a cut has made room since.
-            || liveness.largeBatches().hasRefusedSince(lastUnpurgedMillis + MEASURED_WITHIN_MILLIS),
+            || (liveness.largeBatches().hasRefusedSince(lastUnpurgedMillis + MEASURED_WITHIN_MILLIS)
+                && metadata.workers().stream().allMatch(node -> ownShare(metadata, node) == 1)),
         nowMillis.getAsLong() - lastUnpurgedMillis < MEASURED_WITHIN_MILLIS);
   }
 
@@ -93,12 +97,12 @@ final class FreedSpace {
         : disks.stream().mapToDouble(OwnUse::fill).max().orElse(0);
   }
 
-  /** A disk as it would be without views, and without what other programs have lately put there. */
+  /** A disk without its views, its stand-in replicas, and the new files of other programs. */
   private record OwnUse(double fill, boolean needsACut) {
     static OwnUse of(NodeReport.Disk disk, long foreignBytes, double ownShare) {
       return new OwnUse(
           ownShare * (disk.fill() - disk.viewFill() - (foreignBytes > 0 ? disk.lostFill() : 0)),
-          disk.full() && !disk.isFullOnlyWith(disk.viewBytes() + foreignBytes));
+          ownShare == 1 && disk.full() && !disk.isFullOnlyWith(disk.viewBytes() + foreignBytes));
     }
   }
 

@@ -18,19 +18,35 @@ class FreedSpaceTest extends JobQueueFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A disk that is full counts for aging, though a repair has taken the room",
-      withExceptions = KnownBug.class)
-  void norAreTheyOnceTheDiskIsFull() {
+  void aDiskThatTheyFillCountsOnlyOnceTheMembersHaveStayedAwayForHours() {
     standInForFourMembersAt(97);
+    assertThat(scheduler.usage(state()).diskFull()).isFalse();
 
-    KnownBug.showsIn(() -> assertThat(scheduler.usage(state()).diskFull()).isFalse());
+    reportFor(6 * 3_600, 97);
+
+    assertThat(scheduler.usage(state()).diskFull()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Aging goes by the fullest disk, though replicas could move off it",
+      withExceptions = KnownBug.class)
+  void oneSmallDiskAmongEmptyOnesIsNoReasonForAging() {
+    var six = TestMetadata.founding(6);
+    commit(next -> next.revise(next.metadata().withMembers(six.members(), six.draining())));
+    IntStream.range(0, 6).forEach(node -> reportDisk(node, node == 0 ? 90 : 10, 0, 0));
+
+    KnownBug.showsIn(() -> assertThat(scheduler.usage(state()).diskFill()).isLessThan(0.85));
   }
 
   private void standInForFourMembersAt(long usedBytes) {
     var six = TestMetadata.founding(6);
     commit(next -> next.revise(next.metadata().withMembers(six.members(), six.draining())));
-    for (int second = 0; second < 300; second++) {
+    reportFor(300, usedBytes);
+  }
+
+  private void reportFor(int seconds, long usedBytes) {
+    for (int second = 0; second < seconds; second++) {
       nowMillis += 1_000;
       IntStream.range(0, 2).forEach(node -> reportDisk(node, usedBytes, 0, 0));
     }
