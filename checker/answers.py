@@ -115,7 +115,7 @@ class Answer:
             self.described(entity, page["reply"])
             if page["reply"]["next"]:
                 length = len(page["reply"]["members"])
-                enough = max(length, 1000) if page["at"] - page["sent"] > 3 else self.query["limit"]
+                enough = 1000 if length == 1000 and page["at"] - page["sent"] > 3.9 else self.query["limit"]
                 self.equal("LISTINGS", "a page's length", length, min(enough, self.query["limit"]))
         self.listed("LISTINGS", members, {name for name in members if self.graph.connected(name, entity)}, False)
         if self.is_whole:

@@ -208,7 +208,7 @@ final class Analysts {
       subject.ask(
           node -> node.questions().members(entity, limit, cursor, freshness),
           page -> {
-            boolean isLate = world.nowMicros() - askedMicros > 3_000 * MILLI;
+            boolean isLate = world.nowMicros() - askedMicros > 3_900 * MILLI;
             accept(asked, page, (it, graph) -> judge(it, graph, isLate));
             first = first == null ? page : first;
             if (page.next() == null) {
@@ -230,7 +230,7 @@ final class Analysts {
       judgeGroup(group, page.group(), page.size());
       assertThat(page.watermark()).as("the watermark of a later page").isEqualTo(first.watermark());
       int full = Math.min(limit, group.size() - listed.size());
-      assertThat(page.members()).hasSizeBetween(isLate ? Math.min(full, 1_000) : full, full);
+      assertThat(page.members().size()).isIn(full, isLate ? Math.min(full, 1_000) : full);
       for (String member : page.members()) {
         assertThat(group.contains(member) && listed.add(member))
             .as("%s is a member, not yet listed", member)

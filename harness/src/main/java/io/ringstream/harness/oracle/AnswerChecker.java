@@ -121,7 +121,7 @@ final class AnswerChecker {
       int limit = claim.question().limit();
       int size = page.members().size();
       long tookNanos = each.exchange().receivedNanos() - each.exchange().sentNanos();
-      boolean mayEndEarly = size >= 1_000 && tookNanos > Duration.ofSeconds(3).toNanos();
+      boolean mayEndEarly = size == 1_000 && tookNanos > Duration.ofMillis(3_900).toNanos();
       boolean fits =
           page.next() != null
               ? size == limit || (size < limit && mayEndEarly)

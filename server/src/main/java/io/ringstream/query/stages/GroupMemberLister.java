@@ -1,6 +1,7 @@
 package io.ringstream.query.stages;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Freshness;
@@ -8,6 +9,9 @@ import io.ringstream.api.Link;
 import io.ringstream.forest.EntityLookup;
 import io.ringstream.forest.GroupMemberRange;
 import io.ringstream.model.CursorSigner;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.rpc.Futures;
+import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.ring.protocol.RingMessages.ReadView;
 import io.ringstream.shard.read.WatermarkLinkReader;
 import java.util.ArrayList;
@@ -23,16 +27,13 @@ import java.util.concurrent.CompletableFuture;
  * expansion lists the spanning tree.
  */
 final class GroupMemberLister {
-  /** A page has this many members, if its limit and the group allow, however long they take. */
-  private static final int FIRST_PART = 1_000;
-
-  private static final int MIN_PART = 250;
+  /** The members of a page that would not be full in time. */
+  private static final int SHORT_PAGE = 1_000;
 
   private final StageAndShardReader queryContext;
   private final CursorSigner seal;
   private final int limit;
   private final boolean withTreeLinks;
-  private final long startMillis;
   private final long untilMillis;
 
   /** A page ends before its limit if it is not full at {@code untilMillis}, by the loop's clock. */
@@ -48,7 +49,6 @@ final class GroupMemberLister {
             queryContext.metadata().key(), (withTreeLinks ? "tree " : "members ") + entity);
     this.limit = limit;
     this.withTreeLinks = withTreeLinks;
-    this.startMillis = nowMillis();
     this.untilMillis = untilMillis;
   }
 
@@ -76,57 +76,90 @@ final class GroupMemberLister {
   }
 
   private CompletableFuture<Answer.Tree> page(GroupMemberCursor cursor) {
-    return fill(cursor, Math.min(limit, FIRST_PART), new ArrayList<>(), new ArrayList<>());
+    return limit <= SHORT_PAGE
+        ? expand(cursor, limit).thenCompose(ranges -> name(queryContext, cursor, ranges))
+        : new LargePage(cursor).read();
   }
 
-  /** Adds {@code count} members to a page, and then more while it has room and there is time. */
-  private CompletableFuture<Answer.Tree> fill(
-      GroupMemberCursor cursor, int count, List<String> members, List<Link> links) {
-    return new GroupMemberExpansion(queryContext, count, withTreeLinks)
-        .expand(cursor.rest())
-        .thenCompose(
-            memberRanges -> {
-              List<GroupMemberRange.Single> listed =
-                  memberRanges.stream()
-                      .takeWhile(GroupMemberRange.Single.class::isInstance)
-                      .map(GroupMemberRange.Single.class::cast)
-                      .toList();
-              GroupMemberCursor after =
-                  cursor.withRest(memberRanges.subList(listed.size(), memberRanges.size()));
-              List<Long> addresses = listed.stream().map(GroupMemberRange.Single::address).toList();
-              return (withTreeLinks
-                      ? queryContext.links(addresses, cursor.listingSnapshot().watermark())
-                      : queryContext.bareLinks(addresses))
-                  .thenCompose(
-                      fetched -> {
-                        add(listed, fetched, members, links);
-                        int more = after.rest().isEmpty() ? 0 : nextPart(members.size());
-                        return more == 0
-                            ? completedFuture(answer(members, links, after))
-                            : fill(after, more, members, links);
-                      });
-            });
-  }
+  /**
+   * Reads the full page in one pass. If that takes long, a short page is read beside it, and is the
+   * answer only if the full one has not come when time is up.
+   */
+  private final class LargePage {
+    private final EventLoop loop = queryContext.endpoint().loop();
+    private final GroupMemberCursor cursor;
 
-  /** As many members as would take half of the time that is left, at the speed so far. */
-  private int nextPart(int listed) {
-    long now = nowMillis();
-    if (now >= untilMillis) {
-      return 0;
+    /** Both are cancelled at the answer, so that their timers do not keep it in memory. */
+    private final CompletableFuture<?> takesLong = loop.pause(leftMillis() / 4);
+
+    private final CompletableFuture<?> timeIsUp = loop.pause(leftMillis());
+
+    /** What the full page waits for before it asks a slow shard for more. */
+    private CompletableFuture<?> turn = completedFuture(true);
+
+    LargePage(GroupMemberCursor cursor) {
+      this.cursor = cursor;
     }
-    double inTime = listed / 2.0 * (untilMillis - now) / Math.max(1, now - startMillis);
-    return Math.min(limit - listed, Math.max(MIN_PART, (int) inTime));
+
+    CompletableFuture<Answer.Tree> read() {
+      var page = new CompletableFuture<Answer.Tree>();
+      CompletableFuture<Answer.Tree> shortPage =
+          takesLong.thenCompose(_ -> readShort()).thenCombine(timeIsUp, (read, _) -> read);
+      shortPage.thenAccept(page::complete);
+      Futures.relay(
+          expand(cursor, limit)
+              .thenCompose(ranges -> name(queryContext.yieldingTo(() -> turn), cursor, ranges))
+              .exceptionallyCompose(
+                  failure -> takesLong.isDone() ? shortPage : failedFuture(failure)),
+          page);
+      page.whenComplete(
+          (_, _) -> {
+            turn = failedFuture(RpcException.declined("the page has ended"));
+            takesLong.cancel(false);
+            timeIsUp.cancel(false);
+          });
+      return page;
+    }
+
+    private CompletableFuture<Answer.Tree> readShort() {
+      return expand(cursor, SHORT_PAGE)
+          .thenCompose(
+              ranges -> {
+                CompletableFuture<Answer.Tree> named = name(queryContext, cursor, ranges);
+                turn = turn.thenCompose(_ -> named.handle((_, _) -> true));
+                return named;
+              });
+    }
+
+    private long leftMillis() {
+      return Math.max(0, untilMillis - loop.nowMillis());
+    }
   }
 
-  private long nowMillis() {
-    return queryContext.endpoint().loop().nowMillis();
+  private CompletableFuture<List<GroupMemberRange>> expand(GroupMemberCursor cursor, int count) {
+    return new GroupMemberExpansion(queryContext, count, withTreeLinks).expand(cursor.rest());
   }
 
-  private static void add(
-      List<GroupMemberRange.Single> listed,
-      List<Link> fetched,
-      List<String> members,
-      List<Link> links) {
+  /** Makes a page of the single members with which the ranges begin. */
+  private CompletableFuture<Answer.Tree> name(
+      StageAndShardReader reader, GroupMemberCursor cursor, List<GroupMemberRange> ranges) {
+    List<GroupMemberRange.Single> listed =
+        ranges.stream()
+            .takeWhile(GroupMemberRange.Single.class::isInstance)
+            .map(GroupMemberRange.Single.class::cast)
+            .toList();
+    GroupMemberCursor after = cursor.withRest(ranges.subList(listed.size(), ranges.size()));
+    List<Long> addresses = listed.stream().map(GroupMemberRange.Single::address).toList();
+    return (withTreeLinks
+            ? reader.links(addresses, cursor.listingSnapshot().watermark())
+            : reader.bareLinks(addresses))
+        .thenApply(fetched -> answer(listed, fetched, after));
+  }
+
+  private Answer.Tree answer(
+      List<GroupMemberRange.Single> listed, List<Link> fetched, GroupMemberCursor after) {
+    var members = new ArrayList<String>();
+    var links = new ArrayList<Link>();
     for (int i = 0; i < listed.size(); i++) {
       if (listed.get(i) instanceof GroupMemberRange.Entity entity) {
         members.add(entity.nameIn(fetched.get(i)));
@@ -134,9 +167,6 @@ final class GroupMemberLister {
         links.add(fetched.get(i));
       }
     }
-  }
-
-  private Answer.Tree answer(List<String> members, List<Link> links, GroupMemberCursor after) {
     return new Answer.Tree(
         after.listingSnapshot().watermark(),
         after.listingSnapshot().stale(),

@@ -28,19 +28,39 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** Gives one answer access to the stages and shards that hold its members and links. */
+/**
+ * Gives one answer access to the stages and shards that hold its members and links.
+ *
+ * @param turn is awaited before a shard that ran out of time is asked for the rest of its links
+ */
 record StageAndShardReader(
     LoopRpc endpoint,
     ClusterMetadata metadata,
     Readiness readiness,
     ReadView readView,
     StageClient stages,
-    ReplyMemory memory) {
+    ReplyMemory memory,
+    Supplier<CompletableFuture<?>> turn) {
   private static final long CALL_MILLIS = 3_000;
   private static final int USUAL_LINK_BYTES = 400;
   private static final int MAX_FETCH_BYTES = 2 << 20;
+
+  StageAndShardReader(
+      LoopRpc endpoint,
+      ClusterMetadata metadata,
+      Readiness readiness,
+      ReadView readView,
+      StageClient stages,
+      ReplyMemory memory) {
+    this(endpoint, metadata, readiness, readView, stages, memory, () -> completedFuture(true));
+  }
+
+  StageAndShardReader yieldingTo(Supplier<CompletableFuture<?>> other) {
+    return new StageAndShardReader(endpoint, metadata, readiness, readView, stages, memory, other);
+  }
 
   /** Tries the shard's replicas in turn, those that are known to be ready first. */
   <R> CompletableFuture<R> askShard(int shard, RpcRequest<R> request) {
@@ -149,18 +169,22 @@ record StageAndShardReader(
                       Math.min(
                           MAX_FETCH_BYTES, (keptBytes / count + USUAL_LINK_BYTES) * rest.length);
               memory.add(keptBytes + restBytes);
-              return rest.length == 0
-                  ? completedFuture(true)
-                  : fetch(
-                      new Fetch(
-                          request.shard(),
-                          rest,
-                          request.whole(),
-                          request.watermark(),
-                          request.metadataVersion(),
-                          restBytes),
-                      keep,
-                      found);
+              if (rest.length == 0) {
+                return completedFuture(true);
+              }
+              var next =
+                  new Fetch(
+                      request.shard(),
+                      rest,
+                      request.whole(),
+                      request.watermark(),
+                      request.metadataVersion(),
+                      restBytes);
+              boolean ranOutOfTime =
+                  fetched.links().stream().mapToLong(HeapSize::of).sum() < request.maxBytes();
+              return ranOutOfTime
+                  ? turn.get().thenCompose(_ -> fetch(next, keep, found))
+                  : fetch(next, keep, found);
             });
   }
 }

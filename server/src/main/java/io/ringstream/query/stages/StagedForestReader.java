@@ -51,7 +51,7 @@ public record StagedForestReader(
   @Override
   public CompletableFuture<Answer.Tree> members(
       String entity, int limit, boolean withLinks, @Nullable String cursor, Attempt attempt) {
-    long untilMillis = endpoint.loop().nowMillis() + attempt.timeoutMillis() - MARGIN_MILLIS;
+    long untilMillis = endpoint.loop().nowMillis() + attempt.timeoutMillis();
     return (cursor == null ? ask(List.of(entity), attempt) : askForRing(attempt))
         .thenCompose(
             seen -> {

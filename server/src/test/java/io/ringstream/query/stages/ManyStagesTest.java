@@ -48,15 +48,14 @@ class ManyStagesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aPageThatRunsOutOfTimeIsShortAndTheNextGoesOnFromThere(boolean isTree) throws IOException {
-    List<Link> tree =
-        IntStream.range(1, 3_000)
-            .mapToObj(i -> new Link("e" + i / 7, "e" + i, Instant.EPOCH, "", List.of()))
-            .toList();
+    List<Link> tree = tree(3_000);
     try (var ring = new TinyRing(TinyRing.Kind.OVER_BASE, 300, tree, List.of())) {
-      var late = new GroupMemberLister(ring.queryContext(), "e0", 2_000, isTree, 0);
+      ring.linkMicros = 2_500;
+      var late = new GroupMemberLister(ring.queryContext(), "e0", 2_000, isTree, 4_000);
       var early = new GroupMemberLister(ring.queryContext(), "e0", 2_000, isTree, Long.MAX_VALUE);
 
       Answer.Tree first = ring.await(late.first(ring.sight("e0")));
+      assertThat(ring.nowMillis()).isEqualTo(4_000);
       Answer.Tree last = ring.await(early.next(first.next(), Freshness.FRESH));
 
       assertThat(first.members()).hasSize(1_000);
@@ -68,6 +67,24 @@ class ManyStagesTest {
           .hasSize(isTree ? tree.size() : 0)
           .doesNotHaveDuplicates();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPageIsFullIfOnePassOverASlowNetworkFillsItInTime(boolean isTree) throws IOException {
+    try (var ring = new TinyRing(TinyRing.Kind.OVER_BASE, 300, tree(4_000), List.of())) {
+      ring.roundTripMillis = 400;
+      var pages = new GroupMemberLister(ring.queryContext(), "e0", 10_000, isTree, 4_000);
+
+      assertThat(ring.await(pages.first(ring.sight("e0"))).members().size()).isEqualTo(4_000);
+      assertThat(ring.nowMillis()).isLessThanOrEqualTo(4_000);
+    }
+  }
+
+  private static List<Link> tree(int members) {
+    return IntStream.range(1, members)
+        .mapToObj(i -> new Link("e" + i / 7, "e" + i, Instant.EPOCH, "", List.of()))
+        .toList();
   }
 
   private static List<Link> links(IntFunction<String> src) {

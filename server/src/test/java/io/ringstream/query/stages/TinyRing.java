@@ -62,9 +62,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -103,6 +106,17 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
   ReplyMemory memory = ReplyMemory.unlimited();
   long fetchedBytes;
   int visits;
+  long roundTripMillis;
+
+  /** What each link costs the shard, which reads one request at a time. */
+  long linkMicros;
+
+  private long shardFreeMillis;
+  private long nowMillis;
+  private final Queue<Timer> timers =
+      new PriorityQueue<>(Comparator.comparingLong(Timer::atMillis));
+
+  private record Timer(long atMillis, Runnable task) {}
 
   /** A base has the first half of the links. */
   enum Kind {
@@ -175,6 +189,10 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
 
   <T> T await(CompletableFuture<T> answer) {
     while (!answer.isDone()) {
+      if (tasks.isEmpty()) {
+        nowMillis = timers.element().atMillis();
+        tasks.add(timers.remove().task());
+      }
       tasks.remove().run();
     }
     return answer.join();
@@ -190,7 +208,14 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
     if (files.retired() < Math.min(sealedAtStart + 1, stages.size() - 1)) {
       retireUpTo(files.retired() + 1);
     }
-    return completedFuture((R) reply(request));
+    R reply = (R) reply(request);
+    long millis = roundTripMillis;
+    if (reply instanceof Fetched fetched) {
+      shardFreeMillis =
+          Math.max(shardFreeMillis, nowMillis) + fetched.links().size() * linkMicros / 1_000;
+      millis += shardFreeMillis - nowMillis;
+    }
+    return millis == 0 ? completedFuture(reply) : pause(millis).thenApply(_ -> reply);
   }
 
   private Object reply(Object request) {
@@ -226,7 +251,9 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
   private Fetched fetch(Fetch ask) {
     var links = new ArrayList<Link>();
     long limit = fetchedBytes + ask.maxBytes();
-    while (links.size() < ask.positions().length && fetchedBytes < limit) {
+    while (links.size() < ask.positions().length
+        && fetchedBytes < limit
+        && links.size() * linkMicros < 100_000) {
       links.add(link(ask.positions()[links.size()], ask.watermark()));
       fetchedBytes += HeapSize.of(links.getLast());
     }
@@ -349,11 +376,11 @@ final class TinyRing implements Rpc, EventLoop, AutoCloseable {
 
   @Override
   public long nowMillis() {
-    return 0;
+    return nowMillis;
   }
 
   @Override
   public void after(long millis, Runnable task) {
-    tasks.add(task);
+    timers.add(new Timer(nowMillis + millis, task));
   }
 }
