@@ -31,7 +31,8 @@ public final class MembershipReconciler {
 
   /**
    * Makes the node a worker, at the address in its heartbeats, so that no address is typed twice. A
-   * silent member may be about to start at another address, so only its draining can be ended.
+   * silent member may be about to start at another address, so it is refused, unless that would let
+   * a drain go on moving its replicas.
    *
    * @param heard the address in a heartbeat that came after the request
    */
@@ -42,9 +43,10 @@ public final class MembershipReconciler {
           "Node {} was removed, and an id is never used twice: give it a new id and an empty folder.",
           id);
     }
+    boolean isBeingEmptied = metadata.draining().contains(id) && holds(metadata, id) > 0;
     NodeAddress member =
         heard
-            .or(() -> metadata.member(id).filter(_ -> metadata.draining().contains(id)))
+            .or(() -> metadata.member(id).filter(_ -> isBeingEmptied))
             .orElseThrow(
                 () ->
                     Refusal.unavailable(

@@ -3,7 +3,6 @@ package io.ringstream.controller.reconcile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ringstream.KnownBug;
 import io.ringstream.api.Status;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.ControllerState;
@@ -15,7 +14,6 @@ import io.ringstream.watch.WatchState;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MembershipReconcilerTest {
   private final NodeLiveness liveness = new NodeLiveness(() -> 0);
@@ -42,16 +40,20 @@ class MembershipReconcilerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "adding a drained node that is silent succeeds at its old address",
-      withExceptions = KnownBug.class)
   void addingADrainedNodeWaitsUntilItsAddressIsHeard() {
     pendingState.revise(pendingState.metadata().withMembers(TestMetadata.members(5), List.of(4)));
 
-    KnownBug.showsIn(
-        () ->
-            assertThatThrownBy(() -> reconciler.admit(pendingState, 4, Optional.empty()))
-                .hasMessageContaining("has not contacted"));
+    assertThatThrownBy(() -> reconciler.admit(pendingState, 4, Optional.empty()))
+        .hasMessageContaining("has not contacted");
+  }
+
+  @Test
+  void theDrainOfASilentNodeThatStillHoldsReplicasCanBeCalledOff() {
+    pendingState.revise(pendingState.metadata().withMembers(TestMetadata.members(4), List.of(3)));
+
+    reconciler.admit(pendingState, 3, Optional.empty());
+
+    assertThat(pendingState.metadata().draining()).isEmpty();
   }
 
   @Test
