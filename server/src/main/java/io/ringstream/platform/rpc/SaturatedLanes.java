@@ -106,7 +106,6 @@ final class SaturatedLanes {
     if (now < state.nextProbeMillis) {
       return;
     }
-    // A detour that fails is not replaced early: on a slow network no connection would last.
     if (now >= state.detourEndMillis) {
       state.via = RpcException.NOBODY;
       Long oldest = state.openCallsSinceMillis.peek();
@@ -181,11 +180,30 @@ final class SaturatedLanes {
   /** The ping avoids the large messages, since a detour that is merely busy must stay. */
   private void checkDetour(Lane lane, LaneState state) {
     state.nextProbeMillis = Long.MAX_VALUE;
-    answersVia(state.via, new Lane(lane.node(), Lane.Kind.SMALL))
+    int third = state.via;
+    answersVia(third, new Lane(lane.node(), Lane.Kind.SMALL))
         .thenAccept(
             works -> {
               state.nextProbeMillis = clock.getAsLong() + OVERDUE_MILLIS;
-              state.via = works ? state.via : RpcException.NOBODY;
+              if (!works) {
+                endDetour(state, third);
+              }
+            });
+  }
+
+  /**
+   * A detour is replaced early only if its third node is gone. Otherwise no connection would last
+   * on a slow network.
+   */
+  private void endDetour(LaneState state, int third) {
+    state.via = RpcException.NOBODY;
+    var idle = new Lane(third, Lane.Kind.IDLE);
+    answers(idle, ping(idle))
+        .thenAccept(
+            lives -> {
+              if (!lives && state.via == RpcException.NOBODY) {
+                state.detourEndMillis = Long.MIN_VALUE;
+              }
             });
   }
 

@@ -69,10 +69,24 @@ class SaturatedLanesTest {
     saturate();
     pass(1);
     timeOut(new Lane(THIRD.node(), Lane.Kind.SMALL));
+    answer(new Lane(THIRD.node(), Lane.Kind.IDLE));
     pass(SaturatedLanes.OVERDUE_MILLIS);
 
     assertThat(lanes.via(LANE)).isEqualTo(RpcException.NOBODY);
     assertThat(pings).isEmpty();
+  }
+
+  @Test
+  void aDetourWhoseThirdNodeIsDeadIsReplacedAtOnce() {
+    saturate();
+    pass(1);
+    pings.put(
+        new Lane(THIRD.node(), Lane.Kind.IDLE),
+        CompletableFuture.failedFuture(RpcException.declined("connection refused")));
+    timeOut(new Lane(THIRD.node(), Lane.Kind.SMALL));
+    pass(SaturatedLanes.OVERDUE_MILLIS);
+
+    assertThat(pings).as("a new comparison of the routes").containsKeys(LANE, THIRD);
   }
 
   @Test
