@@ -20,14 +20,14 @@ import java.util.function.Supplier;
  * Measures how long this node's machine makes it wait for the CPU, the disk and the network. Every
  * node runs the same small probes, whatever its load or its roles, so that the controller can
  * compare the results. Each figure is the median of the last five seconds, which a single pause
- * does not move; that of the network is their least.
+ * does not move; that of the network is their least, unless {@link LostPackets} finds many losses.
  */
 public final class LatencyProbes {
   private static final long TICK_MILLIS = 50;
   private static final long SAMPLE_MILLIS = 1_000;
   private static final int SAMPLES = 5;
   private static final int PINGED_PEERS = 3;
-  private static final long PING_TIMEOUT_MILLIS = 2_000;
+  static final long PING_TIMEOUT_MILLIS = 2_000;
   private static final int MAX_DELAY_MILLIS = 60_000;
   private static final long HUNG_DISK_MILLIS = 15_000;
 
@@ -60,6 +60,7 @@ public final class LatencyProbes {
   /** A ping also waits for this node's own network thread, which is often busy after a start. */
   private final Window network = new Window(0);
 
+  private final LostPackets losses = new LostPackets();
   private long sampledAtMillis;
   private long withheldMillis;
   private boolean syncing;
@@ -93,7 +94,9 @@ public final class LatencyProbes {
     return new Delays(
         cpu.value,
         Math.max(disk.value, Math.min(overdueMillis, MAX_DELAY_MILLIS)),
-        inbound.isUnreachable() ? SlowNode.UNREACHABLE_MILLIS : network.value);
+        inbound.isUnreachable()
+            ? SlowNode.UNREACHABLE_MILLIS
+            : Math.max(network.value, losses.delayMillis()));
   }
 
   /** A controller on such a disk cannot even commit that it is slow. Any thread may call. */
@@ -159,10 +162,16 @@ public final class LatencyProbes {
     var pinged = new ArrayList<Integer>();
     for (int i = 0; i < Math.min(PINGED_PEERS, others.size()); i++) {
       nextPeer = (nextPeer + 1) % others.size();
-      pinged.add(others.get(nextPeer));
+      int peer = others.get(nextPeer);
+      pinged.add(peer);
       peers
-          .call(others.get(nextPeer), new Ping(), PING_TIMEOUT_MILLIS)
-          .thenRun(() -> quickest.complete(loop.nowMillis() - sentMillis));
+          .call(peer, new Ping(), PING_TIMEOUT_MILLIS)
+          .thenRun(
+              () -> {
+                long millis = loop.nowMillis() - sentMillis;
+                quickest.complete(millis);
+                loop.execute(() -> losses.noteReply(peer, millis - quickest.join()));
+              });
     }
     loop.when(quickest, network::add, _ -> {});
     inbound.sample(pinged);
