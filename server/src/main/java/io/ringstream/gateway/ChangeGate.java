@@ -55,12 +55,20 @@ final class ChangeGate {
         .thenApply(
             token -> {
               long waitedMillis = NANOSECONDS.toMillis(nowNanos.getAsLong() - sentNanos);
-              if (waitedMillis > MAX_WAIT_MILLIS || !isAwaited.getAsBoolean()) {
+              if (!isAwaited.getAsBoolean()) {
+                throw notAwaited();
+              }
+              if (waitedMillis > MAX_WAIT_MILLIS) {
                 throw Refusal.unavailable(
                     "This node was held up, and changed nothing. Send it again.");
               }
               return token;
             });
+  }
+
+  static Refusal notAwaited() {
+    return Refusal.unavailable(
+        "The client seems to have hung up, so nothing was changed. Send it again, and keep both halves of the connection open until the reply.");
   }
 
   /** A request that is read after a pause may have lain in its socket since the pause began. */

@@ -11,6 +11,7 @@ import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoop;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,7 @@ final class ClientConnection extends ChannelDuplexHandler {
   private long repliedNanos;
   private boolean readWasUnderstood;
   private boolean closing;
+  private boolean hasInputEnded;
 
   ClientConnection(ConnectionLimiter all, Channel channel) {
     this.all = all;
@@ -61,6 +63,24 @@ final class ClientConnection extends ChannelDuplexHandler {
 
   boolean isOpen() {
     return channel.isOpen();
+  }
+
+  /** False also if the client has closed only its sending half, which looks like hanging up. */
+  boolean isSurelyWaiting() {
+    return isOpen() && !hasInputEnded;
+  }
+
+  /** The end of the stream leaves the connection open only for the reply to a whole request. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (!(event instanceof ChannelInputShutdownEvent)) {
+      context.fireUserEventTriggered(event);
+    } else if (unwrittenReplies > 0 && !closing && pipelined.isLastRequestWhole()) {
+      hasInputEnded = true;
+      all.markHalfClosed(this);
+    } else {
+      close();
+    }
   }
 
   @Override
@@ -229,7 +249,9 @@ final class ClientConnection extends ChannelDuplexHandler {
 
   private void settle() {
     allow(unwrittenReplies > 0 ? REPLY_TICKS : IDLE_TICKS);
-    if (arriving == null && unwrittenReplies == 0 && isOpen()) {
+    if (hasInputEnded && unwrittenReplies == 0) {
+      close();
+    } else if (arriving == null && unwrittenReplies == 0 && isOpen()) {
       all.markIdle(this);
     }
   }

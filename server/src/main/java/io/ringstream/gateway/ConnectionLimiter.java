@@ -1,6 +1,7 @@
 package io.ringstream.gateway;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslHandler;
 import io.ringstream.gateway.admission.TlsHandshakeLimiter;
 import io.ringstream.platform.rpc.TlsContexts;
@@ -42,6 +43,9 @@ public final class ConnectionLimiter {
   /** A handshake holds buffers and half-made keys, and anyone may begin one. */
   private static final int MAX_HANDSHAKES = 512;
 
+  /** Most of the clients that have ended their stream are gone, and only take up a place. */
+  private static final int MAX_HALF_CLOSED = 128;
+
   private static final int MIN_HOARD = 8;
   private static final int IDLE_SHARE = 8;
   private static final long MAX_PIPELINED_BYTES = 16 << 20;
@@ -54,6 +58,7 @@ public final class ConnectionLimiter {
   private final EvictOldestSet remnants = new EvictOldestSet(MAX_REMNANTS);
   private final EvictOldestSet stalled = new EvictOldestSet(MAX_STALLED);
   private final EvictOldestSet handshakes = new EvictOldestSet(MAX_HANDSHAKES);
+  private final EvictOldestSet halfClosed = new EvictOldestSet(MAX_HALF_CLOSED);
   private final TlsHandshakeLimiter handshakeLimiter;
   private final EvictionBrake brake = new EvictionBrake();
 
@@ -78,6 +83,7 @@ public final class ConnectionLimiter {
   /** TLS is added here and not by Vert.x, so that these limits hold from before the handshake. */
   void accept(HttpConnection http) {
     Channel channel = ((ConnectionBase) http).channel();
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     ClientConnection connection = new ClientConnection(this, channel);
     BoundedRequestDecoder.install(channel.pipeline(), connection);
     channel.pipeline().addAfter(BoundedRequestDecoder.NAME, null, connection.pipelined());
@@ -122,6 +128,10 @@ public final class ConnectionLimiter {
   void markWaiting(ClientConnection connection, String token) {
     arriving.remove(connection);
     waiting.put(connection, token);
+  }
+
+  void markHalfClosed(ClientConnection connection) {
+    halfClosed.add(connection);
   }
 
   boolean isShakingHands(ClientConnection connection) {
@@ -194,6 +204,7 @@ public final class ConnectionLimiter {
     open.remove(http);
     brake.closed(connection.loop());
     remnants.remove(connection);
+    halfClosed.remove(connection);
     idle.remove(connection);
     bulkyHeads.remove(connection);
   }

@@ -134,7 +134,15 @@ final class HttpExchange {
       if (token.isDone()) {
         enter(route, token, admission, refused);
       } else {
-        awaitAuthentication(token, () -> enter(route, token, admission, refused));
+        awaitAuthentication(
+            token,
+            () -> {
+              if (route.onlyReads() || connection.isSurelyWaiting()) {
+                enter(route, token, admission, refused);
+              } else {
+                refuse(ChangeGate.notAwaited());
+              }
+            });
       }
     } catch (Authenticator.Crowded crowded) {
       turnAwaySlowly(crowded, System.nanoTime());
@@ -323,7 +331,7 @@ final class HttpExchange {
                     .fence(
                         call.subject(),
                         connection.loop(),
-                        () -> written == null && connection.isOpen())
+                        () -> written == null && connection.isSurelyWaiting())
                     .thenAccept(call::fenced));
       }
       return checked.isDone()

@@ -35,6 +35,7 @@ final class PipelinedRequests extends ChannelInboundHandlerAdapter {
   private Queue<Object> waiting = new ArrayDeque<>(0);
   private long waitingBytes;
   private boolean awaitsReply;
+  private boolean isLastRequestWhole;
 
   /**
    * Pieces of a body go straight to their exchange, since Vert.x would copy each. But once Vert.x
@@ -78,6 +79,7 @@ final class PipelinedRequests extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     place = context;
+    isLastRequestWhole = message instanceof LastHttpContent;
     if (!connection.isOpen()) {
       ReferenceCountUtil.release(message);
     } else if (waiting.isEmpty() && isDue(message)) {
@@ -94,6 +96,10 @@ final class PipelinedRequests extends ChannelInboundHandlerAdapter {
   public void channelInactive(ChannelHandlerContext context) {
     discard();
     context.fireChannelInactive();
+  }
+
+  boolean isLastRequestWhole() {
+    return isLastRequestWhole;
   }
 
   void replyWritten() {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ringstream.KnownBug;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Job.Kind;
 import io.ringstream.api.Policy;
@@ -24,7 +23,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QuestionsOverHttpTest extends GatewayFixture {
   private static final String ME = "admin";
@@ -160,19 +158,29 @@ class QuestionsOverHttpTest extends GatewayFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A client that closes its sending half is taken to have hung up",
-      withExceptions = KnownBug.class)
   void aClientThatHasClosedItsSendingHalfGetsItsReply() throws IOException {
     cluster.gate = new CompletableFuture<>();
     wire.head("GET /v1/summary").shutdownOutput();
     // The answer must come well after the gateway has seen the end of the stream.
     cluster.gate = cluster.gate.completeOnTimeout(null, 4, TimeUnit.SECONDS);
     try {
-      KnownBug.showsAs(IOException.class, () -> assertThat(wire.read().status()).isEqualTo(200));
+      assertThat(wire.read().status()).isEqualTo(200);
+      assertThat(wire.isHungUpOn()).isTrue();
     } finally {
       cluster.gate.complete(null);
     }
+  }
+
+  @Test
+  void aChangeWhoseClientHasClosedItsSendingHalfGetsARefusal() throws Exception {
+    cluster.fenceGate = new CompletableFuture<>();
+    wire.head("DELETE /v1/holds/case").shutdownOutput();
+    await("the request", () -> !cluster.fencedSubjects.isEmpty());
+
+    cluster.fenceGate.complete(null);
+
+    assertThat(wire.read().status()).isEqualTo(503);
+    assertThat(cluster.calls).isEmpty();
   }
 
   @Test
