@@ -53,6 +53,7 @@ the third node dying. The two checks had different loads. Of those seconds, 2.5 
 **The first version sent everything round.** A third node that is paused holds a request for as long as it sleeps, and
 then hands it to the living leader. So the creation of a token could arrive after its revocation. Review found that
 before it was committed. Orders and other changes now go straight or not at all, and the client tries another node.
+Since they have fencing tokens, they [are relayed again](bugs/node-behind-a-relay-refuses-every-change.md).
 
 **That was not the whole of it.** We had thought that only a detour could make a request so late. The check then showed
 a revoked token coming back twice without one: through a paused gateway, and from a connection that had been given up and

@@ -101,6 +101,7 @@ class BadNetworkIT {
         drill.watch(Drill.VIGIL, () -> drill.awaitProgress(List.of()));
 
         drill.awaitHealthy();
+        drill.changeThrough(other);
         drill.awaitPurged(drill.cut());
         drill.network.heal();
       }

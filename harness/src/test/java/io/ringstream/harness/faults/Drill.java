@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -204,6 +205,13 @@ final class Drill implements AutoCloseable {
           return recorder.askAt(node, FRESH_SUMMARY);
         },
         Reply::isSuccess);
+  }
+
+  /** Waits until that very node has made a change, which alters no answer. */
+  void changeThrough(int node) {
+    var hold = Request.put("/v1/holds/through-" + node, Map.of("keep", "src == 'nobody'"));
+    await(
+        "a change through node " + node, () -> cluster.endpoint(node).send(hold), Reply::isSuccess);
   }
 
   Job carryOut(Instruction instruction) {

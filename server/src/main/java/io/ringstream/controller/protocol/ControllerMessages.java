@@ -43,8 +43,8 @@ public final class ControllerMessages {
   private ControllerMessages() {}
 
   /**
-   * A change requested by a user. It is never relayed. A copy that arrives late all the same is
-   * stopped by its author's {@link FencingToken}.
+   * A change requested by a user. A copy that arrives late is stopped by its author's {@link
+   * FencingToken}, so only a change that has one may be relayed.
    */
   public interface Change<R> extends RpcRequest<R> {
     Author author();
@@ -55,7 +55,7 @@ public final class ControllerMessages {
 
     @Override
     default boolean mayRelay() {
-      return false;
+      return author().fence() != null;
     }
   }
 
