@@ -6,6 +6,8 @@
 
 **Cause.** No call reaches the 8 s after which a node [withdraws](../sick-nodes.md). So the controller must commit, on its slow disk, that it is slow.
 
-**Fix.** None yet. Adding up slow calls might do, but could also make a healthy node withdraw under load, so it needs measuring.
+**Fix.** If the last two probes of one byte took 2 s each, and the other nodes are well, the watchdog hands over the node's leaderships. The node would lose them anyway once it is marked as slow.
+Slow calls are not added up, since a healthy disk under load has those too.
+With syncs of 7 s, the lead moved after 16 s, and a sender was back at its speed. Without the fix, it saved four batches in 48 s, in both of two runs.
 
-**Test.** `HealthWatchdogTest.aDiskWhoseEveryCallIsNearlyOverdueCostsItsNodeTheLeadership` is expected to fail.
+**Test.** `HealthWatchdogTest.aDiskWhoseEveryCallIsNearlyOverdueCostsItsNodeTheLeadership` and `disksThatAllCrawlMoveNoLeadership`.

@@ -28,6 +28,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.function.LongBinaryOperator;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -66,6 +67,8 @@ final class DataFolder {
 
   private volatile NodeReport.Disk disk = UNMEASURED;
   private volatile boolean isUnreadable;
+  private volatile int lastProbeSeconds;
+  private volatile int probeSeconds;
 
   DataFolder(NodeConfig config, EventLoop maintenance) {
     this(config, config.data().toFile(), maintenance);
@@ -145,6 +148,7 @@ final class DataFolder {
    */
   void syncProbe() {
     Path file = config.data().resolve("probe");
+    long startNanos = System.nanoTime();
     try (var _ = DiskCalls.begin();
         var probe =
             FileChannel.open(
@@ -160,9 +164,17 @@ final class DataFolder {
       }
       PageCache.evict(file);
       readBack(probe);
+      int seconds = (int) TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos);
+      probeSeconds = Math.min(seconds, lastProbeSeconds);
+      lastProbeSeconds = seconds;
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  /** How long the quicker of the last two probes took. Any thread may call. */
+  int probeSeconds() {
+    return probeSeconds;
   }
 
   /** Whether the probe's last read failed. Its byte was just written, so that is no bad sector. */

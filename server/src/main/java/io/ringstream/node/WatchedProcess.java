@@ -2,6 +2,7 @@ package io.ringstream.node;
 
 import io.ringstream.node.health.HealthWatchdog;
 import io.ringstream.platform.disk.DiskCalls;
+import io.ringstream.platform.disk.FailedReads;
 import io.ringstream.platform.loop.FatalExit;
 import io.ringstream.platform.loop.LogOutput;
 import io.ringstream.platform.raft.RatisLogFactory;
@@ -23,6 +24,7 @@ final class WatchedProcess implements HealthWatchdog.Host {
   private final LogOutput output;
   private final @Nullable TlsContexts tls;
   private final DiskCalls.Timer calls = new DiskCalls.Timer();
+  private final FailedReads failedReads = new FailedReads();
   private int unreadableSeconds;
 
   WatchedProcess(
@@ -45,11 +47,21 @@ final class WatchedProcess implements HealthWatchdog.Host {
   }
 
   @Override
+  public int probeSeconds() {
+    return folder.probeSeconds();
+  }
+
+  @Override
   public List<String> warnings() {
     var warnings = new ArrayList<String>();
     if (output.tick() >= LOG_BLOCKED_AFTER_SECONDS) {
       warnings.add(
           "The log output of node %d is blocked. The node works on, but may drop lines of its log: check what reads its standard error."
+              .formatted(peers.self()));
+    }
+    if (failedReads.tick() && unreadableSeconds == 0) {
+      warnings.add(
+          "Node %d keeps failing to read some of its files: check its log and its disk."
               .formatted(peers.self()));
     }
     if (tls != null) {

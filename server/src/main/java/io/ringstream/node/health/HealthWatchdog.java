@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It withdraws only while the others can do without it, and while their disks are much quicker.
  * So a stall that all share changes nothing. Time is counted in ticks, so a pause counts as none.
+ *
+ * <p>A node whose disk only crawls hands over its leaderships. It would be marked as slow and lose
+ * them anyway, but that takes several syncs of that disk.
  */
 public final class HealthWatchdog {
   static final int OVERDUE_SECONDS = 8;
@@ -41,10 +44,16 @@ public final class HealthWatchdog {
   /** Another node is well if this one's stall is so many times its own. */
   private static final int RATIO = 4;
 
+  /** A disk crawls if even the probe's few bytes usually take this long. A busy one is quicker. */
+  private static final int CRAWL_SECONDS = 2;
+
   /** What the watchdog sees of its node, and does to it. None of it may block. */
   public interface Host {
     /** Called once a second: for how many seconds the disk has kept a call waiting, or failed. */
     int diskStallSeconds();
+
+    /** How long even a sync of one byte has lately taken. */
+    int probeSeconds();
 
     /** Called once a second: sentences for the status, about faults that stop no work. */
     List<String> warnings();
@@ -114,7 +123,8 @@ public final class HealthWatchdog {
     if (metadata == null) {
       return;
     }
-    judge(metadata, longest);
+    boolean crawls = Math.min(longest, host.probeSeconds()) >= CRAWL_SECONDS;
+    judge(metadata, longest, crawls);
     if (withdrawn) {
       warnings.add(
           "Node %d has withdrawn from the cluster, because its disk hangs or fails its reads: check that disk. The node comes back by itself if the disk works again within a minute, and otherwise stops."
@@ -124,14 +134,14 @@ public final class HealthWatchdog {
           "The disk of node %d has hung or failed its reads for %d s: check that disk. The node stays in the cluster, because too few of the others are well."
               .formatted(self, stall));
     }
-    if (withdrawn || stall >= ASK_AFTER_SECONDS) {
+    if (withdrawn || crawls || stall >= ASK_AFTER_SECONDS) {
       exchange.report(metadata, metadata.memberIds(), warnings);
     } else if (!warnings.isEmpty()) {
       exchange.report(metadata, metadata.control().holders(), warnings);
     }
   }
 
-  private void judge(ClusterMetadata metadata, int longestStall) {
+  private void judge(ClusterMetadata metadata, int longestStall, boolean crawls) {
     Map<Integer, Integer> stalls = exchange.stallsOfOthers();
     List<Integer> well =
         stalls.entrySet().stream()
@@ -144,7 +154,7 @@ public final class HealthWatchdog {
     isStallShared = isOverdue && (well.size() < stalls.size() || metadata.members().size() == 1);
     isWorseThanOthers = isSick && !well.isEmpty();
     setWithdrawn(isSick && canRun(metadata, well), longestStall);
-    if (isOverdue && !withdrawn) {
+    if ((isOverdue || crawls) && !withdrawn) {
       for (int group : metadata.groups()) {
         ReplicaPlacement placement = metadata.placement(group);
         if (placement.holders().contains(self) && canRun(placement, well)) {

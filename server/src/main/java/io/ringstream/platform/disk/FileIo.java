@@ -81,6 +81,7 @@ public final class FileIo {
       throw closed;
     } catch (IOException badSector) {
       LOG.warn("A read of the disk failed: {}", badSector.getMessage());
+      FailedReads.note();
       return false;
     }
   }

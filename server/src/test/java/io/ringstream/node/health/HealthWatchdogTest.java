@@ -6,7 +6,6 @@ import static io.ringstream.node.health.HealthWatchdog.STOP_AFTER_SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ringstream.KnownBug;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.codec.FeatureLevels;
@@ -24,7 +23,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HealthWatchdogTest {
   private final ManualEventLoop loop = new ManualEventLoop();
@@ -76,16 +74,28 @@ class HealthWatchdogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a controller whose every sync is nearly overdue stops ingest for half a minute",
-      withExceptions = KnownBug.class)
   void aDiskWhoseEveryCallIsNearlyOverdueCostsItsNodeTheLeadership() {
     FakeNode sick = start(3);
+    sick.probeSeconds = OVERDUE_SECONDS - 1;
     for (int call = 0; call < 3; call++) {
       hang(OVERDUE_SECONDS - 1, List.of(sick));
     }
 
-    KnownBug.showsIn(() -> assertThat(sick.withdrawals + sick.successors.size()).isPositive());
+    assertThat(sick.successors).containsEntry(ClusterMetadata.CONTROLLER_GROUP, List.of(1, 2));
+    assertThat(sick.withdrawals).isZero();
+  }
+
+  @Test
+  void disksThatAllCrawlMoveNoLeadership() {
+    start(3);
+    nodes.forEach(node -> node.probeSeconds = OVERDUE_SECONDS - 1);
+    run(20);
+    for (int call = 0; call < 10; call++) {
+      hang(OVERDUE_SECONDS - 1, nodes);
+    }
+    run(20);
+
+    assertNothingWasGivenUp();
   }
 
   @Test
@@ -222,6 +232,7 @@ class HealthWatchdogTest {
     boolean isCutOff;
     boolean stopped;
     int stallSeconds;
+    int probeSeconds;
     int withdrawals;
 
     FakeNode(int id) {
@@ -234,6 +245,11 @@ class HealthWatchdogTest {
     public int diskStallSeconds() {
       stallSeconds = hangs ? stallSeconds + 1 : 0;
       return stallSeconds;
+    }
+
+    @Override
+    public int probeSeconds() {
+      return probeSeconds;
     }
 
     @Override
