@@ -295,7 +295,7 @@ paths:
         - $ref: "#/components/parameters/View"
       responses:
         "200":
-          description: A full page, unless it is the last or would take over three seconds. A page that ends early has at least 1,000 members, and a `next`.
+          description: A full page, unless it is the last or would take over four seconds. A page that ends early has 1,000 members, and a `next`.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Members"}
@@ -476,7 +476,7 @@ paths:
         - $ref: "#/components/parameters/View"
       responses:
         "200":
-          description: A full page of members, unless it is the last or would take over three seconds. A page that ends early has at least 1,000 members, and a `next`.
+          description: A full page of members, unless it is the last or would take over four seconds. A page that ends early has 1,000 members, and a `next`.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Tree"}
