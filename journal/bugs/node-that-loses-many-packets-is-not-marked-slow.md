@@ -8,7 +8,7 @@
 
 **Fix:** `node.LostPackets` compares the three pings that are sent together. A lost packet makes one of them 200 ms later than the others, whereas a busy node reads all three late.
 If a quarter of the last 45 are late in that way, without counting the worst peer, their usual delay is reported as the network's. The controller then judges the node as before.
-In the same test, the node was marked after 23 s, and the cut took 20 s.
+In the same test, the node was marked after 23 s, and the cut took 20 s. A lossy active controller was marked after 18 s, but in that one run the cut had not finished after 38 s.
 
 **Test:** `LostPacketsTest`, which also covers a busy node, a lossy peer and a loss of 1%.
 

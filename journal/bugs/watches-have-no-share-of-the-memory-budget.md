@@ -12,4 +12,4 @@
 
 **Cost:** Some combinations of the limits now need larger nodes.
 
-**What remains:** With 1g, all shares add up to 466 MiB of 421. Giving watches only the 95 MiB that are left would refuse the million names that such nodes are known to carry under a flood, with 338 MB in use. The leader goes by its own memory, so a smaller member has less slack.
+**What remains:** The leader goes by its own memory, so a smaller member has less slack. At first, [the shares added up to more than the heap](shares-add-up-to-more-than-the-heap.md).

@@ -71,6 +71,7 @@ import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.Author;
 import io.ringstream.watch.WatchEnvironment;
+import io.ringstream.watch.WatchMemory;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -281,6 +282,15 @@ public final class ControllerReplica {
   /** A leader that nobody can call, or whose disk hangs, could not mark itself in the metadata. */
   public void resignWhile(BooleanSupplier unfit) {
     isUnfit = unfit;
+  }
+
+  /** The heap that watches take here. A node outside the controller may have all but the alerts. */
+  public long watchBytes() {
+    return replicaHandle
+        .taken()
+        .map(taken -> taken.machine().state())
+        .map(state -> WatchMemory.bytesOf(state.watches()))
+        .orElse(config.budget().watchBytes() - WatchMemory.ALERT_BYTES);
   }
 
   /** Whether that policy must wait until an admin confirms the time. Only the leader can tell. */

@@ -177,6 +177,7 @@ public final class Node implements ClusterApi {
             world.disk(),
             world.ledger(),
             new LocalMigrations(new LoopRpc(world.peers(), loops.maintenance()), metadataCache));
+    shards.leaveRoomFor(replicaHandle::watchBytes);
     world.counters().gauge(Metric.INDEX_LAG_LINKS, shards::unindexedLinks);
     world.counters().gauge(Metric.PRODUCER_FILL_RATIO, shards::producerFill);
     world.counters().gauge(Metric.PRODUCER_DISK_BYTES, shards::producerFileBytes);

@@ -153,6 +153,21 @@ public final class LocalShardReplicas {
     main.loop().every(TICK_MILLIS, () -> replicas.forEach(this::tick));
   }
 
+  /** Keeps the queues of batches within the memory that watches and producers leave. */
+  public void leaveRoomFor(LongSupplier watchBytes) {
+    main.loop()
+        .every(
+            TICK_MILLIS,
+            () -> {
+              long tables =
+                  machines().mapToLong(machine -> machine.producers().recentHeapBytes()).sum();
+              memoryPool.limitTo(
+                  config
+                      .budget()
+                      .appendQueueBytes(watchBytes.getAsLong(), dedup.bytesWithFilters(tables)));
+            });
+  }
+
   public BackupSource backupSource() {
     return reads.backupSource();
   }

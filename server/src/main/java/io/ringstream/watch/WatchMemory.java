@@ -1,6 +1,8 @@
 package io.ringstream.watch;
 
+import com.google.common.collect.MapMaker;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 
 /** Estimates the heap that watches take on a node which leads the controller and has shards. */
@@ -19,7 +21,18 @@ public final class WatchMemory {
 
   private static final long BYTES_PER_PAIR = Long.BYTES + Integer.BYTES;
 
+  /** An estimate reads every name, and the sum is asked for often. */
+  private static final Map<WatchLists, Long> ESTIMATES = new MapMaker().weakKeys().makeMap();
+
   private WatchMemory() {}
+
+  /** Of all watches, with their alerts. */
+  public static long bytesOf(WatchState state) {
+    return ALERT_BYTES
+        + state.watches().values().stream()
+            .mapToLong(watch -> ESTIMATES.computeIfAbsent(watch.lists(), WatchMemory::bytesOf))
+            .sum();
+  }
 
   public static long bytesOf(WatchLists lists) {
     long stored = lists.bytes() + (long) Integer.BYTES * lists.names();

@@ -3,7 +3,9 @@ package io.ringstream.node;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.metadata.TestMetadata;
+import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.Rpc;
@@ -16,11 +18,13 @@ import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 0 of five pings its peers for ten minutes. */
 class LostPacketsTest {
   private final ManualEventLoop loop = new ManualEventLoop();
   private final Random random = new Random(1);
+  private int maxRequestBytes = Integer.MAX_VALUE;
   @TempDir private Path folder;
 
   @Test
@@ -44,6 +48,15 @@ class LostPacketsTest {
         .isZero();
   }
 
+  @Test
+  @ExpectedToFail(value = "The probes send only small packets", withExceptions = KnownBug.class)
+  void aNodeThatGetsNoLargePacketReportsASlowNetwork() {
+    maxRequestBytes = 1_400;
+    int slow = slowSeconds(_ -> 1);
+
+    KnownBug.showsIn(() -> assertThat(slow).isGreaterThan(500));
+  }
+
   private long roundTripLosing(double share) {
     long millis = 1;
     for (int way = 0; way < 2; way++) {
@@ -55,7 +68,7 @@ class LostPacketsTest {
   }
 
   private int slowSeconds(IntToLongFunction roundTripMillis) {
-    var peers = new Peers(loop, roundTripMillis);
+    var peers = new Peers(loop, roundTripMillis, maxRequestBytes);
     var probes =
         new LatencyProbes(
             new LatencyProbes.Machine(loop, () -> 0, () -> completedFuture(0)),
@@ -70,7 +83,8 @@ class LostPacketsTest {
     return slow;
   }
 
-  private record Peers(ManualEventLoop loop, IntToLongFunction roundTripMillis) implements Rpc {
+  private record Peers(ManualEventLoop loop, IntToLongFunction roundTripMillis, int maxBytes)
+      implements Rpc {
     @Override
     public int self() {
       return 0;
@@ -79,7 +93,9 @@ class LostPacketsTest {
     @Override
     public <R> CompletableFuture<R> call(int node, RpcRequest<R> request, long timeoutMillis) {
       long millis = roundTripMillis.applyAsLong(node);
-      return request instanceof LatencyProbes.Ping && millis < timeoutMillis
+      return request instanceof LatencyProbes.Ping
+              && CborCodec.encode(request).length <= maxBytes
+              && millis < timeoutMillis
           ? loop.pause(millis).thenApply(_ -> null)
           : new CompletableFuture<>();
     }

@@ -2,6 +2,7 @@ package io.ringstream.gateway.admission;
 
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
+import io.ringstream.platform.config.MemoryBudget;
 import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.platform.fair.FairQueue;
 import io.ringstream.platform.fair.FairSemaphore;
@@ -18,9 +19,6 @@ import java.util.OptionalLong;
 public final class AdmissionControl {
   /** The objects that stand for one request, whatever its body. */
   public static final int REQUEST_BYTES = 2048;
-
-  /** The reserve for retries comes on top of the room. */
-  private static final int ROOM_PER_RESERVE = 8;
 
   /** What a route asks of the node. */
   public enum Cost {
@@ -54,7 +52,7 @@ public final class AdmissionControl {
     this.plainPaths = new FairSemaphore(limits.plainPaths());
     this.listings = new FairSemaphore(limits.listings());
     this.memory = new FairShareLimiter(limits.roomBytes());
-    this.reserve = new RetryReserve(limits.roomBytes() / ROOM_PER_RESERVE);
+    this.reserve = new RetryReserve(MemoryBudget.retryBytes(limits.roomBytes()));
   }
 
   /** Opens an empty claim, unless a body of the declared length would be refused anyway. */

@@ -91,6 +91,27 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
     return ingestHeapBytes() / 6;
   }
 
+  /**
+   * The same while watches and producers take that much. Neither can give memory back, so when both
+   * are near their limits, the queues make do with what is left and senders wait.
+   */
+  public long appendQueueBytes(long usedByWatches, long usedByProducers) {
+    long others =
+        gatewayBytes()
+            + retryBytes(gatewayBytes())
+            + queryBytes()
+            + scanBytes()
+            + indexBytes()
+            + Math.min(usedByWatches, watchBytes())
+            + Math.min(usedByProducers, producerBytes());
+    return Math.min(appendQueueBytes(), heapBytes - others);
+  }
+
+  /** For the retries of batches that a gateway with that much room has refused. */
+  public static long retryBytes(long gatewayBytes) {
+    return gatewayBytes / 8;
+  }
+
   /** For the questions about links that this node coordinates. */
   public long queryBytes() {
     return heapBytes / 12;
@@ -101,10 +122,7 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
     return heapBytes / 12;
   }
 
-  /**
-   * For watches and their alerts. With it the shares add up to a tenth more than the heap, so they
-   * count on requests, producers and questions not all being at their limits at once.
-   */
+  /** For watches and their alerts. */
   public long watchBytes() {
     return heapBytes / 3;
   }

@@ -24,6 +24,11 @@ public record DedupSettings(long heapBytes, long maxNames, LongSupplier clockMil
     return bytesPerReplica(shards, nodes) * 3 / 4;
   }
 
+  /** What a node's producers take at most, with their filters, if their tables take that much. */
+  public long bytesWithFilters(long tablesBytes) {
+    return tablesBytes + heapBytes / 4;
+  }
+
   /** The heap for the Bloom filters of one replica's files. */
   long filterBytes(int shards, int nodes) {
     return bytesPerReplica(shards, nodes) / 4;

@@ -60,6 +60,12 @@ public final class ProducerDedupTable {
   private boolean absentMeansNew;
 
   private volatile long names;
+  private volatile long recentHeapBytes;
+
+  /** What the table took at the end of the last entry. It never blocks. */
+  public long recentHeapBytes() {
+    return recentHeapBytes;
+  }
 
   /** How many new producers the shard has accepted in its last nine days. It never blocks. */
   public long names() {
@@ -162,6 +168,7 @@ public final class ProducerDedupTable {
 
   /** Ends an entry, with one spill if the table is too large or the idle producers are due. */
   synchronized void endEntry(long tableBytes, ProducerArchive archive) {
+    recentHeapBytes = heapBytes;
     boolean isTooLarge = heapBytes > tableBytes;
     if (isTooLarge || clockMillis >= nextIdleSpillMillis) {
       List<ProducerRecord> leaving =

@@ -39,10 +39,17 @@ public final class AppendQueue {
 
   /** The memory that all of a node's append queues share. */
   public static final class MemoryPool {
+    private long limitBytes;
     private long freeBytes;
 
     public MemoryPool(long bytes) {
-      this.freeBytes = bytes;
+      limitTo(bytes);
+    }
+
+    /** Batches that were admitted under a higher limit stay. */
+    public void limitTo(long bytes) {
+      freeBytes += bytes - limitBytes;
+      limitBytes = bytes;
     }
   }
 
