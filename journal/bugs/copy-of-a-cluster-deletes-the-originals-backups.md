@@ -10,8 +10,10 @@
 
 Three other ways were only reasoned about. Pausing the policy after a start from copies would stop the backups of a cluster that has only moved, and miss snapshots. A lease in the store goes to whichever cluster runs first, which may be the copy. Stopping at any unlisted manifest comes too late while the original is down, and cannot tell a copy from `--forget`.
 
-Still open: backups from before feature level 2 record nothing, and treating them as foreign would keep them for ever after every upgrade. A copy with the same addresses and inodes is not noticed.
+Backups from before feature level 2 record nothing, and at first stayed unprotected. They now count as foreign. Marking them at the finalize was rejected: the likeliest copy is one on which the upgrade is tried, and it would mark them too.
 
-**Test:** `BackupUpdaterTest.aCopyOfTheClusterDeletesOnlyTheBackupsThatItHasMadeItself` and `ShardUploadTest.aSweepSparesTheBackupThatACopyOfTheClusterIsWriting`. `aCopyKeepsTheBackupsFromBeforeTheUpgrade` is expected to fail.
+Still open: a copy with the same addresses and inodes, such as cloned machines in a network of their own that reaches the store. Everything that it can read of itself is the same as in the original after a restart. The store tells the two apart only once the original has written again, and the copy may prune before that. So only a policy that never deletes would be safe.
 
-**Cost:** After all of a cluster's folders or addresses have changed, an admin must delete its earlier backups. The status says so.
+**Test:** `BackupUpdaterTest.aCopyOfTheClusterDeletesOnlyTheBackupsThatItHasMadeItself` and `ShardUploadTest.aSweepSparesTheBackupThatACopyOfTheClusterIsWriting`. For the upgrade, `aCopyKeepsTheBackupsFromBeforeTheUpgrade` and `aCopyOnWhichTheUpgradeIsTriedDeletesNoBackupAndStaysHealthy`. `aCopyWithTheSameAddressesAndInodesKeepsTheOriginalsBackups` is expected to fail.
+
+**Cost:** After the upgrade from 0.3.0, and after all of a cluster's folders or addresses have changed, an admin must delete its earlier backups. The status says so.

@@ -6,8 +6,8 @@
 
 **Cause:** One option had two meanings.
 
-**Fix:** A restore from a store keeps its own holds only after it has once stopped at them, and it then names them all.
+**Fix:** A restore from a store keeps its own holds only after it has once stopped at them, and it then names them all. A restore from a plain folder at first took its own beginning for that stop, so a command that was killed in between still chose. It now reports the stop to the cluster, after it has printed it.
 
-**Test:** `StoreRestoreIT.resumingAfterAnotherFailureDoesNotChooseBetweenTwoHolds`.
+**Test:** `StoreRestoreIT.resumingAfterAnotherFailureDoesNotChooseBetweenTwoHolds` and `RestoreIT.resumingACommandThatWasKilledAsItBeganChoosesNoHold`.
 
 **Cost:** A first run with `--resume` stops at a differing hold too.

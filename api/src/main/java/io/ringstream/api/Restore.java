@@ -31,6 +31,10 @@ public record Restore(
   /** The audit log's entry for the beginning of a restore. */
   public static final String AUDIT_ACTION = "restore.begun";
 
+  /** The note of a restore that has stopped for an admin to choose. */
+  public static final String STOPPED_AT_HOLD =
+      "The restore has stopped at a hold that differs from the backup's.";
+
   public enum State {
     RUNNING,
     DONE,
@@ -56,6 +60,7 @@ public record Restore(
    *     themselves.
    * @param complete with {@code FINISHED}, whether no setting was left out
    * @param safeguards with {@code LINKS}, those of the backup
+   * @param stoppedAtHold with {@code PREPARING}, an admin has been shown a hold that differs
    */
   public record Report(
       String backup,
@@ -63,7 +68,8 @@ public record Restore(
       Step step,
       boolean complete,
       boolean withoutWebhooks,
-      @JsonInclude(JsonInclude.Include.NON_NULL) Backup.@Nullable Safeguards safeguards) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) Backup.@Nullable Safeguards safeguards,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean stoppedAtHold) {}
 
   /**
    * What an admin asks for.

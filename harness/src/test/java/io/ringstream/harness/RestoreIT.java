@@ -101,15 +101,7 @@ class RestoreIT {
     try (var proxy =
         new StallingProxy(
             fresh.endpoint(0).url().getPort(), Pattern.compile("GET /v1/holds/second"))) {
-      Process command =
-          Script.startWith(
-              Map.of("RINGSTREAM_TOKEN", fresh.token()),
-              dir.resolve("log"),
-              "restore",
-              "--from",
-              dir.resolve("backup"),
-              "--url",
-              proxy.endpoint());
+      Process command = startRestoreThrough(proxy);
       try {
         Await.until("the first hold", holds, all -> all.contains("first"));
         client.send(Request.put("/v1/holds/second", Map.of("keep", "src == 'new'")));
@@ -122,6 +114,27 @@ class RestoreIT {
 
     assertThat(holds.get()).contains("'new'");
     assertThat(dir.resolve("log")).content().contains("Another change has come first");
+  }
+
+  @Test
+  void resumingACommandThatWasKilledAsItBeganChoosesNoHold() throws Exception {
+    old.client().send(Request.put("/v1/holds/case", Map.of("keep", "src == 'old'")));
+    backup();
+    Client client = fresh.client();
+    client.send(Request.put("/v1/holds/case", Map.of("keep", "src == 'new'")));
+    try (var proxy =
+        new StallingProxy(fresh.endpoint(0).url().getPort(), Pattern.compile("GET /v1/holds"))) {
+      Process command = startRestoreThrough(proxy);
+      try {
+        Await.until(
+            "the beginning", () -> client.send(Request.get("/v1/restore")), it -> it.isSuccess());
+      } finally {
+        command.destroyForcibly().onExit().join();
+      }
+    }
+
+    assertThat(resume().output()).contains("add --resume to keep this one");
+    resume().requireSuccess();
   }
 
   @Test
@@ -183,6 +196,17 @@ class RestoreIT {
     Stream<Object> words =
         Stream.of("restore", "--from", dir.resolve("backup"), "--dir", fresh.dir());
     return Script.run(Stream.concat(words, Stream.of(options)).toArray());
+  }
+
+  private Process startRestoreThrough(StallingProxy proxy) throws Exception {
+    return Script.startWith(
+        Map.of("RINGSTREAM_TOKEN", fresh.token()),
+        dir.resolve("log"),
+        "restore",
+        "--from",
+        dir.resolve("backup"),
+        "--url",
+        proxy.endpoint());
   }
 
   private Command resume() {

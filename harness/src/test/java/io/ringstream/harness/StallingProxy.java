@@ -21,6 +21,7 @@ final class StallingProxy implements AutoCloseable {
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final CountDownLatch released = new CountDownLatch(1);
   private final ServerSocket listener;
+  private volatile boolean hasStalled;
 
   StallingProxy(int targetPort, Pattern stalled) throws IOException {
     listener = new ServerSocket(ports.first(), 100, HERE);
@@ -29,6 +30,10 @@ final class StallingProxy implements AutoCloseable {
 
   String endpoint() {
     return "http://127.0.0.1:" + ports.first();
+  }
+
+  boolean hasStalled() {
+    return hasStalled;
   }
 
   void release() {
@@ -69,6 +74,7 @@ final class StallingProxy implements AutoCloseable {
         to) {
       for (int count; (count = from.getInputStream().read(bytes)) > 0; ) {
         if (isStalled.test(new String(bytes, 0, count, ISO_8859_1))) {
+          hasStalled = true;
           released.await();
         }
         to.getOutputStream().write(bytes, 0, count);

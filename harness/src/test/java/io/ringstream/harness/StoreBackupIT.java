@@ -159,6 +159,39 @@ class StoreBackupIT {
     }
   }
 
+  @Test
+  void aStoreThatNeverAnswersADeletionHoldsUpNoOther() throws IOException {
+    for (String stalled : List.of("DELETE \\S+/manifests/", "DELETE \\S+\\.page")) {
+      Path home = Files.createTempDirectory(dir, "stores");
+      try (var store = S3Server.start(home.resolve("store"));
+          var proxy =
+              new StallingProxy(URI.create(store.endpoint()).getPort(), Pattern.compile(stalled))) {
+        LocalCluster cluster =
+            clusters.start(store.reachedBy(ClusterSpec.ofNodes(1), proxy.endpoint()));
+        Client client = cluster.client();
+        client.save(Handmade.line("a", "b"));
+        client.send(Request.put("/v1/backups/first", Map.of("to", BUCKET))).as(StoredBackup.class);
+        awaitFirst(client, it -> it.state() == StoredBackup.State.DONE);
+        client.send(Request.delete("/v1/backups/first"));
+        Await.until("the deletion", proxy::hasStalled, it -> it);
+
+        String other = "file://" + Files.createDirectory(home.resolve("other"));
+        client.send(Request.put("/v1/backups/second", Map.of("to", other))).as(StoredBackup.class);
+
+        assertThat(
+                Await.until(
+                        "the other backup",
+                        () -> list(client),
+                        all -> all.getLast().state() == StoredBackup.State.DONE)
+                    .getFirst()
+                    .problem())
+            .as("the outcome of the call that hangs")
+            .isNull();
+        cluster.stopAll();
+      }
+    }
+  }
+
   private static List<Long> restoredCounts(S3Server store) {
     LocalCluster fresh = clusters.start(store.reachedBy(ClusterSpec.ofNodes(1)));
     Script.run("restore", "--from", BUCKET, "--dir", fresh.dir()).requireSuccess();

@@ -118,7 +118,8 @@ class StoreRestoreIT {
     Script.run("backup", "--to", "file://" + store, "--dir", old.dir()).requireSuccess();
     Script.run("token", "revoke", "thief", "--dir", old.dir()).requireSuccess();
     try (Stream<Path> folders = Files.list(store.resolve("data"))) {
-      Path revocations = folders.findFirst().orElseThrow().resolve("revocations");
+      Path revocations =
+          store.resolve("revocations").resolve(folders.findFirst().orElseThrow().getFileName());
       Await.until("the revocation", () -> Files.exists(revocations), exists -> exists);
       Script.run("restore", "--from", store, "--check").requireSuccess();
       byte[] whole = Files.readAllBytes(revocations);

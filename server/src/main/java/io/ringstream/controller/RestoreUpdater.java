@@ -55,7 +55,7 @@ record RestoreUpdater(Supplier<ActiveController> controller) {
     } else if (!mayBeginAnew || hasLinks(pendingState)) {
       throw notFromThisBackup();
     } else {
-      begin(pendingState, wanted);
+      begin(pendingState, wanted, List.of());
     }
   }
 
@@ -69,8 +69,9 @@ record RestoreUpdater(Supplier<ActiveController> controller) {
         "This cluster has links, or a restore, that are not from this backup: use a new one.");
   }
 
-  static void begin(NextControllerState pendingState, StoredRestore.Request request) {
-    var begun = new StoredRestore(request, StoredRestore.Progress.NONE);
+  static void begin(
+      NextControllerState pendingState, StoredRestore.Request request, List<String> notes) {
+    var begun = new StoredRestore(request, StoredRestore.Progress.NONE.noting(notes, true));
     pendingState.revise(pendingState.metadata().withRestore(begun));
     audit(pendingState, Restore.AUDIT_ACTION, request);
   }

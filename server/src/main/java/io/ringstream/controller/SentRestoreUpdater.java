@@ -34,7 +34,9 @@ final class SentRestoreUpdater {
         throw RestoreUpdater.notFromThisBackup();
       }
       RestoreUpdater.begin(
-          pendingState, new StoredRestore.Request(source, options, ask.by(), ask.nowMillis()));
+          pendingState,
+          new StoredRestore.Request(source, options, ask.by(), ask.nowMillis()),
+          ask.report().stoppedAtHold() ? List.of(Restore.STOPPED_AT_HOLD) : List.of());
     } else if (known == null) {
       throw Refusal.notFound("restore");
     } else if (!known.request().source().equals(source)) {

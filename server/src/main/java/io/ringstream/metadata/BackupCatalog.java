@@ -44,7 +44,7 @@ public record BackupCatalog(
   /** The finished backups that may belong to a cluster of which this one is a copy. */
   public List<BackupRecord> inherited() {
     List<BackupRecord> done = inState(BackupRecord.Done.class);
-    return done.stream().filter(it -> it.wasCopiedBefore(done.getLast())).toList();
+    return done.stream().filter(it -> it.mayHaveBeenCopiedBefore(done.getLast())).toList();
   }
 
   /** The number of the last job that may be purged, as far as backups are concerned. */

@@ -86,11 +86,13 @@ public record BackupRecord(
     return new BackupRecord(id, to, full, by, startedMillis, next);
   }
 
-  /** Whether all data folders were copied between the two. The originals may still be in use. */
-  public boolean wasCopiedBefore(BackupRecord later) {
+  /**
+   * Whether all data folders may have been copied between the two. The originals may still be in
+   * use. Before feature level 2, nothing rules that out.
+   */
+  public boolean mayHaveBeenCopiedBefore(BackupRecord later) {
     return state instanceof Done then
         && later.state instanceof Done now
-        && !then.dataFolders().isEmpty()
         && Collections.disjoint(then.dataFolders(), now.dataFolders());
   }
 

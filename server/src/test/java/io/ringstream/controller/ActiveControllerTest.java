@@ -266,7 +266,8 @@ class ActiveControllerTest {
 
   @Test
   void noWatermarkIsGivenOutForReadingPartOfARestore() {
-    var report = new Restore.Report("monday", 1_000, Restore.Step.PREPARING, false, false, null);
+    var report =
+        new Restore.Report("monday", 1_000, Restore.Step.PREPARING, false, false, null, false);
     var begin = new ReportRestore(report, 0, Author.cluster("test"));
     controller.restore(begin.author(), state -> SentRestoreUpdater.report(state, begin));
     commitFor(100);

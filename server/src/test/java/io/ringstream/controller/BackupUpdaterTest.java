@@ -86,13 +86,35 @@ class BackupUpdaterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Backups from before feature level 2 name no data folders",
-      withExceptions = KnownBug.class)
   void aCopyKeepsTheBackupsFromBeforeTheUpgrade() {
     backUpDailyOn(List.of(List.of(), List.of(4, 5), List.of(4, 5)));
 
-    KnownBug.showsIn(() -> assertThat(states()).isEqualTo("[DONE, DONE, DONE]"));
+    assertThat(states()).isEqualTo("[DONE, DONE, DONE]");
+    assertThat(new BackupHealth(metadata, time.seenMillis()).warnings())
+        .singleElement()
+        .asString()
+        .contains("before the upgrade was finalized");
+  }
+
+  @Test
+  void aCopyOnWhichTheUpgradeIsTriedDeletesNoBackupAndStaysHealthy() {
+    backUpDailyOn(List.of(List.of(), List.of(), List.of(), List.of(4, 5)));
+
+    assertThat(states()).isEqualTo("[DONE, DONE, DONE, DONE]");
+    assertThat(new BackupHealth(metadata, time.seenMillis()).warnings()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "Such a copy looks like a restart", withExceptions = KnownBug.class)
+  void aCopyWithTheSameAddressesAndInodesKeepsTheOriginalsBackups() {
+    List<Integer> cloned = List.of(1, 2);
+    backUpDailyOn(List.of(cloned, cloned, cloned));
+
+    KnownBug.showsIn(
+        () ->
+            assertThat(states())
+                .as("after two backups of the original and one of the copy")
+                .isEqualTo("[DONE, DONE, DONE]"));
   }
 
   @Test

@@ -188,7 +188,7 @@ class RestoreUpdaterTest {
   }
 
   private void report(String backup, Restore.Step step) {
-    var report = new Restore.Report(backup, 1_000, step, true, false, SAFEGUARDS);
+    var report = new Restore.Report(backup, 1_000, step, true, false, SAFEGUARDS, false);
     SentRestoreUpdater.report(state, new ReportRestore(report, 0, Author.cluster("admin")));
   }
 

@@ -46,9 +46,8 @@ record FolderRestore(BackupFolder folder, Remote remote) {
               contents.links(),
               !withWebhooks,
               contents.point().safeguards());
-      // A try that has failed on the folder's files has not shown the admin any differing hold.
-      boolean keepsOwnHolds = resume && steps.hasBegun();
-      steps.begin(resume);
+      // Every failure asks for --resume, so that alone is no choice between two holds.
+      boolean keepsOwnHolds = steps.begin(resume) && resume;
       var settings =
           new SettingsRestore(
               new HttpTarget(cluster),
@@ -56,7 +55,13 @@ record FolderRestore(BackupFolder folder, Remote remote) {
               contents.point(),
               resume,
               remote.terminal()::note);
-      boolean complete = settings.beforeLinks(keepsOwnHolds);
+      boolean complete =
+          settings.beforeLinks(
+              keepsOwnHolds,
+              choice -> {
+                remote.terminal().note(choice);
+                steps.reportPreparing(true);
+              });
       if (steps.beginLinks()) {
         forEachPage(contents, "Restored", (slot, data) -> restore(cluster, slot, data));
       }

@@ -22,19 +22,15 @@ record FolderRestoreSteps(
     long links,
     boolean withoutWebhooks,
     Backup.@Nullable Safeguards safeguards) {
-  boolean hasBegun() {
-    return RestoreHistory.lastBeginning(new HttpTarget(cluster))
-        .filter(begun -> begun.subject().equals(backup))
-        .isPresent();
-  }
-
-  void begin(boolean resume) {
+  /** Returns whether an earlier try has stopped at a differing hold, or has got past the holds. */
+  boolean begin(boolean resume) {
+    Optional<Restore> earlier =
+        RestoreTarget.ifFound(cluster.restores()::find).filter(it -> it.backup().equals(backup));
+    boolean hasStopped =
+        earlier.filter(it -> it.notes().contains(Restore.STOPPED_AT_HOLD)).isPresent();
     try {
-      cluster
-          .restores()
-          .report(
-              new Restore.Report(
-                  backup, links, Step.PREPARING, false, withoutWebhooks, safeguards));
+      reportPreparing(hasStopped);
+      return hasStopped || earlier.filter(it -> it.step() != Step.PREPARING).isPresent();
     } catch (Refusal refusal) {
       if (refusal.code() == Code.NOT_FOUND) {
         throw new Failure(
@@ -43,7 +39,16 @@ record FolderRestoreSteps(
         throw refusal;
       }
       requireResumable(resume);
+      return true;
     }
+  }
+
+  void reportPreparing(boolean stoppedAtHold) {
+    cluster
+        .restores()
+        .report(
+            new Restore.Report(
+                backup, links, Step.PREPARING, false, withoutWebhooks, safeguards, stoppedAtHold));
   }
 
   /** Returns whether the pages have to be sent. */
@@ -85,7 +90,7 @@ record FolderRestoreSteps(
                 .restores()
                 .report(
                     new Restore.Report(
-                        backup, links, step, complete, withoutWebhooks, safeguards)));
+                        backup, links, step, complete, withoutWebhooks, safeguards, false)));
   }
 
   private static boolean lacksPages(Optional<Restore> restore) {

@@ -41,7 +41,7 @@ record StoreRestore(Restore.Options options, Remote remote) {
           });
       if (store.revocationsWithOthers(backup.cluster()).isEmpty()) {
         throw new Failure(
-            "The backup is sound, but a file data/*/revocations in the store is damaged or cannot be read. A restore would bring back no token, and miss people who were shut out later.");
+            "The backup is sound, but a file in the folder revocations in the store is damaged or cannot be read. A restore would bring back no token, and miss people who were shut out later.");
       }
       return backup;
     } catch (BackupStoreException failure) {

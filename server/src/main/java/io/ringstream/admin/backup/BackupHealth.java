@@ -57,13 +57,35 @@ public record BackupHealth(ClusterMetadata metadata, long nowMillis) {
             });
     metadata.backups().all().forEach(backup -> warning(backup).ifPresent(warnings::add));
     List<BackupRecord> inherited =
-        metadata.backups().inherited().stream().filter(BackupRecord::isOfAPolicy).toList();
+        metadata.backups().inherited().stream()
+            .filter(BackupRecord::isOfAPolicy)
+            .filter(this::needsAnAdmin)
+            .toList();
     if (!inherited.isEmpty()) {
       warnings.add(
-          "No policy deletes the backups up to %s, because they were made on other data folders or addresses. If this cluster is a copy, take them off its list with \"ringstream backups delete ID --forget\". If it has only moved, delete them when they are no longer needed."
+          "No policy deletes the backups up to %s, because they were made on other data folders or addresses, or before the upgrade was finalized. If this cluster is a copy, take them off its list with \"ringstream backups delete ID --forget\". Otherwise, delete them when they are no longer needed."
               .formatted(inherited.getLast().id()));
     }
     return warnings;
+  }
+
+  /** An upgrade calls for no warning until a policy has replaced all of its earlier backups. */
+  private boolean needsAnAdmin(BackupRecord inherited) {
+    return namesFolders(inherited)
+        || metadata.policies().entrySet().stream()
+            .anyMatch(
+                named ->
+                    named.getValue().policy() instanceof Policy.Backup policy
+                        && inherited.belongsTo(named.getKey(), policy)
+                        && metadata.backups().all().stream()
+                                .filter(
+                                    it -> namesFolders(it) && it.belongsTo(named.getKey(), policy))
+                                .count()
+                            >= policy.keep());
+  }
+
+  private static boolean namesFolders(BackupRecord backup) {
+    return backup.state() instanceof BackupRecord.Done done && !done.dataFolders().isEmpty();
   }
 
   private boolean isOverdue(String name, StoredPolicy stored) {

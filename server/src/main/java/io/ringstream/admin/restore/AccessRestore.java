@@ -55,7 +55,7 @@ record AccessRestore(List<Token> tokens, @Nullable Revocations since, boolean wi
   boolean report(List<Token> own, Consumer<String> notes) {
     if (since == null) {
       notes.accept(
-          "A file data/*/revocations in the store cannot be read, so no token comes back, and people who were shut out after the backup are not. The nodes' logs name it. Repair it, or delete it to do without, and add --resume.");
+          "A file in the folder revocations in the store cannot be read, so no token comes back, and people who were shut out after the backup are not. The nodes' logs name it. Repair it, or delete it to do without, and add --resume.");
       return false;
     }
     if (!since.shutOut().isEmpty()) {

@@ -4,6 +4,7 @@ import io.ringstream.api.Backup;
 import io.ringstream.api.Code;
 import io.ringstream.api.Holds;
 import io.ringstream.api.Refusal;
+import io.ringstream.api.Restore;
 import io.ringstream.migration.OldHolds;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -16,9 +17,11 @@ import java.util.function.Consumer;
  * @param keepsOwn an admin has chosen the cluster's holds over those of the backup that differ
  */
 record HoldRestore(
-    RestoreTarget cluster, RestoreHistory history, boolean keepsOwn, Consumer<String> notes) {
-  /** The note of a restore that has stopped for an admin to choose. */
-  static final String ASKED = "The restore has stopped at a hold that differs from the backup's.";
+    RestoreTarget cluster,
+    RestoreHistory history,
+    boolean keepsOwn,
+    Consumer<String> notes,
+    Consumer<String> stopping) {
 
   private static final String EVERY_LINK = "true";
 
@@ -71,7 +74,7 @@ record HoldRestore(
 
   private void requireNone(NavigableMap<String, String> differences) {
     if (!differences.isEmpty()) {
-      notes.accept(ASKED);
+      stopping.accept(Restore.STOPPED_AT_HOLD);
       String several =
           differences.size() == 1
               ? ""

@@ -103,8 +103,8 @@ final class RestoreRunner {
     Restored restored = restoredFirst(access(backup, head), head);
     // Every failure asks for --resume, so that alone is no choice between two holds.
     boolean keepsOwnHolds =
-        request.options().resume() && progress.notes().contains(HoldRestore.ASKED);
-    boolean complete = settingsRestore(head).beforeLinks(keepsOwnHolds);
+        request.options().resume() && progress.notes().contains(Restore.STOPPED_AT_HOLD);
+    boolean complete = settingsRestore(head).beforeLinks(keepsOwnHolds, this::note);
     commit(progress.noting(notes, complete).at(Restore.Step.LINKS), restored);
   }
 
@@ -179,7 +179,7 @@ final class RestoreRunner {
   private AccessRestore access(StoredBackupReader backup, SettingsBackup.Head head) {
     return new AccessRestore(
         head.tokens(),
-        backup.store().revocationsWithOthers(backup.manifest().cluster()).orElse(null),
+        backup.revocations(request.options().withTokens() ? head.tokens() : List.of()).orElse(null),
         request.options().withTokens());
   }
 

@@ -33,11 +33,12 @@ public record SettingsRestore(
    * Mutes cost nothing before the links, and the forest may not fit without them.
    *
    * @param keepsOwnHolds otherwise a hold that differs from the backup's stops the restore
+   * @param stopping is told just before that happens
    */
-  public boolean beforeLinks(boolean keepsOwnHolds) {
+  public boolean beforeLinks(boolean keepsOwnHolds, Consumer<String> stopping) {
     RestoreHistory history = history();
-    boolean complete = new HoldRestore(cluster, history, keepsOwnHolds, notes).run(backup, point);
-    // A differing hold must be the first failure, since a command that resumes accepts it.
+    boolean complete =
+        new HoldRestore(cluster, history, keepsOwnHolds, notes, stopping).run(backup, point);
     requireNoOtherMutes();
     restoreIngestFiles();
     restoreRealms();

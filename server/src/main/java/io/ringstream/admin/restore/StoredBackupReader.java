@@ -3,11 +3,16 @@ package io.ringstream.admin.restore;
 import io.ringstream.admin.backup.SettingsBackup;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
+import io.ringstream.api.Token;
 import io.ringstream.backup.format.BackupManifest;
 import io.ringstream.backup.format.BackupRepository;
 import io.ringstream.backup.format.ManifestFile;
+import io.ringstream.backup.format.Revocations;
+import io.ringstream.backup.store.BackupStoreException;
+import io.ringstream.platform.disk.NewerFormatException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +100,44 @@ public record StoredBackupReader(BackupRepository store, BackupManifest manifest
   public SettingsBackup settings() {
     List<String> parts = store.settings(manifest).parts();
     return new SettingsBackup(parts.size(), part -> store.part(parts.get(part)));
+  }
+
+  /**
+   * What has been revoked since. Version 0.3.0 wrote no revocations, but its later backups lack
+   * those tokens. Empty if the revocations cannot be read.
+   */
+  Optional<Revocations> revocations(List<Token> tokens) {
+    List<Token> later =
+        store.manifestsOf(manifest.cluster()).reversed().stream()
+            .filter(file -> !tokens.isEmpty() && file.startedMillis() > manifest.startedMillis())
+            .flatMap(file -> Stream.ofNullable(file.content()))
+            .flatMap(backup -> new StoredBackupReader(store, backup).tokensIfSound().stream())
+            .findFirst()
+            .orElse(tokens);
+    List<String> gone =
+        tokens.stream()
+            .flatMap(
+                token ->
+                    Stream.concat(
+                        Stream.of(token.sha256()), Stream.ofNullable(token.previousSha256())))
+            .filter(secret -> later.stream().noneMatch(token -> token.accepts(secret)))
+            .toList();
+    return store
+        .revocationsWithOthers(manifest.cluster())
+        .map(written -> written.and(new Revocations(gone, List.of())));
+  }
+
+  private Optional<List<Token>> tokensIfSound() {
+    try {
+      return Optional.of(settings().head().tokens());
+    } catch (BackupStoreException failure) {
+      if (!failure.isPermanent()) {
+        throw failure;
+      }
+      return Optional.empty();
+    } catch (NewerFormatException _) {
+      return Optional.empty();
+    }
   }
 
   /** The policies of a cluster and its copy can give two backups the same id. */

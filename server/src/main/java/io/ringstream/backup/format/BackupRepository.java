@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * manifests/CLUSTER/START                          {@link BackupManifest}
  * cancelled/CLUSTER/START                          empty: that backup's manifest may yet land
  * data/CLUSTER/listed/START                        the backups that the cluster listed then
- * data/CLUSTER/revocations                         {@link Revocations}
+ * revocations/CLUSTER                              {@link Revocations}
  * data/CLUSTER/settings/START-HASH.settings        {@link BackupSettings}
  * data/CLUSTER/settings/START-HASH.part            {@link BackupSettings.Part}
  * data/CLUSTER/shard-N/START-HASH.index            {@link PageIndex}
@@ -50,6 +50,7 @@ public record BackupRepository(BackupStore store) implements AutoCloseable {
 
   private static final int MAGIC = 0x52534246; // RSBF
   private static final String MANIFESTS = "manifests/";
+  private static final String REVOCATIONS = "revocations/";
   private static final Pattern MANIFEST_KEY =
       Pattern.compile(MANIFESTS + "([0-9a-f]+)/([0-9]{1,18})");
   private static final Logger LOG = LoggerFactory.getLogger(BackupRepository.class);
@@ -69,7 +70,7 @@ public record BackupRepository(BackupStore store) implements AutoCloseable {
   }
 
   public static String listedKey(String cluster, long startedMillis) {
-    return "data/" + cluster + "/listed/" + startedMillis;
+    return dataFolder(cluster) + "listed/" + startedMillis;
   }
 
   public static String tombstoneKey(String cluster, long startedMillis) {
@@ -77,15 +78,19 @@ public record BackupRepository(BackupStore store) implements AutoCloseable {
   }
 
   public static String revocationsKey(String cluster) {
-    return "data/" + cluster + "/revocations";
+    return REVOCATIONS + cluster;
+  }
+
+  public static String dataFolder(String cluster) {
+    return "data/" + cluster + "/";
   }
 
   public static String settingsFolder(String cluster) {
-    return "data/" + cluster + "/settings/";
+    return dataFolder(cluster) + "settings/";
   }
 
   public static String shardFolder(String cluster, int shard) {
-    return "data/" + cluster + "/shard-" + shard + "/";
+    return dataFolder(cluster) + "shard-" + shard + "/";
   }
 
   /** What follows START in the key of a file that is named by its content. */
@@ -158,18 +163,23 @@ public record BackupRepository(BackupStore store) implements AutoCloseable {
   }
 
   /**
-   * Adds those of every other cluster with a backup here, since it may have been restored from that
-   * one. Empty if one cannot be read.
+   * Adds those of every other cluster that has had a backup here, since it may have been restored
+   * from that one. Empty if one cannot be read.
    */
   public Optional<Revocations> revocationsWithOthers(String cluster) {
-    return store.list(MANIFESTS).keySet().stream()
-        .map(MANIFEST_KEY::matcher)
-        .filter(Matcher::matches)
-        .map(key -> key.group(1))
-        .distinct()
+    return store.list(REVOCATIONS).keySet().stream()
+        .map(key -> key.substring(REVOCATIONS.length()))
+        .filter(other -> other.matches("[0-9a-f]+"))
         .filter(other -> !other.equals(cluster))
         .map(this::revocations)
         .reduce(revocations(cluster), (some, more) -> some.flatMap(it -> more.map(it::and)));
+  }
+
+  /** They stay while any cluster's backup could bring a token back. */
+  public void deleteRevocationsIfUnneeded(String cluster) {
+    if (store.list(MANIFESTS).isEmpty()) {
+      store.delete(List.of(revocationsKey(cluster)));
+    }
   }
 
   /** Writes only if the store lacks something of them. */

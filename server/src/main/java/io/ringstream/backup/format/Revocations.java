@@ -38,7 +38,7 @@ public record Revocations(List<String> secrets, List<Backup.ShutOut> shutOut) {
         Stream.concat(shutOut.stream(), unknown).limit(MAX_PEOPLE).toList());
   }
 
-  Revocations and(Revocations other) {
+  public Revocations and(Revocations other) {
     return new Revocations(
         Stream.concat(secrets.stream(), other.secrets.stream()).distinct().toList(),
         Stream.concat(shutOut.stream(), other.shutOut.stream()).distinct().toList());

@@ -65,7 +65,15 @@ public record RestoreEndpoints(ClusterApi cluster) {
 
   public CompletableFuture<Restore> report(AdmittedRequest call) {
     JsonBody body =
-        call.json().only("backup", "links", "step", "complete", "without_webhooks", "safeguards");
+        call.json()
+            .only(
+                "backup",
+                "links",
+                "step",
+                "complete",
+                "without_webhooks",
+                "safeguards",
+                "stopped_at_hold");
     Restore.Step step =
         switch (body.text("step")) {
           case "preparing" -> Restore.Step.PREPARING;
@@ -83,7 +91,8 @@ public record RestoreEndpoints(ClusterApi cluster) {
             step,
             body.isOn("complete"),
             body.isOn("without_webhooks"),
-            body.has("safeguards") ? safeguards(body.object("safeguards")) : null);
+            body.has("safeguards") ? safeguards(body.object("safeguards")) : null,
+            body.isOn("stopped_at_hold"));
     return cluster.restores().report(report, call.author());
   }
 

@@ -1,21 +1,30 @@
 package io.ringstream.admin.restore;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.KnownBug;
+import io.ringstream.admin.backup.SettingsBackup;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Token;
+import io.ringstream.backup.format.BackupManifest;
 import io.ringstream.backup.format.BackupRepository;
+import io.ringstream.backup.format.BackupSettings;
 import io.ringstream.backup.format.Revocations;
 import io.ringstream.backup.store.FolderStore;
+import io.ringstream.platform.codec.CborCodec;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AccessRestoreTest {
   private static final Token THIEF =
@@ -32,6 +41,53 @@ class AccessRestoreTest {
   void open(@TempDir Path store) {
     files = new BackupRepository(new FolderStore(store));
     files.store().put(BackupRepository.settingsFolder("c") + "1-0.settings", new byte[0]);
+  }
+
+  @Test
+  void aSecretThatALaterBackupLacksDoesNotComeBack() {
+    BackupManifest monday = backUp(1, List.of(THIEF, SENSOR));
+    backUp(2, List.of(SENSOR.withoutPrevious()));
+    files.store().delete(List.of(backUp(3, List.of()).settings()));
+
+    Revocations since =
+        new StoredBackupReader(files, monday).revocations(List.of(THIEF, SENSOR)).orElseThrow();
+
+    assertThat(since.stillInForce(List.of(THIEF, SENSOR)))
+        .containsExactly(SENSOR.withoutPrevious());
+  }
+
+  @Test
+  @ExpectedToFail(value = "A store knows only what has reached it", withExceptions = KnownBug.class)
+  void aRevocationThatMissedTheStoreStillCounts(@TempDir Path mountPoint) {
+    var unmounted = new BackupRepository(new FolderStore(mountPoint));
+    assertThatThrownBy(
+            () -> unmounted.update("c", new Revocations(List.of("stolen"), List.of()), Set.of()))
+        .hasMessageContaining("Mount it");
+
+    KnownBug.showsIn(() -> assertThat(access().tokensToAdd()).doesNotContain(THIEF));
+  }
+
+  @Test
+  @ExpectedToFail(value = "Backups are not signed", withExceptions = KnownBug.class)
+  void aTokenThatWasWrittenIntoABackupLaterDoesNotComeBack() {
+    BackupManifest monday = backUp(1, List.of(SENSOR));
+    backUp(1, List.of(SENSOR, THIEF));
+
+    var reader = new StoredBackupReader(files, monday);
+    List<Token> tokens = reader.settings().head().tokens();
+    var access = new AccessRestore(tokens, reader.revocations(tokens).orElse(null), true);
+
+    KnownBug.showsIn(() -> assertThat(access.tokensToAdd()).doesNotContain(THIEF));
+  }
+
+  @Test
+  @ExpectedToFail(value = "Backups are not encrypted", withExceptions = KnownBug.class)
+  void aStoreShowsNoSecretOfTheSettings() {
+    files.write("watch.part", new BackupSettings.Part("the webhook's key".getBytes(UTF_8)));
+
+    var stored = new String(files.store().get("watch.part").orElseThrow(), UTF_8);
+
+    KnownBug.showsIn(() -> assertThat(stored).doesNotContain("the webhook's key"));
   }
 
   @Test
@@ -87,6 +143,19 @@ class AccessRestoreTest {
     assertThat(access().stillToShutOut(() -> new RestoreHistory(List.of(), 0)))
         .isEqualTo(new Backup.Safeguards(List.of(), List.of(MAL)));
     assertThat(access().stillToShutOut(() -> new RestoreHistory(List.of(letIn), 0))).isNull();
+  }
+
+  private BackupManifest backUp(long start, List<Token> tokens) {
+    var point =
+        new Backup(0, 0, List.of(), List.of(), Map.of(), List.of(), Map.of(), Map.of(), "", null);
+    var head = new SettingsBackup.Head(point, tokens, Map.of(), Map.of(), List.of(), List.of(), 0);
+    String prefix = BackupRepository.settingsFolder("c") + start;
+    files.write(prefix + "-0.part", new BackupSettings.Part(CborCodec.encode(head)));
+    files.write(prefix + "-0.settings", new BackupSettings(point, List.of(prefix + "-0.part")));
+    var manifest =
+        new BackupManifest("c", "b" + start, start, 0, prefix + "-0.settings", List.of());
+    files.publish(manifest, List.of());
+    return manifest;
   }
 
   private AccessRestore access() {

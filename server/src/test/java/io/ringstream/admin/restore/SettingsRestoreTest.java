@@ -89,7 +89,7 @@ class SettingsRestoreTest {
         new Backup(
             0, 0, List.of(), List.of(), holds, List.of(), Map.of(), Map.of(), "", safeguards);
     return new HoldRestore(
-            cluster(View.State.READY), new RestoreHistory(List.of(), 0), false, notes::add)
+            cluster(View.State.READY), new RestoreHistory(List.of(), 0), false, notes::add, _ -> {})
         .run("monday", point);
   }
 

@@ -23,11 +23,14 @@ import java.util.stream.Stream;
  */
 final class Schema {
   /**
-   * The module of the API cannot use {@link Since}. These fields are left out while they are null.
+   * The module of the API cannot use {@link Since}. These fields are left out while they are null
+   * or false.
    */
   private static final Map<String, Integer> LEVELS_IN_THE_API =
       Map.of(
           "Backup safeguards",
+          FeatureLevels.SECOND,
+          "Restore.Report stoppedAtHold",
           FeatureLevels.SECOND,
           "Restore.Report safeguards",
           FeatureLevels.SECOND);

@@ -132,9 +132,8 @@ public final class BackupCoordinator {
             continueSweep(newest, to);
           } catch (RuntimeException failure) {
             BackupProblem problem = BackupProblem.of(failure);
-            if (problem.isPermanent()) {
-              sweeps.remove(to);
-            }
+            sweeps.computeIfPresent(
+                to, (_, sweep) -> problem.isPermanent() || sweep.needsNewPlan() ? null : sweep);
             if (nextPlanMillis.putIfAbsent(to, loop.get().nowMillis() + SWEEP_RETRY_MILLIS)
                 == null) {
               backups.forEach(

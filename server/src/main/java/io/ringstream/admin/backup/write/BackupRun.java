@@ -40,6 +40,9 @@ final class BackupRun {
   private static final String BEGUN_ELSEWHERE =
       "It began on other data folders or addresses, so it is left to the cluster that may still run there.";
 
+  private static final String WENT_BACK =
+      "The cluster's disks have gone back since it began, so its files may hold other links than the cluster has now.";
+
   private final BackupContext context;
   private final LongSupplier nowMillis;
   private final long startedMillis;
@@ -48,6 +51,10 @@ final class BackupRun {
   private long steps;
   private int repairs;
   private boolean isKnownAsOwn;
+
+  /** Until the store shows otherwise, the cluster may have finished it and then gone back. */
+  private boolean mayBeFinished = true;
+
   private long advancedMillis;
   private long reportedMillis;
   private @Nullable BackupProblem problem;
@@ -84,14 +91,13 @@ final class BackupRun {
 
   Optional<BackupRecord.State> nextState(
       BackupCatalog catalog, BackupRecord backup, BackupRecord.Running state) {
-    if (!isKnownAsOwn && wasBegunElsewhere(state)) {
-      return Optional.of(
-          new BackupRecord.Failed(context.calendar().millis(), BEGUN_ELSEWHERE, false));
-    } else if (!isKnownAsOwn && hasOtherManifest(backup, state)) {
-      return Optional.of(
-          new BackupRecord.Failed(context.calendar().millis(), FINISHED_ELSEWHERE, false));
+    if (!isKnownAsOwn) {
+      Optional<BackupRecord.State> end = endOfEarlierAttempt(catalog, backup, state);
+      if (end.isPresent()) {
+        return end;
+      }
+      isKnownAsOwn = true;
     }
-    isKnownAsOwn = true;
     String settings = state.settings();
     if (settings == null) {
       List<Integer> folders = DataFolderIds.ofCluster(context);
@@ -111,14 +117,41 @@ final class BackupRun {
         && Collections.disjoint(state.dataFolders(), DataFolderIds.ofCluster(context));
   }
 
-  private boolean hasOtherManifest(BackupRecord backup, BackupRecord.Running state) {
-    try (BackupRepository files = context.open(backup.to())) {
-      return files
-          .readIfSound(
-              BackupRepository.manifestKey(context.cluster(), startedMillis), BackupManifest.class)
-          .filter(manifest -> !manifest.settings().equals(state.settings()))
-          .isPresent();
+  /** Empty if the backup may go on from its state. */
+  private Optional<BackupRecord.State> endOfEarlierAttempt(
+      BackupCatalog catalog, BackupRecord backup, BackupRecord.Running state) {
+    if (wasBegunElsewhere(state)) {
+      return Optional.of(failure(state, BEGUN_ELSEWHERE));
     }
+    String settings = state.settings();
+    try (BackupRepository files = context.open(backup.to())) {
+      String key = BackupRepository.manifestKey(context.cluster(), startedMillis);
+      Backup point = settings == null ? null : readPoint(files, settings);
+      mayBeFinished = files.store().get(key).isPresent();
+      BackupManifest manifest =
+          mayBeFinished ? files.readIfSound(key, BackupManifest.class).orElse(null) : null;
+      if (manifest != null && !manifest.settings().equals(settings)) {
+        return Optional.of(failure(state, FINISHED_ELSEWHERE));
+      } else if (manifest != null && files.findLoss(manifest).isEmpty()) {
+        return Optional.of(
+            finish(catalog, backup, state.withShards(manifest.shards()), manifest.settings()));
+      }
+      boolean wentBack =
+          point == null
+              ? hasPages(files)
+              : AcceptedLosses.lieBetween(
+                  point.planVersion(), context.metadataCache().metadata().version());
+      return wentBack ? Optional.of(failure(state, WENT_BACK)) : Optional.empty();
+    }
+  }
+
+  /** No page is written before the controller has the settings. */
+  private boolean hasPages(BackupRepository files) {
+    String own = "/" + startedMillis + "-";
+    return files.store().list(BackupRepository.settingsFolder(context.cluster())).keySet().stream()
+            .anyMatch(key -> key.contains(own))
+        && files.store().list(BackupRepository.dataFolder(context.cluster())).keySet().stream()
+            .anyMatch(key -> key.contains(own) && key.endsWith(".page"));
   }
 
   /** The watermark is read after the pin was committed, so no replica has purged beyond it. */
@@ -275,9 +308,12 @@ final class BackupRun {
   }
 
   private void fail(BackupRecord backup, BackupRecord.Running state, String reason) {
-    context.advance(
-        backup,
-        new BackupRecord.Failed(context.calendar().millis(), reason, state.settings() != null));
+    context.advance(backup, failure(state, reason));
+  }
+
+  BackupRecord.Failed failure(BackupRecord.Running state, String reason) {
+    return new BackupRecord.Failed(
+        context.calendar().millis(), reason, state.settings() != null && !mayBeFinished);
   }
 
   boolean hasProblem() {

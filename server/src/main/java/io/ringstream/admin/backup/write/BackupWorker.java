@@ -14,6 +14,7 @@ import io.ringstream.shard.read.BackupSource;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -73,9 +74,11 @@ public final class BackupWorker {
   private ShardTask.Report poll(ShardTask.Order order, Function<BackupRepository, ShardTask> task) {
     Attempt attempt = attempts.get(order);
     if (attempt == null) {
-      var started = new Attempt();
+      var started =
+          new Attempt(
+              order instanceof ShardTask.SweepShard ? StoreSweep.THREADS : loop.get()::execute);
       attempts.put(order, started);
-      loop.get().execute(() -> started.begin(order, task));
+      started.executor.execute(() -> started.begin(order, task));
       forgetOnceAbandoned(order, started);
       return started.report;
     }
@@ -107,11 +110,16 @@ public final class BackupWorker {
   }
 
   private final class Attempt {
+    private final Executor executor;
     private volatile ShardTask.Report report = ShardTask.Report.at(0);
     private volatile @Nullable Refusal failure;
     private volatile boolean isAbandoned;
     private boolean wasPolled;
     private @Nullable BackupRepository files;
+
+    Attempt(Executor executor) {
+      this.executor = executor;
+    }
 
     void begin(ShardTask.Order order, Function<BackupRepository, ShardTask> task) {
       guard(
@@ -126,7 +134,7 @@ public final class BackupWorker {
       if (report.done() || isAbandoned) {
         close();
       } else {
-        loop.get().execute(() -> guard(() -> step(task)));
+        executor.execute(() -> guard(() -> step(task)));
       }
     }
 

@@ -71,7 +71,7 @@ record SweepPlan(
     List<Long> spared = runningElsewhere(Sets.union(kept.keySet(), doomed));
     deleteSettings(kept, doomed, spared);
     if (kept.isEmpty()) {
-      files.store().delete(List.of(BackupRepository.revocationsKey(cluster)));
+      files.deleteRevocationsIfUnneeded(cluster);
     }
     files.requireMounted(cluster);
     return IntStream.range(0, shardCount).mapToObj(shard -> order(kept, spared, shard)).toList();

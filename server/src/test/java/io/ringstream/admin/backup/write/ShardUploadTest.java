@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ringstream.KnownBug;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Job;
 import io.ringstream.api.Link;
@@ -61,7 +60,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backs up one real replica to a folder, and compares what comes back with a list of links. */
 class ShardUploadTest {
@@ -302,9 +300,6 @@ class ShardUploadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A cluster's revocations leave the store with its last backup",
-      withExceptions = KnownBug.class)
   void aRevocationStaysWhileTheStoreHasAnotherClustersBackup() {
     BackupManifest last = finish(begin());
     files.store().put(BackupRepository.manifestKey("c2", 1), new byte[0]);
@@ -314,7 +309,7 @@ class ShardUploadTest {
     delete(last);
 
     List<String> left = files.revocationsWithOthers("c2").orElseThrow().secrets();
-    KnownBug.showsIn(() -> assertThat(left).contains("stolen"));
+    assertThat(left).contains("stolen");
   }
 
   @Test
