@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.api.Refusal;
 import io.ringstream.platform.config.ConfigFile;
 import io.ringstream.platform.config.ConfigKey;
 import io.ringstream.platform.config.NodeAddress;
@@ -28,6 +29,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every node here trusts our authority, so a stranger is only ever refused by the other side. */
 class PeerTrustTest {
@@ -70,6 +72,11 @@ class PeerTrustTest {
     member.revoke(List.of(removed.certificateOf(1).orElseThrow()));
 
     assertThat(reachesTheFirst(removed)).isFalse();
+    assertThat(removed.call(0, new Probe(1), 60_000))
+        .failsWithin(1, MINUTES)
+        .withThrowableThat()
+        .havingCause()
+        .isInstanceOfSatisfying(Refusal.class, it -> assertThat(it.code().isTemporary()).isTrue());
     assertThat(removed.call(0, new Ask(0), 60_000))
         .failsWithin(1, MINUTES)
         .withThrowableThat()
@@ -77,6 +84,15 @@ class PeerTrustTest {
     assertThat(removed.call(0, new Ask(1), 60_000)).succeedsWithin(1, MINUTES);
     member.meet(members);
     assertThat(member.call(1, new Probe(1), 30_000)).failsWithin(1, MINUTES);
+  }
+
+  @Test
+  @ExpectedToFail(value = "Members trust each other's word", withExceptions = AssertionError.class)
+  void aMemberCannotAskInAnothersName() throws Exception {
+    start("ours", HOST).serve(Ask.class, CompletableFuture::completedFuture);
+    TcpRpc poser = start("ours", HOST);
+
+    assertThat(poser.call(0, new Ask(2), 60_000)).failsWithin(1, MINUTES);
   }
 
   @Test

@@ -35,6 +35,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -296,19 +297,25 @@ public final class TcpRpc implements Rpc, AutoCloseable {
   }
 
   private CompletableFuture<?> handleFrom(Frame request, String certificate) {
-    return revoked.contains(certificate) && !asksForARemovedNode(request)
-        ? failedFuture(
-            new Refusal(
-                Code.CONFLICT,
-                "This node's certificate is revoked, because it was replaced or its node was removed: make a new one with \"ringstream init --renew\" or \"--add\", and start this node again."))
-        : handle(request.name(), request.message());
+    if (revoked.contains(certificate)) {
+      OptionalInt asker = askingNode(request);
+      if (asker.stream().noneMatch(removedNodes::contains)) {
+        // Any other refusal may be passed on to a client, which must try another node.
+        String why =
+            "This node's certificate is revoked, because it was replaced or its node was removed: make a new one with \"ringstream init --renew\" or \"--add\", and start this node again.";
+        return failedFuture(
+            asker.isPresent() ? new Refusal(Code.CONFLICT, why) : Refusal.unavailable(why));
+      }
+    }
+    return handle(request.name(), request.message());
   }
 
-  private boolean asksForARemovedNode(Frame request) {
+  private OptionalInt askingNode(Frame request) {
     Handler<?> handler = handlers.get(request.name());
     return handler != null
-        && request.message().decode(handler.type()) instanceof RpcRequest<?> decoded
-        && decoded.askingNode().stream().anyMatch(removedNodes::contains);
+            && request.message().decode(handler.type()) instanceof RpcRequest<?> decoded
+        ? decoded.askingNode()
+        : OptionalInt.empty();
   }
 
   private CompletableFuture<?> handle(String name, EncodedMessage body) {
