@@ -2256,6 +2256,7 @@ paths:
                 step: {enum: [preparing, links, forest, finished]}
                 complete: {type: boolean, description: "With `finished`, whether no setting was left out."}
                 without_webhooks: {type: boolean, description: The client leaves out the watches' webhooks.}
+                stopped_at_hold: {type: boolean, description: "With `preparing`, the client has shown an admin a hold that differs from the backup's. A note records that."}
                 safeguards: {$ref: "#/components/schemas/BackupSafeguards"}
             example: {"backup": "0b1c6f0e-5a54-4d0c-9c53-7f1d2e9a8b10", "links": 400000, "step": "preparing"}
       responses:

@@ -17,9 +17,10 @@ import io.ringstream.platform.codec.StoredFormat;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ReplyMemory;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
@@ -82,10 +83,15 @@ public final class SettingsBackup {
                 auditPages)));
   }
 
-  /** By id. A view that is never refreshed has one {@code now} for good, so that is spelled out. */
+  /**
+   * By id, in the order of restoring: those that have failed get memory last. A view that is never
+   * refreshed has one {@code now} for good, so that is spelled out.
+   */
   public static Map<String, View.Definition> definitionsOf(List<View> views) {
-    var definitions = new TreeMap<String, View.Definition>();
-    for (View view : views) {
+    var definitions = new LinkedHashMap<String, View.Definition>();
+    Comparator<View> order =
+        Comparator.comparing((View it) -> it.state() == View.State.FAILED).thenComparing(View::id);
+    for (View view : views.stream().sorted(order).toList()) {
       String where =
           view.refreshSeconds() == null
               ? PredicateText.withNow(

@@ -13,10 +13,12 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -58,7 +60,10 @@ final class NumberedFiles {
       throw new IOException("it is read-only");
     }
     for (long older : numbers()) {
-      count(shareOf(firstUserIn(file(older))), older, Files.size(file(older)));
+      count(
+          shareOf(usersIn(file(older), 1).stream().findAny().orElse("")),
+          older,
+          Files.size(file(older)));
       number = older;
     }
     lastOfEarlierRun = number;
@@ -93,8 +98,18 @@ final class NumberedFiles {
   void trim() throws IOException {
     while (totalBytes > limitBytes) {
       Share largest = Collections.max(shares.values(), Comparator.comparingLong(Share::bytes));
-      Files.deleteIfExists(file(largest.sizes().firstKey()));
-      totalBytes -= largest.sizes().pollFirstEntry().getValue();
+      Map.Entry<Long, Long> oldest = largest.sizes().firstEntry();
+      long which = oldest.getKey();
+      if (which <= lastOfEarlierRun
+          && !largest.equals(shareOf(""))
+          && usersIn(file(which), 2).size() > 1) {
+        // Version 0.3.0 wrote all users into one file. Such files have a share of their own.
+        count(shareOf(""), which, oldest.getValue());
+      } else {
+        Files.deleteIfExists(file(which));
+      }
+      largest.sizes().remove(which);
+      totalBytes -= oldest.getValue();
     }
   }
 
@@ -107,18 +122,18 @@ final class NumberedFiles {
     totalBytes += bytes;
   }
 
-  /** A file that cannot be read belongs to nobody. */
-  private static String firstUserIn(Path file) {
+  private static Set<String> usersIn(Path file, int atMost) {
+    var users = new HashSet<String>();
     try (JsonParser lines = Json.MAPPER.createParser(file.toFile())) {
-      while (lines.nextValue() != null) {
-        if ("by".equals(lines.currentName())) {
-          return lines.getText();
+      while (users.size() < atMost && lines.nextValue() != null) {
+        if ("by".equals(lines.currentName()) && lines.currentToken().isScalarValue()) {
+          users.add(lines.getText());
         }
       }
-      return "";
     } catch (IOException _) {
-      return "";
+      // What cannot be read belongs to nobody.
     }
+    return users;
   }
 
   private FileChannel open(Path file) throws IOException {

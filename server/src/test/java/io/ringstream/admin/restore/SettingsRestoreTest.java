@@ -2,6 +2,7 @@ package io.ringstream.admin.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.reflect.Reflection;
 import io.ringstream.admin.backup.SettingsBackup;
 import io.ringstream.api.Backup;
@@ -9,6 +10,7 @@ import io.ringstream.api.Holds;
 import io.ringstream.api.Json;
 import io.ringstream.api.View;
 import io.ringstream.api.Watch;
+import io.ringstream.platform.codec.CborCodec;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +26,23 @@ class SettingsRestoreTest {
   private final List<Object> written = new ArrayList<>();
   private String where = LOGONS.where();
   private int readsWhileBuilding;
+
+  @Test
+  void aViewThatHadFailedIsRestoredAfterThoseThatWereReady() {
+    View failed =
+        Json.MAPPER.convertValue(
+            Json.MAPPER.<ObjectNode>valueToTree(view(View.State.FAILED)).put("id", "case"),
+            View.class);
+    var point =
+        new Backup(0, 0, List.of(), List.of(), Map.of(), List.of(), Map.of(), Map.of(), "", null);
+    var views = SettingsBackup.definitionsOf(List.of(failed, view(View.State.READY)));
+    byte[] head =
+        CborCodec.encode(
+            new SettingsBackup.Head(point, List.of(), Map.of(), views, List.of(), List.of(), 0));
+
+    assertThat(new SettingsBackup(1, _ -> head).head().views().keySet())
+        .containsExactly("logons", "case");
+  }
 
   @Test
   void aViewThatIsThereKeepsItsOwner() {

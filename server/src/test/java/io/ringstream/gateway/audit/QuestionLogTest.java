@@ -25,6 +25,22 @@ class QuestionLogTest {
   private final AtomicLong lost = new AtomicLong();
 
   @Test
+  void aFloodDoesNotCostAnOldFileThatAlsoHasTheLinesOfOthers() throws IOException {
+    Files.writeString(
+        Files.createDirectory(root.resolve("log")).resolve("questions-000000001.jsonl"),
+        "{\"by\":\"ann\"}\n{\"by\":\"bob\"}\n");
+    QuestionLog log = open();
+    for (int i = 0; i < 100; i++) {
+      log.add(question("x".repeat(50_000), i));
+      log.writeWaiting();
+    }
+
+    assertThat(lines().stream().map(line -> line.path("by").asText()))
+        .contains("bob")
+        .hasSizeLessThan(50);
+  }
+
+  @Test
   void keepsTheNewestEntriesWithinItsLimitAcrossRestarts() throws IOException {
     long asked = 0;
     for (int start = 0; start < 3; start++) {
