@@ -10,8 +10,8 @@
 | Two policies fill the list of 200 | [Fixed](bugs/backup-policy-never-runs-beside-one-that-is-always-due.md). |
 | A paused leader's other changes are not fenced | [Fixed](bugs/woken-leader-of-a-finished-restore-overwrites-a-newer-hold.md). |
 | A hold loses its earlier meaning | Fixed for [new](bugs/upgraded-hold-comes-back-narrower.md) and [old](bugs/hold-in-a-backup-of-020-comes-back-narrower.md) backups. |
-| A copy of a cluster prunes and sweeps the original's backups | [Fixed, with two cases open](bugs/copy-of-a-cluster-deletes-the-originals-backups.md). |
-| A controller that has gone back sweeps newer backups | It does not. [A related case is fixed](bugs/controller-that-went-back-rewrites-a-finished-backup.md). Open: if it still has the backup as running and cannot reach the store, it marks it failed, and deletes it after the next success. |
+| A copy of a cluster prunes and sweeps the original's backups | [Fixed, with one case open](bugs/copy-of-a-cluster-deletes-the-originals-backups.md). |
+| A controller that has gone back sweeps newer backups | It does not. [A related case is fixed](bugs/controller-that-went-back-rewrites-a-finished-backup.md). So are [disks from the middle of a backup](bugs/disks-from-the-middle-of-a-backup-spoil-it.md). |
 | `--resume` after any failure accepts a differing hold | [Fixed](bugs/resume-after-another-failure-drops-the-backups-hold.md). |
 | `--resume` clears the notes; only 50 are kept | [Fixed](bugs/resume-forgets-the-notes-of-a-finished-restore.md). |
 | A reused id shares the hold of unfinished taggings | [Fixed](bugs/reused-backup-id-loses-the-hold-of-a-tagging.md). |
@@ -26,7 +26,11 @@
 | An error of S3 that can pass counts as permanent | [Fixed](bugs/two-uploads-damaged-on-the-way-fail-a-backup.md) for faults on the way. An expired key or a wrong clock needs an admin, and the status shows the failure. |
 | After a jump, setting a policy is refused | Not pursued here. It deletes nothing, and `clock confirm` ends it. |
 | A backup after `trust-disk` shares pages by position | Not pursued here. It belongs to the work on older disks. |
-| Deleting in an S3 store that never replies holds up other stores | Open. It costs up to two minutes in each try. |
+| Deleting in an S3 store that never replies holds up other stores | [Fixed](bugs/silent-store-delays-the-other-stores.md). |
 | While a backup to a store runs, a cut does not overtake a copy through the command | Open. That copy began before the cut, and is exact at its watermark, as the store's backup is. |
 | A signal leaves half a copy's folder | Open. It has no file `contents`, so no restore takes it, but it holds links until somebody deletes it. |
 | Edits may make a page too large for one batch | Not tried. A restore would wait or fail, and not answer from a part. |
+| Another cluster's damaged revocations block all tokens | Intended. That cluster may have been restored from this one and revoked any of them. The restore says what to do. |
+| What a copy revokes counts in a restore of the original | Intended for revoking and shutting out: the secret or the person is the same in both. Open: a copy can also let in a person whom the original shut out after its last backup. |
+| A parse that ends in the last 500 ms leaves the save no time | Open, and not tried. The batch gets 503 and is not acknowledged. It is one more case of a slow body that gets no final refusal. |
+| "Too slow twice" goes by token and size | Left. The second body has the very same size, and has itself taken 85% of a deadline in CPU time. Its 413 says to send smaller batches. |

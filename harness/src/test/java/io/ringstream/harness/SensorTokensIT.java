@@ -23,6 +23,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a stolen sensor token can and cannot do. */
 class SensorTokensIT {
@@ -126,6 +127,31 @@ class SensorTokensIT {
         "the limit to be lifted",
         () -> send(0, secret, Request.links(body).from("p", 3)),
         Reply::isSuccess);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the operator knows a token's sensors",
+      withExceptions = AssertionError.class)
+  void aNewTokenCannotPoseAsAnotherTokensSensor() {
+    var links = Request.links("{\"src\":\"posing:a\",\"dst\":\"posing:b\",\"sensor\":\"gate\"}\n");
+    send(0, admin.tokens().create("gate", Token.Role.SENSOR), links);
+
+    assertThat(send(0, admin.tokens().create("poser", Token.Role.SENSOR), links).status())
+        .isEqualTo(403);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The audit log keeps each predicate whole",
+      withExceptions = AssertionError.class)
+  void aNameLeavesTheClusterWithItsLinks() {
+    Client client = cluster.client();
+    client.save(line("erased:a", "erased:b"));
+    client.send(Request.put("/v1/cuts/erase", Map.of("drop", "src == 'erased:a'")));
+    client.awaitCut("erase", Client::hasEnded);
+
+    assertThat(client.send(Request.get("/v1/audit")).body()).doesNotContain("erased:a");
   }
 
   private static Reply send(int node, String secret, Request request) {

@@ -2,6 +2,7 @@ package io.ringstream.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.client.ControllerClient;
@@ -20,6 +21,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AuditServiceTest {
   private final ManualEventLoop loop = new ManualEventLoop();
@@ -34,6 +36,19 @@ class AuditServiceTest {
         Configs.of("c", 0, TestMetadata.members(1), data, Duration.ZERO, Duration.ZERO);
     var control = new ControllerClient(config, new LoopRpc(peers, loop), metadataCache);
     audit = new AuditService(loop, loop, metadataCache.archive(), control);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Further 403s are summed up in memory, which a crash loses",
+      withExceptions = KnownBug.class)
+  void everyKindOf403LeavesTheNodeAtOnce() {
+    audit.recordForbidden("mallory", "GET /v1/tokens");
+    audit.recordForbidden("mallory", "GET /v1/backup");
+
+    String sent = recordedWithin(0).toString();
+
+    KnownBug.showsIn(() -> assertThat(sent).contains("GET /v1/backup"));
   }
 
   @Test
