@@ -56,6 +56,12 @@ final class IdentityProvider implements AutoCloseable {
     assumeTrue(installed, missing);
   }
 
+  void closeAccount(String account) {
+    var endpoint = new Endpoint(URI.create(issuer), null);
+    assertThat(endpoint.send(Request.get("/close/" + account)).isSuccess()).isTrue();
+    endpoint.hangUp();
+  }
+
   String issuer() {
     return issuer;
   }

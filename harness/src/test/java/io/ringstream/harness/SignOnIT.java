@@ -27,6 +27,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -39,6 +40,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Single sign-on with a real provider and a real browser, on three nodes behind a balancer. */
 @Tag("long")
@@ -54,6 +57,8 @@ class SignOnIT {
           "Ann",
           List.of("staff", "cn=hunt,dc=soc"),
           "bob",
+          List.of("staff"),
+          "kim",
           List.of("staff"),
           "eve",
           List.of("canteen"),
@@ -238,6 +243,25 @@ class SignOnIT {
           .isNotEmpty()
           .allSatisfy(file -> assertThat(file).content(ISO_8859_1).doesNotContain("hush~"));
     }
+  }
+
+  /** Only bob gets refresh tokens. */
+  @ParameterizedTest
+  @CsvSource({"bob, /token 200", "kim, /me 200"})
+  void aSessionEndsWhenTheProviderClosesItsAccount(String account, String check) {
+    setSignOn("--group staff=viewer --session 3m");
+    String secret = signInAtTheConsole(account);
+    Await.until(
+        "two checks",
+        () -> Io.get(() -> Files.readAllLines(folder.resolve("provider.log"))),
+        lines -> Collections.frequency(lines, check) >= 3);
+    awaitOnEveryNode(secret, 200);
+
+    provider.closeAccount(account);
+
+    awaitOnEveryNode(secret, 401);
+    assertThat(asAdmin("audit").lines())
+        .anyMatch(line -> line.contains(account + "@") && line.contains("no longer vouches"));
   }
 
   private String signInAtTheConsole(String account) {

@@ -5,22 +5,30 @@ import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.SignOnMessages.CloseSession;
 import io.ringstream.controller.protocol.SignOnMessages.OpenSession;
 import io.ringstream.controller.protocol.SignOnMessages.ReadSignOn;
+import io.ringstream.controller.protocol.SignOnMessages.ReviewSession;
 import io.ringstream.controller.protocol.SignOnMessages.SetShutOut;
 import io.ringstream.controller.protocol.SignOnMessages.SetSignOn;
 import io.ringstream.controller.protocol.SignOnMessages.TurnOffSignOn;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.SignOnState;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.service.Author;
 import io.ringstream.service.SignOnApi;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the settings and the sessions of single sign-on to the controller. */
 public record SignOnService(
-    int self, MetadataCache metadataCache, ControllerClient controller, InstantSource calendar)
+    int self,
+    MetadataCache metadataCache,
+    ControllerClient controller,
+    InstantSource calendar,
+    BooleanSupplier leads)
     implements SignOnApi {
   private static final long TIMEOUT_MILLIS = 3_000;
 
@@ -50,9 +58,32 @@ public record SignOnService(
 
   @Override
   public CompletableFuture<?> signIn(
-      String sha256, VerifiedPerson person, SignOn.Settings settings) {
+      String sha256,
+      VerifiedPerson person,
+      SignOn.Settings settings,
+      @Nullable ProviderToken token) {
     Instant now = Instant.ofEpochMilli(calendar.millis());
-    return controller.call(new OpenSession(sha256, person, settings, now), SIGN_IN_MILLIS);
+    boolean keepsToken = metadataCache.metadata().featureLevel() >= FeatureLevels.SECOND;
+    return controller.call(
+        new OpenSession(sha256, person, settings, now, keepsToken ? token : null), SIGN_IN_MILLIS);
+  }
+
+  @Override
+  public Map<String, ProviderToken> knownProviderTokens() {
+    return Optional.ofNullable(metadataCache.latest())
+        .map(it -> it.signOn().providerTokens())
+        .orElse(Map.of());
+  }
+
+  @Override
+  public boolean isTurnToCheckSessions() {
+    return leads.getAsBoolean();
+  }
+
+  @Override
+  public CompletableFuture<?> review(
+      String sha256, ProviderToken used, @Nullable ProviderToken next) {
+    return controller.call(new ReviewSession(sha256, used, next), SIGN_IN_MILLIS);
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.ringstream.api.Refusal;
 import io.ringstream.controller.protocol.SignOnMessages.CloseSession;
 import io.ringstream.controller.protocol.SignOnMessages.OpenSession;
 import io.ringstream.controller.protocol.SignOnMessages.ReadSignOn;
+import io.ringstream.controller.protocol.SignOnMessages.ReviewSession;
 import io.ringstream.controller.protocol.SignOnMessages.SetShutOut;
 import io.ringstream.controller.protocol.SignOnMessages.SetSignOn;
 import io.ringstream.controller.protocol.SignOnMessages.TurnOffSignOn;
@@ -57,6 +58,8 @@ record SignOnUpdater(Supplier<ActiveController> controller) {
                 ""));
     endpoint.serve(OpenSession.class, this::open);
     endpoint.serve(
+        ReviewSession.class, ask -> controller.get().decide(GATEWAY, it -> review(it, ask)));
+    endpoint.serve(
         CloseSession.class, ask -> controller.get().decide(GATEWAY, it -> close(it, ask)));
   }
 
@@ -94,7 +97,8 @@ record SignOnUpdater(Supplier<ActiveController> controller) {
     }
     SignOnState after = before.signIn(ask.sha256(), person, ask.settings(), ask.now());
     if (!after.equals(before) && pendingState.metadata().featureLevel() >= FeatureLevels.SECOND) {
-      after = after.remembering(person, ask.now());
+      after =
+          after.remembering(person, ask.now()).withProviderToken(ask.sha256(), ask.providerToken());
     }
     if (revise(pendingState, after)) {
       SignOnState.Session session = Objects.requireNonNull(after.sessions().get(ask.sha256()));
@@ -107,6 +111,26 @@ record SignOnUpdater(Supplier<ActiveController> controller) {
       pendingState.audit().record(session.name(), "person.signed-in", session.name(), detail);
     }
     return true;
+  }
+
+  static void review(NextControllerState pendingState, ReviewSession ask) {
+    SignOnState before = pendingState.metadata().signOn();
+    SignOnState.Session session = before.sessions().get(ask.sha256());
+    if (session == null || !ask.used().equals(session.providerToken())) {
+      return;
+    }
+    if (ask.next() == null) {
+      revise(pendingState, before.signOut(ask.sha256()));
+      pendingState
+          .audit()
+          .record(
+              GATEWAY.name(),
+              "person.signed-out",
+              session.name(),
+              "the provider no longer vouches for the session");
+    } else {
+      revise(pendingState, before.withProviderToken(ask.sha256(), ask.next()));
+    }
   }
 
   private static void close(NextControllerState pendingState, CloseSession ask) {

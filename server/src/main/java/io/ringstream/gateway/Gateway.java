@@ -10,6 +10,7 @@ import io.ringstream.gateway.admission.GatewayLimits;
 import io.ringstream.gateway.audit.QuestionLog;
 import io.ringstream.gateway.endpoints.IngestEndpoint;
 import io.ringstream.gateway.request.Authenticator;
+import io.ringstream.gateway.signon.SessionChecker;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.config.StartupException;
 import io.ringstream.platform.metrics.Counters;
@@ -53,6 +54,7 @@ public final class Gateway implements AutoCloseable {
   private final Routes routes;
   private final AgentRoutes agents;
   private final ConnectionLimiter connections;
+  private final SessionChecker sessions;
   private final Vertx vertx;
   private final DeferralPolicy deferral = new DeferralPolicy();
   private final ConsoleFileServer console = new ConsoleFileServer();
@@ -76,6 +78,7 @@ public final class Gateway implements AutoCloseable {
     this.routes = new Routes(cluster, ingest, watching);
     this.agents = new AgentRoutes(ingest, watching);
     this.connections = new ConnectionLimiter(limits.connections(), tls, priorityBoost::crowded);
+    this.sessions = new SessionChecker(cluster.signOn());
     this.vertx =
         Vertx.builder()
             .with(vertxOptions())
@@ -115,6 +118,7 @@ public final class Gateway implements AutoCloseable {
     Gateway gateway = new Gateway(cluster, limits, tls, counters, questions);
     try {
       gateway.listen(host, port);
+      gateway.sessions.start();
       return gateway;
     } catch (CompletionException e) {
       gateway.close();
@@ -165,6 +169,7 @@ public final class Gateway implements AutoCloseable {
         .completeOnTimeout(null, 5, SECONDS)
         .join();
     ingest.close();
+    sessions.close();
   }
 
   private void listen(String host, int port) {

@@ -11,6 +11,7 @@ import io.ringstream.api.SignOn;
 import io.ringstream.api.Token;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.codec.Since;
+import io.ringstream.service.SignOnApi.ProviderToken;
 import io.ringstream.service.SignOnApi.Registration;
 import io.ringstream.service.SignOnApi.VerifiedPerson;
 import java.time.Instant;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How people sign in, who is signed in, and who is shut out. Every member has it, so any node
- * checks a session as it checks a token, and none asks the provider.
+ * checks a session as it checks a token, without asking the provider.
  *
  * @param registration null while single sign-on is off
  * @param sessions by the SHA-256 of their secrets
@@ -59,7 +60,16 @@ public record SignOnState(
 
   /** One sign-in, in a browser or on the command line. */
   public record Session(
-      String name, String account, SignOn.Grant grant, Instant signedInAt, Instant expiresAt) {}
+      String name,
+      String account,
+      SignOn.Grant grant,
+      Instant signedInAt,
+      Instant expiresAt,
+      @Since(FeatureLevels.SECOND) @Nullable ProviderToken providerToken) {
+    Session with(@Nullable ProviderToken next) {
+      return new Session(name, account, grant, signedInAt, expiresAt, next);
+    }
+  }
 
   public SignOnState {
     sessions = ImmutableSortedMap.copyOf(sessions);
@@ -133,7 +143,7 @@ public record SignOnState(
               .formatted(MAX_SESSIONS));
     }
     Instant end = Instant.ofEpochSecond(now.getEpochSecond() + settings.sessionSeconds());
-    next.put(sha256, new Session(person.name(), person.account(), grant, now, end));
+    next.put(sha256, new Session(person.name(), person.account(), grant, now, end, null));
     return withSessions(next);
   }
 
@@ -171,6 +181,20 @@ public record SignOnState(
     if (names.size() > limit) {
       names.remove(Collections.min(names.entrySet(), Map.Entry.comparingByValue()).getKey());
     }
+  }
+
+  public SignOnState withProviderToken(String sha256, @Nullable ProviderToken token) {
+    var next = new TreeMap<>(sessions);
+    next.computeIfPresent(sha256, (_, session) -> session.with(token));
+    return withSessions(next);
+  }
+
+  public Map<String, ProviderToken> providerTokens() {
+    var tokens = new TreeMap<String, ProviderToken>();
+    sessions.forEach(
+        (sha256, session) ->
+            Optional.ofNullable(session.providerToken()).ifPresent(it -> tokens.put(sha256, it)));
+    return tokens;
   }
 
   public SignOnState signOut(String sha256) {

@@ -268,7 +268,8 @@ public final class Node implements ClusterApi {
     metadataCache.watch(loops.main(), this::advise);
     this.ingestFiles = new IngestFileService(main, metadataCache, controller);
     this.realms = new RealmService(metadataCache, controller);
-    this.signOn = new SignOnService(config.id(), metadataCache, controller, clock);
+    this.signOn =
+        new SignOnService(config.id(), metadataCache, controller, clock, replicaHandle::isActive);
     this.tokens = new TokenService(config, loops.main(), metadataCache, controller, clock);
     var inbound =
         new InboundProbe(

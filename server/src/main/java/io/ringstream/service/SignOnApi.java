@@ -2,6 +2,7 @@ package io.ringstream.service;
 
 import io.ringstream.api.SignOn;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,27 @@ public interface SignOnApi {
    */
   record VerifiedPerson(String name, String account, List<String> groups) {}
 
+  /** Asks the provider about a session's account: a refresh token, or else an access token. */
+  record ProviderToken(String value, boolean refreshes) {
+    /** The token stays out of logs. */
+    @Override
+    public String toString() {
+      return refreshes ? "a refresh token" : "an access token";
+    }
+  }
+
+  /** By the hashes of the sessions' secrets, as this node last heard them. */
+  Map<String, ProviderToken> knownProviderTokens();
+
+  /** Only one node may use those tokens, since a provider may accept each just once. */
+  boolean isTurnToCheckSessions();
+
+  /**
+   * Gives a session the next token, or ends it if that is null, unless it no longer has {@code
+   * used}.
+   */
+  CompletableFuture<?> review(String sha256, ProviderToken used, @Nullable ProviderToken next);
+
   /** As this node last heard it. It asks nobody. */
   Optional<Registration> knownRegistration();
 
@@ -46,7 +68,11 @@ public interface SignOnApi {
   CompletableFuture<?> turnOff(Author author);
 
   /** Makes the secret with that hash stand for a person, who was verified under those settings. */
-  CompletableFuture<?> signIn(String sha256, VerifiedPerson person, SignOn.Settings settings);
+  CompletableFuture<?> signIn(
+      String sha256,
+      VerifiedPerson person,
+      SignOn.Settings settings,
+      @Nullable ProviderToken token);
 
   CompletableFuture<?> signOut(String sha256);
 

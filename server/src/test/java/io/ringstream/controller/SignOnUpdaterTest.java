@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ringstream.api.SignOn;
 import io.ringstream.api.Token;
 import io.ringstream.controller.protocol.SignOnMessages.OpenSession;
+import io.ringstream.controller.protocol.SignOnMessages.ReviewSession;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.SignOnState;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.service.SignOnApi.ProviderToken;
 import io.ringstream.service.SignOnApi.VerifiedPerson;
 import io.ringstream.watch.WatchState;
 import java.time.Instant;
@@ -35,6 +37,20 @@ class SignOnUpdaterTest {
               ControllerState.Ledger.empty(1),
               List.of(),
               WatchState.EMPTY));
+
+  @Test
+  void aRefusalOfATokenThatHasBeenReplacedEndsNoSession() {
+    var first = new ProviderToken("first", true);
+    var second = new ProviderToken("second", true);
+    var ann = new VerifiedPerson("user:ann", "7", List.of("soc"));
+    SignOnUpdater.open(state, new OpenSession("s", ann, SETTINGS, Instant.EPOCH, first));
+
+    SignOnUpdater.review(state, new ReviewSession("s", first, second));
+    SignOnUpdater.review(state, new ReviewSession("s", first, null));
+
+    assertThat(state.metadata().signOn().providerTokens()).containsEntry("s", second);
+    assertThat(state.metadata().signOn().toString()).doesNotContain("second");
+  }
 
   @Test
   void aNewNameDoesNotLetInSomebodyWhoWasShutOutWithoutASession() {
@@ -68,7 +84,8 @@ class SignOnUpdaterTest {
     var bob = new VerifiedPerson("user:bob", "8", List.of("soc"));
     change(it -> it.signIn("ann", ann, SETTINGS, Instant.EPOCH));
     Instant expiry = Instant.ofEpochSecond(SETTINGS.sessionSeconds());
-    assertThat(SignOnUpdater.open(state, new OpenSession("bob", bob, SETTINGS, expiry))).isTrue();
+    assertThat(SignOnUpdater.open(state, new OpenSession("bob", bob, SETTINGS, expiry, null)))
+        .isTrue();
     assertThat(state.metadata().signOn().sessions()).containsOnlyKeys("bob");
 
     change(it -> it.shuttingOut("user:ann"));
@@ -79,7 +96,7 @@ class SignOnUpdaterTest {
   /** All names have one account, and each stands for the hash of its session's secret. */
   private boolean signInAs(String name) {
     var person = new VerifiedPerson(name, "7", List.of("soc"));
-    return SignOnUpdater.open(state, new OpenSession(name, person, SETTINGS, Instant.EPOCH));
+    return SignOnUpdater.open(state, new OpenSession(name, person, SETTINGS, Instant.EPOCH, null));
   }
 
   private void change(UnaryOperator<SignOnState> change) {

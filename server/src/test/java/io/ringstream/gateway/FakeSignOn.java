@@ -5,6 +5,7 @@ import io.ringstream.metadata.SignOnState;
 import io.ringstream.service.Author;
 import io.ringstream.service.SignOnApi;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -42,8 +43,24 @@ final class FakeSignOn implements SignOnApi {
 
   @Override
   public CompletableFuture<?> signIn(
-      String sha256, VerifiedPerson person, SignOn.Settings settings) {
-    return change(it -> it.signIn(sha256, person, settings, Instant.EPOCH));
+      String sha256, VerifiedPerson person, SignOn.Settings settings, ProviderToken token) {
+    return change(
+        it -> it.signIn(sha256, person, settings, Instant.EPOCH).withProviderToken(sha256, token));
+  }
+
+  @Override
+  public Map<String, ProviderToken> knownProviderTokens() {
+    return state.get().providerTokens();
+  }
+
+  @Override
+  public boolean isTurnToCheckSessions() {
+    return true;
+  }
+
+  @Override
+  public CompletableFuture<?> review(String sha256, ProviderToken used, ProviderToken next) {
+    return change(it -> next == null ? it.signOut(sha256) : it.withProviderToken(sha256, next));
   }
 
   @Override

@@ -3,9 +3,12 @@ package io.ringstream.controller.protocol;
 import io.ringstream.api.SignOn;
 import io.ringstream.controller.protocol.ControllerMessages.Change;
 import io.ringstream.metadata.SignOnState;
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.platform.rpc.RpcRequest.Done;
 import io.ringstream.service.Author;
+import io.ringstream.service.SignOnApi.ProviderToken;
 import io.ringstream.service.SignOnApi.VerifiedPerson;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +33,11 @@ public final class SignOnMessages {
 
   /** {@code settings} are those under which a node has verified the person. */
   public record OpenSession(
-      String sha256, VerifiedPerson person, SignOn.Settings settings, Instant now)
+      String sha256,
+      VerifiedPerson person,
+      SignOn.Settings settings,
+      Instant now,
+      @Since(FeatureLevels.SECOND) @Nullable ProviderToken providerToken)
       implements RpcRequest<Done> {
     /** A delayed relay could bring back a session that has been closed. */
     @Override
@@ -38,6 +45,10 @@ public final class SignOnMessages {
       return false;
     }
   }
+
+  /** Without a next token, the session ends. Only from feature level 2 on. */
+  public record ReviewSession(String sha256, ProviderToken used, @Nullable ProviderToken next)
+      implements RpcRequest<Done> {}
 
   public record CloseSession(String sha256) implements RpcRequest<Done> {}
 

@@ -2,6 +2,7 @@ package io.ringstream.gateway.signon;
 
 import static com.nimbusds.oauth2.sdk.auth.ClientAuthenticationMethod.CLIENT_SECRET_BASIC;
 import static com.nimbusds.oauth2.sdk.auth.ClientAuthenticationMethod.CLIENT_SECRET_POST;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
 import com.nimbusds.jose.JOSEException;
@@ -13,7 +14,9 @@ import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jwt.JWT;
 import com.nimbusds.oauth2.sdk.AuthorizationCode;
 import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
+import com.nimbusds.oauth2.sdk.AuthorizationGrant;
 import com.nimbusds.oauth2.sdk.ParseException;
+import com.nimbusds.oauth2.sdk.RefreshTokenGrant;
 import com.nimbusds.oauth2.sdk.ResponseType;
 import com.nimbusds.oauth2.sdk.Scope;
 import com.nimbusds.oauth2.sdk.TokenRequest;
@@ -24,6 +27,9 @@ import com.nimbusds.oauth2.sdk.auth.ClientSecretPost;
 import com.nimbusds.oauth2.sdk.auth.Secret;
 import com.nimbusds.oauth2.sdk.id.ClientID;
 import com.nimbusds.oauth2.sdk.pkce.CodeChallengeMethod;
+import com.nimbusds.oauth2.sdk.token.BearerAccessToken;
+import com.nimbusds.oauth2.sdk.token.RefreshToken;
+import com.nimbusds.oauth2.sdk.token.Token;
 import com.nimbusds.openid.connect.sdk.AuthenticationRequest;
 import com.nimbusds.openid.connect.sdk.OIDCTokenResponse;
 import com.nimbusds.openid.connect.sdk.OIDCTokenResponseParser;
@@ -38,11 +44,13 @@ import com.nimbusds.openid.connect.sdk.validators.IDTokenValidator;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.SignOn;
+import io.ringstream.service.SignOnApi.ProviderToken;
 import io.ringstream.service.SignOnApi.Registration;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +59,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class OpenIdProvider {
   private static final int MAX_QUOTED_CHARS = 200;
+
+  /** Every member keeps one for each session. */
+  private static final int MAX_TOKEN_CHARS = 4_096;
+
+  /** {@code token} is null if the provider offers no way to ask about the account later. */
+  record Vouched(Map<String, Object> claims, @Nullable ProviderToken token) {}
 
   private final ProviderConnection connection;
   private final SignOn.Settings settings;
@@ -83,26 +97,66 @@ final class OpenIdProvider {
   }
 
   /** Spends the code, and returns the claims for which the provider vouches. */
-  Map<String, Object> finish(SignInAttempt attempt, String code) {
+  Vouched finish(SignInAttempt attempt, String code) {
     try {
       OIDCTokens tokens = redeem(attempt, code);
       IDTokenClaimsSet verified = verify(tokens.getIDToken(), attempt);
       var claims = new HashMap<String, Object>(verified.toJSONObject());
+      ProviderToken token = keepable(tokens.getRefreshToken());
       if (metadata.getUserInfoEndpointURI() != null
-          && (PersonClaims.areNamedByAddress(settings)
+          && (token == null
+              || PersonClaims.areNamedByAddress(settings)
               || claims.get(settings.nameClaim()) == null
               || claims.get(settings.groupsClaim()) == null)) {
         Map<String, Object> more = userInfo(tokens, verified);
+        if (token == null && !more.isEmpty()) {
+          token = keepable(tokens.getAccessToken());
+        }
         more.forEach(claims::putIfAbsent);
         if (PersonClaims.hasUnverifiedAddress(more)) {
           claims.put(PersonClaims.EMAIL_VERIFIED, false);
         }
       }
-      return claims;
+      return new Vouched(claims, token);
     } catch (ParseException _) {
       // The parser's message could quote a token.
       throw refused("The provider's reply is not valid OpenID Connect.");
     }
+  }
+
+  /** The token for the next check, or empty if the provider no longer vouches for the account. */
+  Optional<ProviderToken> check(ProviderToken token) {
+    if (!token.refreshes()) {
+      var request =
+          new UserInfoRequest(
+              metadata.getUserInfoEndpointURI(), new BearerAccessToken(token.value()));
+      return connection.send(request.toHTTPRequest()).getStatusCode() == 401
+          ? Optional.empty()
+          : Optional.of(token);
+    }
+    var grant = new RefreshTokenGrant(new RefreshToken(token.value()));
+    TokenResponse reply;
+    try {
+      reply = TokenResponse.parse(connection.send(tokenRequest(grant).build().toHTTPRequest()));
+    } catch (ParseException _) {
+      throw refused("The provider's reply is not valid OpenID Connect.");
+    }
+    if (reply.indicatesSuccess()) {
+      return Optional.of(
+          requireNonNullElse(
+              keepable(reply.toSuccessResponse().getTokens().getRefreshToken()), token));
+    }
+    String error = quote(reply.toErrorResponse().getErrorObject().getCode());
+    if (!error.equals("invalid_grant")) {
+      throw refused("The provider refused the cluster's request (%s).".formatted(error));
+    }
+    return Optional.empty();
+  }
+
+  private static @Nullable ProviderToken keepable(@Nullable Token token) {
+    return token == null || token.getValue().length() > MAX_TOKEN_CHARS
+        ? null
+        : new ProviderToken(token.getValue(), token instanceof RefreshToken);
   }
 
   static OIDCProviderMetadata discover(ProviderConnection connection, String issuer) {
@@ -149,7 +203,7 @@ final class OpenIdProvider {
             : "The provider refused the code (%s). Sign in again.".formatted(error));
   }
 
-  private TokenRequest.Builder tokenRequest(AuthorizationCodeGrant grant) {
+  private TokenRequest.Builder tokenRequest(AuthorizationGrant grant) {
     URI url = metadata.getTokenEndpointURI();
     if (clientSecret.isEmpty()) {
       return new TokenRequest.Builder(url, client, grant);

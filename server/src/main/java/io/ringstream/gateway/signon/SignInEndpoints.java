@@ -85,9 +85,13 @@ public final class SignInEndpoints {
         .thenApply(_ -> new Outcome(false));
   }
 
-  private Object open(String sha256, Map<String, Object> claims, SignOn.Settings settings) {
+  private Object open(String sha256, OpenIdProvider.Vouched vouched, SignOn.Settings settings) {
+    Map<String, Object> claims = vouched.claims();
     try {
-      return cluster.signOn().signIn(sha256, PersonClaims.read(claims, settings), settings).join();
+      return cluster
+          .signOn()
+          .signIn(sha256, PersonClaims.read(claims, settings), settings, vouched.token())
+          .join();
     } catch (CompletionException | Refusal failure) {
       if (RpcException.cause(failure) instanceof Refusal refusal
           && refusal.code() == Code.FORBIDDEN) {

@@ -14,6 +14,7 @@ import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import io.ringstream.KnownBug;
 import io.ringstream.api.Json;
 import io.ringstream.api.Secrets;
 import io.ringstream.api.SignOn;
@@ -21,6 +22,7 @@ import io.ringstream.gateway.FakeProvider;
 import io.ringstream.gateway.RawHttpClient.Response;
 import io.ringstream.gateway.admission.GatewayFixture;
 import io.ringstream.service.Author;
+import io.ringstream.service.SignOnApi.ProviderToken;
 import java.io.IOException;
 import java.net.URI;
 import java.util.HashMap;
@@ -34,6 +36,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a real provider cannot be made to do: send bad ID tokens, or hang. */
 class SignInTest extends GatewayFixture {
@@ -54,6 +57,43 @@ class SignInTest extends GatewayFixture {
     claims.putAll(Map.of("iss", provider.issuer(), "aud", "ringstream", "sub", "7"));
     claims.putAll(Map.of("iat", now, "exp", now + 3_600, "email", "Ann@x", "groups", "soc"));
     claims.put("nonce", new SignInAttempt(secret, URI.create("/")).nonce().getValue());
+  }
+
+  @Test
+  void onlyTheRefusalOfItsRefreshTokenEndsASession() throws Exception {
+    provider.replies.put(
+        "/token",
+        Map.of(
+            "id_token",
+            signedBy(key),
+            "access_token",
+            "a",
+            "token_type",
+            "Bearer",
+            "refresh_token",
+            "r1"));
+    finish();
+
+    checkSessionsWith(Map.of("access_token", "b", "token_type", "Bearer", "refresh_token", "r2"));
+    checkSessionsWith(Map.of("error", "invalid_client"));
+    checkSessionsWith(Map.of());
+    assertThat(cluster.signOn().knownProviderTokens().values())
+        .containsExactly(new ProviderToken("r2", true));
+
+    checkSessionsWith(Map.of("error", "invalid_grant"));
+    assertThat(people()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A provider without refresh tokens and UserInfo cannot be asked",
+      withExceptions = KnownBug.class)
+  void aSessionEndsWithItsAccountAtAProviderThatOnlySignsIn() throws Exception {
+    assertThat(finishWith(signedBy(key)).status()).isEqualTo(200);
+
+    checkSessionsWith(Map.of("error", "invalid_grant"));
+
+    KnownBug.showsIn(() -> assertThat(people()).isEmpty());
   }
 
   @Test
@@ -180,6 +220,14 @@ class SignInTest extends GatewayFixture {
   })
   void onlyHttpsAndLoopbackAreFitForSecrets(URI url, boolean isSafe) {
     assertThat(ProviderConnection.isSafe(url)).isEqualTo(isSafe);
+  }
+
+  private void checkSessionsWith(Map<String, String> reply) {
+    provider.replies.put("/token", reply);
+    try (var checker = new SessionChecker(cluster.signOn())) {
+      checker.tick(0);
+      checker.tick(SessionChecker.MAX_PERIOD_MILLIS);
+    }
   }
 
   private void assertRefused(Response reply, int status, String cause) {
