@@ -75,8 +75,7 @@ public final class BackupWorker {
     Attempt attempt = attempts.get(order);
     if (attempt == null) {
       var started =
-          new Attempt(
-              order instanceof ShardTask.SweepShard ? StoreSweep.THREADS : loop.get()::execute);
+          new Attempt(order instanceof ShardTask.SweepShard ? StoreSweep.THREADS : loop.get());
       attempts.put(order, started);
       started.executor.execute(() -> started.begin(order, task));
       forgetOnceAbandoned(order, started);
