@@ -1,4 +1,4 @@
-# A late request without a revision brought back a policy, or let somebody in
+# A late request without a revision brings back a policy, or lets somebody in (open)
 
 **Found by:** a review of the documented limits.
 
@@ -6,10 +6,9 @@
 
 **Cause:** Without `If-Match`, a held request and a new one are the same bytes.
 
-**Fix:** Those changes now get 409 without the header. A first setting, a repeat, a removal of a policy, a revocation and a shut-out need none. A late request for a token's secret was harmless already, since a secret that has ended is refused.
+**Tried, and undone:** `639b5192` gave those changes 409 without the header, as for holds. That stopped the late requests, but also every program that changes a policy or a token's limits as the documents of 0.3.0 allow.
+One that replaced a mistaken aging policy with a milder one was refused, and the mistaken one stayed in force. That takes no fault at all, while the bug takes a proxy that holds a request across a newer change.
 
-**Test:** `RevisionsIT.aLateRequestWithoutARevisionBringsNoPolicyBack` and `aLateRequestWithoutARevisionLetsNobodyIn`.
+**Left to try:** Refuse only a change that could delete more or let more in. For a schedule that means comparing two predicates.
 
-**Cost:** A script that makes those changes over plain HTTP must read the `ETag` first.
-
-**What remains:** Watches, views, jobs, mappings, names and the webhook prefixes can be changed without the header, because plain requests for them are in daily use. So can a backup policy, unless it is to keep fewer backups. The table of revisions forgets a subject after 10,000 others have changed.
+**Test:** `RevisionsIT.aLateRequestWithoutARevisionBringsNoPolicyBack` and `aLateRequestWithoutARevisionLetsNobodyIn`, which are expected to fail.

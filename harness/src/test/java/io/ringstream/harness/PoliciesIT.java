@@ -177,9 +177,7 @@ class PoliciesIT {
   }
 
   private static void set(Client client, String id, Policy policy) {
-    String path = "/v1/policies/" + id;
-    String revision = client.send(Request.get(path)).headers().get("etag");
-    assertThat(policies(client.send(Request.put(path, policy).header("If-Match", revision))))
+    assertThat(policies(client.send(Request.put("/v1/policies/" + id, policy))))
         .containsExactly(id);
   }
 

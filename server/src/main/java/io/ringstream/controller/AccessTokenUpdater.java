@@ -8,7 +8,6 @@ import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.AccessTokens;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.platform.codec.FeatureLevels;
-import java.time.Instant;
 import java.util.List;
 
 /** Applies requests to create, change and revoke access tokens to the metadata. */
@@ -49,29 +48,14 @@ public final class AccessTokenUpdater {
     AccessTokens next =
         pendingState.metadata().accessTokens().withLimits(request.name(), request.limits());
     if (!next.equals(pendingState.metadata().accessTokens())) {
-      if (!known(pendingState, request.name()).limits().equals(Token.Limits.NONE)) {
-        request
-            .author()
-            .requireRevision("To change a token's limits", "/v1/tokens/" + request.name());
-      }
       pendingState.reviseIfItFits(pendingState.metadata().withAccessTokens(next));
     }
   }
 
   static void expire(NextControllerState pendingState, ControllerMessages.SetTokenExpiry request) {
-    Instant wanted = request.expiresAt();
-    AccessTokens next = pendingState.metadata().accessTokens().withExpiry(request.name(), wanted);
-    Instant present = known(pendingState, request.name()).expiresAt();
-    if (present != null && (wanted == null || wanted.isAfter(present))) {
-      request
-          .author()
-          .requireRevision("To let a token last longer", "/v1/tokens/" + request.name());
-    }
-    revise(pendingState, next);
-  }
-
-  private static Token known(NextControllerState pendingState, String name) {
-    return pendingState.metadata().accessTokens().named(name).orElseThrow();
+    revise(
+        pendingState,
+        pendingState.metadata().accessTokens().withExpiry(request.name(), request.expiresAt()));
   }
 
   static void offer(NextControllerState pendingState, ControllerMessages.OfferToken offer) {

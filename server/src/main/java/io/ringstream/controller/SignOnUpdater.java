@@ -37,20 +37,18 @@ record SignOnUpdater(Supplier<ActiveController> controller) {
         ask ->
             commit(
                 ask.author(),
-                true,
                 state -> state.withSettings(ask.settings(), ask.clientSecret()),
                 "sign-on.set",
                 ask.settings().issuer(),
                 Json.MAPPER.valueToTree(ask.settings()).toString()));
     endpoint.serve(
         TurnOffSignOn.class,
-        ask -> commit(ask.author(), false, SignOnState::turnedOff, "sign-on.turned-off", "", ""));
+        ask -> commit(ask.author(), SignOnState::turnedOff, "sign-on.turned-off", "", ""));
     endpoint.serve(
         SetShutOut.class,
         ask ->
             commit(
                 ask.author(),
-                !ask.shutOut(),
                 state ->
                     ask.shutOut() ? state.shuttingOut(ask.name()) : state.lettingIn(ask.name()),
                 ask.shutOut() ? "person.shut-out" : "person.let-in",
@@ -144,7 +142,6 @@ record SignOnUpdater(Supplier<ActiveController> controller) {
 
   private CompletableFuture<Done> commit(
       Author author,
-      boolean mayLetIn,
       UnaryOperator<SignOnState> change,
       String action,
       String subject,
@@ -154,11 +151,7 @@ record SignOnUpdater(Supplier<ActiveController> controller) {
         .decide(
             author,
             pendingState -> {
-              SignOnState next = change.apply(pendingState.metadata().signOn());
-              if (mayLetIn && !next.equals(pendingState.metadata().signOn())) {
-                pendingState.revisions().requireUnlessFirst(author, "To change who may sign in");
-              }
-              if (revise(pendingState, next)) {
+              if (revise(pendingState, change.apply(pendingState.metadata().signOn()))) {
                 pendingState.audit().record(author.name(), action, subject, detail);
               }
             });

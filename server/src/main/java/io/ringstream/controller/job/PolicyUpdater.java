@@ -35,21 +35,10 @@ public final class PolicyUpdater {
       throw new Refusal(
           Code.CONFLICT, "There are " + MAX_POLICIES + " policies already: remove one.");
     }
-    if (mayDeleteMore(request.policy(), known == null ? null : known.policy())) {
-      pendingState
-          .revisions()
-          .requireUnlessFirst(request.author(), "To change a policy, or set one that was removed");
-    }
     if (known == null || known.mustBeSetAgain() || !known.policy().equals(request.policy())) {
       pendingState.reviseIfItFits(pendingState.metadata().withPolicies(policies));
       cancelCuts(pendingState, request.id());
     }
-  }
-
-  private static boolean mayDeleteMore(Policy wanted, @Nullable Policy known) {
-    return (wanted instanceof Policy.Backup next && known instanceof Policy.Backup present)
-        ? next.keep() < present.keep()
-        : !wanted.equals(known);
   }
 
   /** Adds a backup's policies, as far as their ids are free and there is room. */

@@ -2,8 +2,6 @@ package io.ringstream.controller.state;
 
 import io.ringstream.controller.state.Revisions.Accepted;
 import io.ringstream.controller.state.Revisions.Latest;
-import io.ringstream.service.Author;
-import io.ringstream.service.FencingToken;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,14 +27,6 @@ public final class PendingRevisions {
   /** Whether that change is the last one to the subject that was accepted. */
   public boolean isLatest(String subject, long changeId) {
     return latest(subject).filter(last -> last.changeId() == changeId).isPresent();
-  }
-
-  /** Throws the refusal if that change states no revision, and could be undoing another. */
-  public void requireUnlessFirst(Author author, String purpose) {
-    FencingToken fence = author.fence();
-    if (fence != null && latest(fence.subject()).isPresent()) {
-      author.requireRevision(purpose, fence.subject());
-    }
   }
 
   /** Outdates every revision of the subject that has been read so far. */
