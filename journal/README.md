@@ -187,3 +187,6 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [A node whose disk hangs](sick-nodes.md) | Yes | Tests |
 | [What became of the suspicions about storage and upgrades](storage-leads.md) | Yes | Tests and reading |
 | [Three limits of the guards that stay](guards-that-stay.md) | Yes | Reading |
+| [Clients witness the controller's history](clients-as-witnesses.md) | Yes | Tests and reading |
+| [Nineteen places where two documents disagreed](disagreeing-documents.md) | Yes | Tests and reading |
+| [Why a group waits when it cannot tell](waits-that-stay.md) | Yes | Tests and reading |

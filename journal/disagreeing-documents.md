@@ -10,7 +10,7 @@
 | The stronger promise | Outcome |
 |---|---|
 | A reply comes within 5 s. | Open on a saturated node. |
-| Every node serves every request, also through a relay. | Open for jobs and changes. |
+| Every node serves every request, also through a relay. | Fixed: [changes take the relay too](bugs/node-behind-a-relay-refuses-every-change.md). |
 | The newest million alerts are kept, and each is posted. | Open, and now marked in `AlertLogTest`. A million alerts with two random names of 512 bytes are a gigabyte, so they cannot stay in the controller's state, which is in memory. They need replicated files of their own. Nobody has tried that. |
 | A view's watches are checked on both sides of a job. | Fixed: [the job waits](watched-views.md). |
 | The loss of a zone needs no operator. | It needs none. A restart before the repair is a second fault, and the open bug about a loss and a restart. |

@@ -417,7 +417,7 @@ The README lists [those that are still open](../../README.md#known-issues). [The
 - [A search refused the beginning of a real name](search-refuses-the-beginning-of-a-real-name.md)
 - [A question's `--where` took a name as it was printed, and found nothing](questions-take-a-name-as-shown-and-find-nothing.md)
 - [The health checks refused `HEAD`](health-checks-refuse-head.md)
-- [A client that closes its sending half gets no reply (open)](half-closed-client-gets-no-reply.md)
+- [A client that closes its sending half gets no reply](half-closed-client-gets-no-reply.md)
 - [Removing a watch lost its due alerts once a job had waited for two minutes](removing-a-watch-loses-its-due-alerts.md)
 - [A repeated tagging that used `now` tagged other links, and still let cuts go on](repeated-tagging-with-now-tags-other-links.md)
 - [`nodes replace` in a cluster of one leaves a cluster of two](replace-in-a-cluster-of-one-leaves-two-nodes.md)
@@ -520,7 +520,7 @@ The README lists [those that are still open](../../README.md#known-issues). [The
 - [A hung disk of the active controller stopped all ingest](hung-disk-of-the-active-controller-stops-all-ingest.md)
 - [A hung sync of the controller's log stops all ingest](hung-sync-of-the-controllers-log-stops-all-ingest.md)
 - [A hunter hid and deleted links by tagging them](hunters-tag-lets-a-mute-hide-links-and-a-policy-delete-them.md)
-- [A hunter's tag steers aging onto other links (open)](hunters-tag-steers-aging-onto-other-links.md)
+- [A hunter's tag steers aging onto other links](hunters-tag-steers-aging-onto-other-links.md)
 - [A hunter's view made aging delete half of all links](a-hunters-view-makes-aging-delete-links.md)
 - [A jump of the clock made watches pass over a name that had not expired](clock-jump-makes-a-watch-pass-over-an-unexpired-name-for-good.md)
 - [A large lookup was answered, but never logged](large-lookup-is-answered-but-never-in-the-question-log.md)
@@ -588,7 +588,7 @@ The README lists [those that are still open](../../README.md#known-issues). [The
 - [Open pages showed and exported deleted links as fresh](console-pages-show-deleted-links-as-fresh.md)
 - [Python's `send` dropped times that were not called `time`](python-frame-with-a-timestamp-column-gets-the-time-of-arrival.md)
 - [Raising `max_alerts` during a check lost the alerts over the old limit](raising-max-alerts-during-a-check-loses-alerts-for-good.md)
-- [Sensors can fill a cluster during its restore, which then waits for room (open)](sensors-overfill-a-cluster-during-its-restore-and-it-never-answers.md)
+- [Sensors can fill a cluster during its restore, which then waits for room](sensors-overfill-a-cluster-during-its-restore-and-it-never-answers.md)
 - [Several records in one event were read as one](lines-of-one-agent-event-are-read-as-one-record.md)
 - [Slow first clocks that differed left no jump, so aging deleted new links](slow-first-clocks-that-differ-leave-no-jump-and-aging-deletes-new-links.md)
 - [Stricter reading of agents' events dropped some that 0.3.0 saved](agent-event-regressions.md)
@@ -719,3 +719,37 @@ The README lists [those that are still open](../../README.md#known-issues). [The
 - [A watch that was set again and again could not be removed](watch-that-is-set-again-and-again-cannot-be-removed.md)
 - [A watched view that gives way to links stops aging and ingest](watched-view-that-gave-way-to-links-stops-aging-and-ingest.md)
 - [The benchmark could kill a builder that held nothing](benchmark-kills-a-builder-that-holds-nothing.md)
+- [Aging stopped after an import or a new token, and missed a flood that came first](aging-stops-after-an-import-or-a-new-token.md)
+- [The ids of bulk requests used up their token's producer names](bulk-ids-use-up-a-tokens-producers.md)
+- [`check` skipped some small files](check-skips-some-small-files.md)
+- [A client that had seen more was served by older disks](client-that-saw-more-is-served-by-older-disks.md)
+- [CSV skipped short names, and rows with a cell of several lines, that 0.3.0 saved](csv-skips-short-names-and-cells-that-030-saved.md)
+- [Cuts that use `now` were refused while half of the members were down](cuts-by-now-are-refused-while-half-the-members-are-down.md)
+- [The dead relay of a saturated connection was not replaced for half a minute](dead-relay-of-a-saturated-connection-is-not-replaced.md)
+- [Disks from the middle of a backup could spoil or delete it](disks-from-the-middle-of-a-backup-spoil-it.md)
+- [`nodes drain` gave up while the syncs of two nodes failed](drain-fails-under-failing-syncs.md)
+- [Turning `each_neighbor` off and on repeated a watch's alerts](each-neighbor-off-and-on-repeats-alerts.md)
+- [A failed view took a ready one's memory in a restore](failed-view-takes-a-ready-ones-memory-in-a-restore.md)
+- [A feed's domain with ß was not watched](feed-leaves-out-a-domain-with-sharp-s.md)
+- [A flood pushed out other users' old lines of the question log](flood-pushes-out-old-files-of-the-question-log.md)
+- [After a stop, `send --follow` could not tell new files from old ones](follow-cannot-tell-new-files-from-old-after-a-stop.md)
+- [`send --follow` sent a rotation again that followed several empty ones](follow-sends-a-rotation-again-after-several-empty-ones.md)
+- [A further sensor without a site joined strangers at a desk that has sites](further-sensor-joins-unstated-sites.md)
+- [`kafka` lost a message if the reply that named it as unreadable was lost](kafka-loses-a-message-with-the-reply-that-names-it.md)
+- [A large page of members ended early on a slow network](large-page-ends-early-on-a-slow-network.md)
+- [A late request without a revision brings back a policy, or lets somebody in (open)](late-request-brings-back-a-policy-or-lets-somebody-in.md)
+- [No warning named a node that could not read some of its files](no-warning-of-reads-that-keep-failing.md)
+- [A node that reached the controller only through a relay refused every change](node-behind-a-relay-refuses-every-change.md)
+- [A node that lost many packets was not marked as slow](node-that-loses-many-packets-is-not-marked-slow.md)
+- [A node that restarted often never scrubbed](node-that-restarts-often-never-scrubs.md)
+- [Another program's files made aging delete links](other-programs-files-make-aging-delete-links.md)
+- [Python and the console could not watch a name that looks like a network](python-and-console-cannot-watch-verbatim.md)
+- [A refused batch kept a realm's short name reserved](refused-batch-keeps-a-realm-reserved.md)
+- [A removed node gave senders a final 409](removed-tls-node-answers-409-and-senders-give-up.md)
+- [A restore missed revocations that the store had known](revocations-leave-with-the-last-backup.md)
+- [The documented rsyslog dropped the batch that it was retrying when it was stopped](rsyslog-drops-its-batch-at-a-stop.md)
+- [`send` saved the title of an edge list, and half of a line whose writer it could not see](send-saves-a-title-or-half-a-line.md)
+- [A session outlasted the closing of its account](session-outlasts-its-account.md)
+- [The shares of a node's heap added up to more than the heap](shares-add-up-to-more-than-the-heap.md)
+- [A short outage of one node made aging delete half of the links](short-outage-of-one-node-makes-aging-delete-half-of-the-links.md)
+- [A store that never answered a deletion held up the others](silent-store-delays-the-other-stores.md)
