@@ -44,7 +44,7 @@ class SilentMissesIT {
                     "--older-than",
                     "30d",
                     "--except-tag",
-                    "a,b")
+                    "later")
                 .output())
         .contains("no stored link");
     assertThat(run(cluster, "search", "10.1.2.*").output()).contains("wildcard");
@@ -83,6 +83,39 @@ class SilentMissesIT {
     }
     assertThat(run(cluster, "links", "--where", "dst == '" + SHOWN + "'").output())
         .contains("hidden character");
+  }
+
+  @Test
+  void aTagThatMayBeASlipIsRefusedBeforeAnythingChanges() {
+    LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(1));
+    cluster
+        .client()
+        .save(
+            """
+            {"src":"x","dst":"y","tags":["a"]}
+            {"src":"x","dst":"y","tags":["Doe, J"]}
+            {"src":"x","dst":"y"}
+            """);
+
+    for (String slip :
+        List.of(
+            "cut --entity x --yes --except-tag a,b",
+            "cut --entity x --yes --except-tag a --except-tag A",
+            "hold set h --newer-than 30d --tag a,b",
+            "policy schedule p --every 7d --older-than 30d --except-tag a,b",
+            "policy aging p --threshold 85 --keep 50 --min-age 30d --except-tag a;b",
+            "mute --entity x --except-tag a,b",
+            "tag a,b --entity x")) {
+      Command refused = run(cluster, (Object[]) slip.split(" "));
+      assertThat(refused.output()).as(slip).contains("No stored link has the tag");
+      assertThat(refused.exitCode()).as(slip).isEqualTo(2);
+    }
+    assertThat(
+            run(cluster, "cut", "--entity=x", "--yes", "--except-tag=a", "--except-tag=Doe, J")
+                .output())
+        .contains("1 link dropped");
+    assertThat(run(cluster, "hold", "set", "h", "--newer-than=30d", "--tag=later").output())
+        .contains("no stored link");
   }
 
   private static Command run(LocalCluster cluster, Object... arguments) {

@@ -50,6 +50,9 @@ public final class CutCommand extends JobCommand {
       // A command that is run again with its id must repeat the limit, though the count has
       // changed.
       Optional<Job> earlier = placing.chosenId().flatMap(id -> find(cluster, id));
+      if (earlier.isEmpty()) {
+        new TagSlips(cluster, terminal).refuseUnused(selection.exceptTags());
+      }
       boolean isLimitGiven = maxDropped != null || earlier.isPresent();
       DryRun dryRun = count(cluster, dryRunOnly || !isLimitGiven);
       if (dryRunOnly) {

@@ -94,13 +94,18 @@ public final class HoldCommand implements Callable<Integer> {
   void set(@Parameters(paramLabel = "ID") String id, @Mixin Keep keep) throws IOException {
     String predicate = keep.predicate();
     try (Ringstream cluster = remote.connect()) {
+      var slips = new TagSlips(cluster, remote.terminal());
+      slips.refuseLists(keep.tags);
       Holds holds =
           LinkSelection.submit(remote.terminal(), predicate, cel -> cluster.setHold(id, cel));
       holds
           .cancelled()
           .forEach(cut -> remote.terminal().note("The cut " + cut + " was cancelled."));
       show(holds);
-      LinkSelection.warnIfNoneIsKept(cluster, remote.terminal(), predicate);
+      slips.warnOfUnused(keep.tags);
+      if (keep.where != null) {
+        LinkSelection.warnIfNoneIsKept(cluster, remote.terminal(), keep.where);
+      }
     }
   }
 

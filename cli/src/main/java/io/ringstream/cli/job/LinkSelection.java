@@ -91,19 +91,23 @@ public final class LinkSelection {
   }
 
   List<String> exceptTags() {
-    return exceptTags;
+    return named(exceptTags);
   }
 
   /** Whoever has mistyped a name or a tag must not believe that the evidence is now protected. */
   static void warnIfNoneIsKept(Ringstream cluster, Terminal terminal, String keep) {
     try {
-      DryRun run = count(cluster, terminal, keep, soFar -> soFar.wouldDrop() + soFar.held() == 0);
-      if (run.wouldDrop() + run.held() == 0) {
+      if (!matchesAnyLink(cluster, terminal, keep)) {
         terminal.note("Warning: no stored link was found for " + keep + ". Check its spelling.");
       }
     } catch (Refusal unsure) {
       terminal.note("It is in force, but the links that it keeps could not be counted.");
     }
+  }
+
+  static boolean matchesAnyLink(Ringstream cluster, Terminal terminal, String predicate) {
+    Predicate<DryRun> hasNone = run -> run.wouldDrop() + run.held() == 0;
+    return !hasNone.test(count(cluster, terminal, predicate, hasNone));
   }
 
   /** The predicate for links with one of these entities at either end. */

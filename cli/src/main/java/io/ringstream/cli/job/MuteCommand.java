@@ -19,6 +19,7 @@ public final class MuteCommand extends JobCommand {
   @Override
   public Integer call() throws IOException {
     try (Ringstream cluster = remote.connect()) {
+      new TagSlips(cluster, remote.terminal()).refuseLists(selection.exceptTags());
       return place(cluster, Job.Kind.MUTE, cluster::mute);
     }
   }

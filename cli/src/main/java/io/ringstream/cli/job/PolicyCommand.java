@@ -162,12 +162,11 @@ public final class PolicyCommand implements Callable<Integer> {
   private void run(Function<Ringstream, Map<String, Policy>> request, List<String> sparedTags)
       throws IOException {
     try (Ringstream cluster = remote.connect()) {
+      var slips = new TagSlips(cluster, remote.terminal());
+      slips.refuseLists(sparedTags);
       var policies = new TreeMap<>(request.apply(cluster));
       remote.show(new Listing(policies), terminal -> draw(policies, terminal));
-      for (String tag : sparedTags) {
-        LinkSelection.warnIfNoneIsKept(
-            cluster, remote.terminal(), LinkSelection.quote(tag) + " in tags");
-      }
+      slips.warnOfUnused(sparedTags);
     }
   }
 

@@ -5,6 +5,7 @@ import io.ringstream.cli.terminal.Failure;
 import io.ringstream.client.Jobs;
 import io.ringstream.client.Ringstream;
 import java.io.IOException;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -26,6 +27,9 @@ public final class TagCommand extends JobCommand {
       throw new Failure("Name the tag to add, as in: ringstream tag incident-7 --entity NAME.");
     }
     try (Ringstream cluster = remote.connect()) {
+      var slips = new TagSlips(cluster, remote.terminal());
+      slips.refuseLists(List.of(tag));
+      slips.refuseLists(selection.exceptTags());
       return place(cluster, Job.Kind.TAGGING, (id, where) -> cluster.tag(id, tag, where));
     }
   }

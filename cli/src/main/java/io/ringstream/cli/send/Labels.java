@@ -6,11 +6,17 @@ import io.ringstream.ingest.format.table.Columns;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** The options of every command that sends: which links to take, and how to label them. */
 public final class Labels {
-  @Option(names = "--tag", paramLabel = "TAG", description = "For every link. May be repeated.")
+  @Option(
+      names = "--tag",
+      paramLabel = "TAG",
+      converter = OneTag.class,
+      description = "For every link. May be repeated.")
   private List<String> tags = new ArrayList<>();
 
   @Option(
@@ -58,6 +64,18 @@ public final class Labels {
       description =
           "The zone of times that name none, as in CEF and NXLog: UTC, Europe/Oslo or -05:00.")
   private @Nullable String timeZone;
+
+  /** No hold or exception for {@code a} would protect links with the tag {@code a,b}. */
+  static final class OneTag implements ITypeConverter<String> {
+    @Override
+    public String convert(String tag) {
+      if (tag.contains(",")) {
+        throw new TypeConversionException(
+            tag + " looks like several tags. Give each its own --tag.");
+      }
+      return tag;
+    }
+  }
 
   public Columns columns() {
     return Columns.parse(columns, separator);
