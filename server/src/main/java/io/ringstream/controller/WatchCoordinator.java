@@ -426,7 +426,7 @@ final class WatchCoordinator implements WatchLog {
         .thenApply(_ -> summaries(view().state()));
   }
 
-  private CompletableFuture<Prefixes> setPrefixes(SetPrefixes request) {
+  CompletableFuture<Prefixes> setPrefixes(SetPrefixes request) {
     Consumer<NextControllerState> change =
         pendingState -> {
           if (!pendingState.watches().prefixes().equals(request.prefixes())) {

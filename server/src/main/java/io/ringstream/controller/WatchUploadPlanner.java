@@ -86,18 +86,17 @@ record WatchUploadPlanner(InstantSource calendar, RandomGenerator random, long m
     String secret = request.secret();
     if (url == null) {
       return null;
-    } else if (old != null
-        && old.url().equals(url)
-        && (secret == null || secret.equals(old.secret()))) {
-      return new Webhook(
-          url, request.authorization(), old.secret(), old.secretOwner(), request.format());
+    }
+    String authorization = request.authorization();
+    if (old != null && old.url().equals(url)) {
+      // Whoever replaces a watch is not shown its header, so cannot be asked to repeat it.
+      authorization = authorization == null ? old.authorization() : authorization;
+      if (secret == null || secret.equals(old.secret())) {
+        return new Webhook(url, authorization, old.secret(), old.secretOwner(), request.format());
+      }
     }
     return new Webhook(
-        url,
-        request.authorization(),
-        secret == null ? newSecret() : secret,
-        request.by(),
-        request.format());
+        url, authorization, secret == null ? newSecret() : secret, request.by(), request.format());
   }
 
   private String newSecret() {

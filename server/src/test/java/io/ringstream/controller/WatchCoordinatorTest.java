@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.controller.protocol.WatchMessages.DeleteWatch;
 import io.ringstream.controller.protocol.WatchMessages.PutWatch;
+import io.ringstream.controller.protocol.WatchMessages.SetPrefixes;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.model.Label;
@@ -79,6 +80,23 @@ class WatchCoordinatorTest extends WatchCoordinatorFixture {
 
     assertThat(await(repeat)).isCompleted();
     assertThat(removal).isDone();
+  }
+
+  @Test
+  void aWebhookKeepsItsAuthorizationOnlyWhileItsUrlStays() {
+    await(watches.setPrefixes(new SetPrefixes(List.of("https://hooks.example/"), ADMIN)));
+
+    assertThat(authorizationAfterSetting("a", "Splunk 7")).isEqualTo("Splunk 7");
+    assertThat(authorizationAfterSetting("a", null)).isEqualTo("Splunk 7");
+    assertThat(authorizationAfterSetting("a", "Splunk 8")).isEqualTo("Splunk 8");
+    assertThat(authorizationAfterSetting("b", null)).isNull();
+  }
+
+  private String authorizationAfterSetting(String path, String authorization) {
+    var lists = new WatchLists(PackedNameList.of(List.of("a")), PackedNameList.of(List.of("b")));
+    String url = "https://hooks.example/" + path;
+    await(watches.put(new PutWatch("siem", lists, url, authorization, null, null, null, ADMIN)));
+    return rounds.state().watches().watches().get("siem").webhook().authorization();
   }
 
   private CompletableFuture<?> put(int names, Author author) {
