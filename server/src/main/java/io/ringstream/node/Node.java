@@ -380,7 +380,13 @@ public final class Node implements ClusterApi {
 
   @Override
   public Watches watches() {
-    return asMember(new WatchService(controller, watchedLinks, alertPaths, world.loops().feed()));
+    return asMember(
+        new WatchService(
+            controller,
+            watchedLinks,
+            alertPaths,
+            world.loops().feed(),
+            () -> metadataCache.metadata().featureLevel()));
   }
 
   @Override

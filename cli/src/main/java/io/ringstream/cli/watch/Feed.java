@@ -2,6 +2,7 @@ package io.ringstream.cli.watch;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -14,6 +15,7 @@ import com.ibm.icu.text.IDNA;
 import io.ringstream.api.Json;
 import io.ringstream.api.Link;
 import io.ringstream.cli.terminal.Failure;
+import io.ringstream.ingest.format.field.EntityNameNormalizer;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -73,6 +75,17 @@ final class Feed {
       if (!name.startsWith("host:") && !name.startsWith("domain:")) {
         expiries.remove(name);
         skip("network or suffix, in a watch with targets");
+      }
+    }
+  }
+
+  /** Turns each private address into the network of that one address, which matches at any site. */
+  void watchAtEverySite() {
+    for (String name : List.copyOf(expiries.keySet())) {
+      if (EntityNameNormalizer.isPrivateHost(name)) {
+        String network = name + (name.contains(".") ? "/32" : "/128");
+        expiries.put(network, requireNonNull(expiries.remove(name)));
+        statedExpiries.put(network, statedExpiry(name));
       }
     }
   }

@@ -6,6 +6,7 @@ import com.google.common.collect.Comparators;
 import io.ringstream.api.Watch;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Formatting;
+import io.ringstream.model.search.AnyRealm;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -131,7 +132,7 @@ final class WatchOptions {
   }
 
   static boolean isPattern(String name) {
-    return PATTERN.matcher(name).matches();
+    return PATTERN.matcher(name).matches() || AnyRealm.isPattern(name);
   }
 
   static boolean hasKind(String name) {
@@ -172,7 +173,9 @@ final class WatchOptions {
     }
     var a = new ArrayList<>(joined(names, format == null ? file : null));
     List<String> b = joined(targets, targetFile);
-    if (!b.isEmpty()) {
+    if (b.isEmpty()) {
+      feed.watchAtEverySite();
+    } else {
       feed.skipPatterns();
     }
     Map<String, Instant> expiries = expiriesWith(a);

@@ -53,6 +53,19 @@ class WatchOptionsTest {
   }
 
   @Test
+  void aFeedsPrivateAddressIsWatchedAtEverySite(@TempDir Path folder) throws IOException {
+    Path feed = Files.writeString(folder.resolve("feed"), "10.0.0.7\nfd00::1/128\n203.0.113.9");
+    WatchOptions options =
+        CommandLine.populateCommand(
+            new WatchOptions(), "--file=" + feed, "--format=PLAIN", "--expire-days=1");
+
+    var watch = options.definition();
+
+    assertThat(watch.a()).containsOnly("host:10.0.0.7/32", "host:fd00::1/128", "host:203.0.113.9");
+    assertThat(watch.expires()).containsOnlyKeys(watch.a());
+  }
+
+  @Test
   void aSecondFileIsNotTakenForTheId(@TempDir Path folder) throws IOException {
     Path first = Files.writeString(folder.resolve("a.txt"), "host:a");
     Path second = Files.writeString(folder.resolve("b.txt"), "host:b");

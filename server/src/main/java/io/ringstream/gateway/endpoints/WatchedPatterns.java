@@ -2,11 +2,18 @@ package io.ringstream.gateway.endpoints;
 
 import io.ringstream.api.Watch;
 import io.ringstream.gateway.request.StrictDecoding;
+import io.ringstream.model.search.AnyRealm;
 import io.ringstream.model.search.NamePattern;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Refuses the networks and suffixes that would never match in a watch. */
 final class WatchedPatterns {
+  /** It is defanged, or has an empty label, a second wildcard, a port, a path or a remark. */
+  private static final Pattern IMPOSSIBLE_SUFFIX =
+      Pattern.compile(
+          "(?:domain:)?\\*(?=[\\[({\\\\]?\\.).*(?:\\.$|\\.\\.|[*\\[\\](){}\\\\/:,;|^\"\\h])");
+
   private WatchedPatterns() {}
 
   static void requireMatchable(Watch.Definition watch) {
@@ -23,6 +30,14 @@ final class WatchedPatterns {
     if (hasSlash && NamePattern.isImpossibleNetwork(NamePattern.withoutKindAndSite(name))) {
       throw StrictDecoding.invalid(
           field, "has %s, which is no network. Write one like 203.0.113.0/24".formatted(name));
+    } else if (!hasTargets && IMPOSSIBLE_SUFFIX.matcher(name).lookingAt()) {
+      throw StrictDecoding.invalid(
+          field,
+          "has %s, but no domain in a log ends like that. Write a suffix like *.bad.example"
+              .formatted(name));
+    } else if (hasTargets && AnyRealm.isPattern(name)) {
+      throw StrictDecoding.invalid(
+          field, "has %s, but a watch with targets needs the realm".formatted(name));
     } else if (hasTargets && (name.startsWith("*.") || (hasSlash && NamePattern.isNetwork(name)))) {
       throw StrictDecoding.invalid(
           field,

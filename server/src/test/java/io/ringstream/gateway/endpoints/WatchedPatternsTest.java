@@ -18,7 +18,15 @@ class WatchedPatternsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"*.bad.example", "203.0.113.0/24", "host:oslo/10.0.0.0/8", "2001:db8::/32"})
+      strings = {
+        "*.bad.example",
+        "*.bücher.example",
+        "*._tcp.Example",
+        "account:ann@*",
+        "203.0.113.0/24",
+        "host:oslo/10.0.0.0/8",
+        "2001:db8::/32"
+      })
   void aPatternNeedsAWatchWithoutTargets(String name) {
     assertThatNoException().isThrownBy(() -> check(name, null));
     assertThatThrownBy(() -> check(name, List.of("vault"))).hasMessageContainingAll("'a'", name);
@@ -30,6 +38,23 @@ class WatchedPatternsTest {
       strings = {"domain:*.example", "host:oslo/10.0.0.5", "cafe/12", "http://10.0.0.1/24"})
   void aNameThatOnlyResemblesOneIsWatched(String name) {
     assertThatNoException().isThrownBy(() -> check(name, List.of(name)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "*.bad.example.",
+        "domain:*.bad[.]example",
+        "*.bad.*",
+        "*.*.example",
+        "*.a.example,*.b.example",
+        "*.bad.example/x",
+        "*.bad.example # c2",
+        "*[.]bad[.]example",
+        "*."
+      })
+  void aSuffixThatNoDomainHasIsRefused(String name) {
+    assertThatThrownBy(() -> check(name, null)).hasMessageContainingAll(name, "no domain");
   }
 
   private static void check(String name, List<String> targets) {
