@@ -2,14 +2,20 @@ package io.ringstream.harness;
 
 import static io.ringstream.harness.Handmade.line;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.openqa.selenium.Keys.ENTER;
 
+import io.ringstream.harness.http.Request;
 import java.net.URLEncoder;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The known names of a list are found in the shapes in which people paste and type lists. */
 class ConsoleListsIT extends ConsoleFixture {
@@ -18,6 +24,10 @@ class ConsoleListsIT extends ConsoleFixture {
     client.save(
         line("host:HR-PC-22", "domain:Phish.Example")
             + line("host:laptop-7", "account:svc-backup@depot")
+            + line("account:john.smith@depot", "account:o'brien@depot")
+            + line("account:mary ann@depot", "account:Kim.Lee@Depot")
+            + line("host:oslo/10.0.0.5", "host:203.0.113.9")
+            + line("host:McAfee-srv", "host:printer")
             + line("domain:bad.example", "account:bob@evil.example"));
   }
 
@@ -69,6 +79,112 @@ class ConsoleListsIT extends ConsoleFixture {
     browser.type("[name=a]", list, ENTER);
 
     browser.await("[aria-label$=known] .entity", "domain:bad.example");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"john.smith", "o'brien", "Mary Ann", "other.test,mary ann", "kim.lee"})
+  void aUserIsFoundInItsRealm(String list) {
+    assertThat(entitiesIn(list)).singleElement().asString().endsWithIgnoringCase("@depot");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TCP 10.0.0.5:49152->198.51.100.7:443",
+        "alert 198.51.100.7 from inside:10.0.0.5/49152",
+        "alert 198.51.100.7 to inside:10.0.0.5/22"
+      })
+  void anAddressInALogLineIsFoundAtItsSite(String list) {
+    assertThat(entitiesIn(list)).containsOnly("host:oslo/10.0.0.5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"oslo/10.0.0.0/24", "host:203.0.113.0/24", "domain:*.example"})
+  void aPatternWithASiteOrPrefixLinksToItsSearch(String pattern) {
+    entitiesIn(pattern + "\nlaptop-7");
+
+    assertThat(browser.texts(".warning a")).containsExactly(pattern);
+    assertThat(browser.texts("tbody tr")).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "No index of names ignores case", withExceptions = AssertionError.class)
+  void aNameInAnyMixOfCasesIsFound() {
+    assertThat(entitiesIn("mcafee-srv")).containsOnly("host:McAfee-srv");
+  }
+
+  @Test
+  void aListCanBeWatchedWithTargets() {
+    entitiesIn("10.0.0.88\nnobody");
+    browser.click("#watch-these");
+    browser.type("form.order [name=b]", "host:vault");
+
+    browser.type("form.order [name=id]", "vault", ENTER);
+
+    assertThat(browser.await("form.order .result", "vault watches")).contains("a site or realm");
+  }
+
+  @Test
+  void aLongFeedOfDomainsIsCheckedInFull() {
+    entitiesIn(IntStream.range(0, 60).mapToObj(n -> "d" + n + ".com").collect(joining("\n")));
+
+    assertThat(browser.texts("tbody .badge")).hasSize(60).containsOnly("not seen");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "user, leaver, account:leaver@depot",
+    "dotted, eve.adams, account:eve.adams@depot",
+    "address, 10.0.0.77, host:bergen/10.0.0.77",
+    "suffix, *.bücher.example., domain:www.xn--bcher-kva.example"
+  })
+  void aWatchedIndicatorAlertsOnceItIsKnown(String id, String indicator, String entity) {
+    watchAndThenSee(id, indicator, entity);
+
+    assertThat(watchesThatAlerted()).containsOnlyOnce(id);
+    browser.await("[data-alert]:first-child .watch-id", id);
+    openTheNewestAlert();
+    browser.await("h2", "Connected by 1 link");
+    assertThat(browser.run("return document.querySelector('[name=a]').value")).isEqualTo(entity);
+  }
+
+  @Test
+  void thePathOfAPatternsAlertBeginsAtTheEntityThatMatched() {
+    open("#/watches?id=c2&a=203.0.113.0/24");
+    browser.type("[name=max_alerts]", "5", ENTER);
+    browser.await("[data-alert]:first-child .watch-id", "c2");
+
+    openTheNewestAlert();
+
+    browser.await("h2", "Connected by 1 link");
+  }
+
+  @Test
+  void aReachSaysHowFreshItIs() {
+    lookAt("host:laptop-7");
+
+    browser.click("[data-tab=Reach]");
+
+    browser.await(".rows .stamp", "fresh");
+  }
+
+  private void watchAndThenSee(String id, String indicator, String entity) {
+    entitiesIn(indicator + "\nother.test");
+    browser.click("#watch-these");
+    browser.type("form.order [name=id]", id, ENTER);
+    browser.await("form.order .result", id + " watches");
+    client.save(line(entity, "host:printer"));
+    // A watch is removed only once it has been checked against every saved link.
+    client.send(Request.delete("/v1/watches/" + id));
+  }
+
+  /** The page has scrolled to the form's receipt, so a pointer may not reach the link. */
+  private void openTheNewestAlert() {
+    browser.run("document.querySelector('a.evidence').click()");
+  }
+
+  private List<String> watchesThatAlerted() {
+    return client.send(Request.get("/v1/alerts")).json().findValuesAsText("watch");
   }
 
   private List<String> entitiesIn(String list) {

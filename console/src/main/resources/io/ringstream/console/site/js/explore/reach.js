@@ -5,7 +5,7 @@ import { csvButton, incomplete } from "../exports.js";
 import { readRule, ruleBoxes } from "../look/chain-rule.js";
 import { where } from "../look/filter.js";
 import { investigate } from "../look/listing.js";
-import { name, note, table } from "../parts.js";
+import { name, note, stamp, table } from "../parts.js";
 import { explain } from "../refusal.js";
 import { count } from "../text.js";
 import { drawButton } from "./neighbours.js";
@@ -49,7 +49,8 @@ export function reachTable(work, signal) {
     const content = await reach(MOST_ENTITIES).then(describe, (refusal) => explain(refusal, show));
     if (asked === work.reach) fill(body, content);
   };
-  const describe = ({ entities, complete }) => {
+  const describe = (answer) => {
+    const { entities, complete } = answer;
     const via = new Map(entities.map((row) => [row.entity, row.via]));
     const chain = (entity) => (entity ? [...chain(via.get(entity)), entity] : []);
     const rows = entities.filter((row) => row.hops > 0);
@@ -68,6 +69,7 @@ export function reachTable(work, signal) {
         `It reaches ${complete ? "" : "at least "}${count(rows.length, "entity")} without passing a hub.`,
         rows.length > 0 && csvButton("reach.csv", everyRow),
       ),
+      note(stamp(answer)),
       rows.length > 0 && table(columns, rows),
     ];
   };

@@ -7,9 +7,10 @@ import { badge, entity, name, note, panel, stamp, table } from "../parts.js";
 import { may } from "../permissions.js";
 import { count, number } from "../text.js";
 import { answered } from "./answered.js";
+import { findFullerNames, widen } from "./fuller-names.js";
 import { investigate } from "./listing.js";
 import { rememberRealms } from "./realms.js";
-import { atSites, mayHaveSite } from "./sites.js";
+import { mayHaveSite } from "./sites.js";
 import {
   PREFIXED,
   cellsIn,
@@ -21,21 +22,18 @@ import {
   namesToLookUp,
   namesToWatch,
   otherReadingsOf,
+  patternSpellings,
   piecesOf,
   refang,
-  spellings,
   wholeNamesIn,
 } from "./spellings.js";
-import { inRealms, mayHaveRealm } from "./users.js";
+import { mayHaveRealm } from "./users.js";
 
 const MOST_MATCHES = 1000;
 const OUT_OF_TIME = "The search ran out of time, so entities may match all the same. Try again.";
 
 const MOST_INDICATORS = 2500;
 const NAMES_A_LOOKUP = 10_000;
-
-/** Each private address, and each user without a realm, takes a search of its own. */
-const MOST_SEARCHES = 50;
 
 export function matches(q, freshness) {
   return answered("Search", () => matchesPanel(q, freshness));
@@ -46,7 +44,7 @@ export function matches(q, freshness) {
  * then as a parent domain, and then in capitals.
  */
 export async function search(q, terms, signal) {
-  const plain = refang(q).toLowerCase();
+  const plain = isPattern(q) ? patternSpellings(q)[1] : refang(q).toLowerCase();
   const logged = plain.replace(/^((?:domain:)?(?:\*\.)?)(.*)/s, (_, start, rest) => start + inAscii(rest));
   let found;
   for (const text of new Set([q, plain, logged, isDomain(plain) ? `*.${logged}` : logged, inCapitals(plain)])) {
@@ -99,14 +97,14 @@ export function indicators(text, freshness) {
     if (surely.length === 0)
       return panel("Indicators", null, notChecked(patterns) || note("The list has no names."));
     const pieces = surely.flatMap(allPiecesOf);
-    const readings = otherReadingsOf(text);
+    const cells = cellsIn(text);
+    const readings = [...otherReadingsOf(text), ...cells];
     await readRealms(text);
-    const sited = await searchEach(surely, mayHaveSite, (host) => atSites(host, freshness));
-    const words = [...surely, ...pieces, ...cellsIn(text)];
-    const users = await searchEach(words, mayHaveRealm, (user) => inRealms(user, freshness));
-    const fuller = (it) => sited.found.get(it) ?? users.found.get(it) ?? [];
-    const namesOf = (indicator) => namesToLookUp(indicator).flatMap((it) => [it, ...fuller(it)]);
-    const asked = [...surely, ...pieces, ...readings].flatMap(namesOf);
+    const names = [...surely, ...pieces, ...cells, ...readings].flatMap(namesToLookUp);
+    const { found, unsure } = await findFullerNames(names, freshness);
+    const withFuller = (it) => [it, ...(found.get(it) ?? [])];
+    const namesOf = (indicator) => [...new Set(namesToLookUp(indicator).flatMap(withFuller))];
+    const asked = names.flatMap(withFuller);
     const { answer, known } = await lookUpAll(asked, freshness);
     const isKnown = (indicator) => namesOf(indicator).some((it) => known.has(it));
     // What is unknown as a whole, but has a known piece, is a list.
@@ -124,19 +122,20 @@ export function indicators(text, freshness) {
     const seen = new Set(rows.filter((row) => row.group).map((row) => row.indicator)).size;
     const isMuting = answer.mutes.length > 0;
     const absent = isMuting ? "no unmuted link" : "not seen";
-    const isUnsure = (it) => sited.unsure.has(it) || users.unsure.has(it);
-    const isPartial = (it) => [it, ...allPiecesOf(it)].flatMap(spellings).some(isUnsure);
+    const isUnsure = (reading) => namesToLookUp(reading).some((it) => unsure.has(it));
+    const isPartial = (it) =>
+      unsure.size > 0 && [it, ...allPiecesOf(it), ...otherReadingsOf(it)].some(isUnsure);
     const verdict = (row) =>
       row.group ? "known" : isPartial(row.indicator) ? "partly checked" : absent;
     return panel(
       `${number(seen)} of ${count(checked.length, "indicator")} known`,
       el("span.stamp", {}, indicatorActions(rows, patterns, text, verdict, answer.view), stamp(answer)),
       notChecked(patterns),
-      sited.unsure.size > 0 &&
+      [...unsure].some(mayHaveSite) &&
         note(
           "Not every private address was looked for under the names of sites, as in host:oslo/10.0.0.5. If you use sites, search for the network.",
         ),
-      users.unsure.size > 0 &&
+      [...unsure].some(mayHaveRealm) &&
         note(
           "Not every plain word was looked for as a user in every realm, as in account:ann@corp. Add the realm, or paste fewer words.",
         ),
@@ -163,7 +162,7 @@ export function indicators(text, freshness) {
         rows,
       ),
       note(
-        "Only whole names are compared, in lower case, in capitals and as they were pasted. To find a domain's subdomains, search for *.example.com. In a line with an address or a domain, other words are shown only if they are known, or have a prefix as in host:laptop-7.",
+        "Only whole names are compared, in lower case, in capitals, with capital initials and as they were pasted. To find a domain's subdomains, search for *.example.com. In a line with an address or a domain, other words are shown only if they are known, or have a prefix as in host:laptop-7.",
       ),
     );
   });
@@ -176,20 +175,6 @@ function allPiecesOf(indicator) {
 /** Reads the realm table if the text may name an account. If that fails, the last one serves. */
 async function readRealms(text) {
   if (/[@\\/]/.test(text)) await call("GET", "realms", undefined, 1).then(rememberRealms, () => {});
-}
-
-/** Searches for the fuller names of those spellings that may lack a part, such as a site. */
-async function searchEach(indicators, mayLackPart, searchFor) {
-  const all = [...new Set(indicators.flatMap(spellings))].filter(mayLackPart);
-  // A name counts once, in however many letter cases it is tried.
-  const first = new Set([...new Set(all.map((it) => it.toLowerCase()))].slice(0, MOST_SEARCHES));
-  const search = async (it) => [it, await searchFor(it).catch(() => null)];
-  const asked = all.filter((it) => first.has(it.toLowerCase()));
-  const answers = new Map(await Promise.all(asked.map(search)));
-  return {
-    found: new Map(asked.map((it) => [it, answers.get(it)?.entities ?? []])),
-    unsure: new Set(all.filter((it) => !answers.get(it)?.complete)),
-  };
 }
 
 /** Each lookup is at least as new as the first, whose answer is returned. */
@@ -256,9 +241,11 @@ async function knownOf(entities) {
 
 function indicatorActions(rows, patterns, text, verdict, view) {
   const cells = (row) => [row.indicator, row.entity, row.group ?? "", `${row.size}`, verdict(row)];
-  const toWatch = (row) => (row.group ? row.entity : namesToWatch(row.indicator));
-  const ranges = patterns.map((it) => refang(it).toLowerCase());
-  const names = [...new Set([...rows.flatMap(toWatch), ...wholeNamesIn(text), ...ranges])].join("\n");
+  const toWatch = (row) => (row.group ? row.entity : namesToWatch(row.indicator).flatMap(widen));
+  const ranges = patterns.flatMap(patternSpellings);
+  const ofRows = new Set(rows.flatMap(toWatch));
+  const whole = wholeNamesIn(text).filter((it) => !ofRows.has(widen(it)[0]));
+  const names = [...new Set([...ofRows, ...whole, ...ranges])].join("\n");
   return el(
     "span.actions",
     {},

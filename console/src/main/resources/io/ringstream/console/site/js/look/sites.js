@@ -15,15 +15,22 @@ export function mayHaveSite(name) {
 }
 
 /**
+ * The network of that one address, which matches with any site or none.
+ * @param {string} host
+ */
+export function atAnySite(host) {
+  return `${host}/${host.includes(".") ? 32 : 128}`;
+}
+
+/**
  * Searches for the address of a host at every site.
  * @param {string} host a name for which `mayHaveSite` is true
  * @param {object} freshness
  * @returns {Promise<{entities: string[], complete: boolean}>}
  */
 export async function atSites(host, freshness) {
-  const bits = host.includes(".") ? 32 : 128;
   const found = await investigate("search", {
-    q: `${host}/${bits}`,
+    q: atAnySite(host),
     limit: MOST_SITES,
     ...freshness,
   });

@@ -2,6 +2,7 @@
 import { rearm } from "../text.js";
 import { withoutFraming } from "./list-framing.js";
 import { nameOfRealm } from "./realms.js";
+import { mayHaveRealm } from "./users.js";
 
 const MOST_NAME_BYTES = 512;
 export const PREFIXED = /^(host|domain|account):/;
@@ -9,7 +10,8 @@ const IPV4 = String.raw`\d{1,3}(?:\.\d{1,3}){3}`;
 const IPV6 = String.raw`[\da-f]*:[\da-f]*:[\da-f:.]*(?<!\.)`;
 const DOMAIN = String.raw`(?:[\p{L}\p{M}\d_-]+\.)+\p{L}[\p{L}\p{M}\d-]+`;
 const ADDRESS = new RegExp(`^(?:${IPV4}|${IPV6})$`, "i");
-const PATTERN = new RegExp(String.raw`^\*\.|^(?:[\d.]+|${IPV6})/\d{1,3}$`, "i");
+const NETWORK = String.raw`(?:[\d.]+|(?:host:)?(?:[\w.-]+/)?(?:${IPV4}|${IPV6}))/\d{1,3}`;
+const PATTERN = new RegExp(String.raw`^(?:domain:)?\*\.|^${NETWORK}$`, "i");
 const SEPARATOR = /[,;|\t]/;
 const BULLET = /^(?:[-*+–—>]\s+|[•◦▪●‣·]\s*|\d{1,4}[.)]\s+)/;
 const ACCOUNT = /.(?:[@\\]|[[({]at[\])}])./i;
@@ -29,10 +31,10 @@ const KEY = /^(?!host:|domain:|account:)[a-z][\w.-]*[=:](?!\/\/)/i;
 const QUOTED = String.raw`(?<![\p{L}\d])"((?:[^"]|"")*)"(?![\p{L}\d"])`;
 const CELL = new RegExp(String.raw`${QUOTED}|[^\t,;"]+`, "gu");
 
-/** An address or a domain anywhere in a text, unless it is part of an account or of a pattern. */
+/** An address or a domain anywhere in a text, unless it is part of an account, a suffix or a site's host. */
 const SHAPE = new RegExp(
   String.raw`(?<![\p{L}\p{M}\d_@-]|[\p{L}\p{M}\d*]\.)${DOMAIN}(?![\p{L}\p{M}\d_@-]|\.[\p{L}\d])` +
-    String.raw`|(?<!\d\.?)${IPV4}(?!\.?\d|/\d{1,2}\b)`,
+    String.raw`|(?<!\d\.?|host:[\w.-]{1,64}/)${IPV4}(?!\.?\d)`,
   "gu",
 );
 
@@ -83,11 +85,11 @@ export function piecesOf(indicator) {
 /** The cells of every row, and the strings of JSON. Any of them may be a host or a user. */
 export function cellsIn(text) {
   const cells = linesOf(text).flatMap((line) => line.replace(BULLET, "").split(/[,;|\t"]/));
-  return [...new Set(trimmed(cells).filter(isPlainWord))];
+  return [...new Set(trimmed(cells).filter((cell) => isPlainWord(cell.replaceAll(" ", "-"))))];
 }
 
 function isPlainWord(text) {
-  return /^[\p{L}\p{M}\d_$.-]+$/u.test(text) && /\p{L}/u.test(text) && !hostIn(text);
+  return /^[\p{L}\p{M}\d_$.'’-]+$/u.test(text) && /\p{L}/u.test(text) && !hostIn(text);
 }
 
 function trimmed(pieces) {
@@ -196,7 +198,7 @@ function quotedCellsOf(line) {
 function isOneName(cell) {
   const [first, ...others] = cell.split(/[\s,;]+/);
   const endsSooner =
-    (others.length > 0 && hostIn(first.replace(PREFIXED, ""))) ||
+    (others.length > 0 && (isPattern(first) || hostIn(first.replace(PREFIXED, "")))) ||
     others.some((word) => PREFIXED.test(word) || ADDRESS.test(word)) ||
     (ACCOUNT.test(first) && others.some((word) => hostIn(word) || ACCOUNT.test(word)));
   const isWindowsAccount = /^[\w.-]+\\./.test(first) && !others.some(isSure);
@@ -252,13 +254,30 @@ export function spellings(indicator) {
 }
 
 /**
- * Its spellings, and each of them in capitals, as Windows writes the names of machines.
+ * Its spellings, and each of them in capitals and with capital initials, as Windows writes the
+ * names of machines and users.
  * @param {string} indicator
  * @returns {string[]}
  */
 export function namesToLookUp(indicator) {
   const all = spellings(indicator);
-  return [...new Set([...all, ...all.map(inCapitals)])];
+  return [...new Set([...all, ...all.map(inCapitals), ...all.map(withCapitalInitials)])];
+}
+
+/** @param {string} name */
+function withCapitalInitials(name) {
+  const [kind = ""] = name.match(PREFIXED) ?? [];
+  return kind + name.slice(kind.length).replace(/(?<![\p{L}\d])[a-z]/gu, (it) => it.toUpperCase());
+}
+
+/**
+ * A network or suffix as logs spell it: an international one in Punycode, and then in Unicode.
+ * @param {string} pattern
+ * @returns {string[]}
+ */
+export function patternSpellings(pattern) {
+  const plain = refang(pattern).toLowerCase().replace(/\.$/, "");
+  return [plain.replace(/(?<=\*\.).*/s, inAscii), plain];
 }
 
 /**
@@ -279,14 +298,14 @@ function inPastedCase(indicator) {
 
 /**
  * The names to watch for an indicator that is not known yet: its spellings of the likeliest kind,
- * or of every kind for a plain word, which could be any.
+ * or of every kind for a plain word, which could be any. john.smith is a domain or a user.
  */
 export function namesToWatch(indicator) {
   const all = spellings(indicator);
   if (all.length === 0) return [];
   if (!isSure(indicator) && !ACCOUNT.test(indicator)) return all.filter(hasAnyPrefix);
   const [kind] = all[0].match(PREFIXED) ?? all;
-  return all.filter((it) => it.startsWith(kind));
+  return all.filter((it) => it.startsWith(kind) || mayHaveRealm(it));
 }
 
 /** The lines, cells and words that have a prefix, and so may be whole names as they stand. */

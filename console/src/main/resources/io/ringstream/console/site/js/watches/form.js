@@ -3,6 +3,7 @@ import { call, readRevision } from "../api.js";
 import { sendFromForm } from "../changes.js";
 import { el, fill } from "../dom.js";
 import { keepDraft } from "../drafts.js";
+import { narrow } from "../look/fuller-names.js";
 import { idField, panel } from "../parts.js";
 import { mayChange } from "../permissions.js";
 import { explain } from "../refusal.js";
@@ -124,7 +125,9 @@ function names(text) {
 
 async function save(form, result, waiting) {
   const id = form.elements.id.value;
-  const [a, b] = [names(form.elements.a.value), names(form.elements.b.value)];
+  const [typed, b] = [names(form.elements.a.value), names(form.elements.b.value)];
+  const a = b.length > 0 && !form.elements.verbatim.value ? typed.map(narrow) : typed;
+  const narrowed = a.filter((name, index) => name !== typed[index]);
   const { webhook, format, view, max_alerts: most } = form.elements;
   const body = {
     a,
@@ -146,10 +149,10 @@ async function save(form, result, waiting) {
   if (old && !(await confirmReplacing(old, next))) return;
   const send = revision.change("PUT", body, form.elements.verbatim.value ? "?verbatim=true" : "");
   const subject = () => el("p", {}, `The watch ${id}, of ${count(next.names, "name")}:`);
-  await sendFromForm(result, subject, async () => receipt(a, b, await send()));
+  await sendFromForm(result, subject, async () => receipt(a, b, narrowed, await send()));
 }
 
-function receipt(a, b, { watch, secret }) {
+function receipt(a, b, narrowed, { watch, secret }) {
   const { id } = watch;
   const whole = b.length > 0 ? [...a, ...b] : a.filter((name) => !PATTERN.test(name));
   const bare = whole.filter((name) => !PREFIX.test(name)).length;
@@ -161,6 +164,12 @@ function receipt(a, b, { watch, secret }) {
   return statement(
     correction,
     el("p", {}, el("strong", {}, watch.id), ` watches ${count(watch.names, "name")}.`),
+    narrowed.length > 0 &&
+      el(
+        "p.warning",
+        {},
+        `A watch with targets needs whole names, so ${count(narrowed.length, "name")} such as ${disarm(narrowed[0])} will match only without a site or realm. Add those, as in host:oslo/10.0.0.5 or account:ann@corp.`,
+      ),
     bare > 0 &&
       el(
         "p.warning",

@@ -1,5 +1,5 @@
 // Watches: a form that sets one, those that are set, and their alerts, live.
-import { address, lookAt } from "../address.js";
+import { address } from "../address.js";
 import { call, poll } from "../api.js";
 import { removalButton } from "../changes.js";
 import { el, patch } from "../dom.js";
@@ -8,6 +8,7 @@ import { may, mayChange } from "../permissions.js";
 import { explain } from "../refusal.js";
 import { readAndCorrect } from "../statements.js";
 import { count, disarm, number, time } from "../text.js";
+import { evidenceOf, watchedName } from "./evidence.js";
 import { findWatch, watchForm } from "./form.js";
 import { showNames } from "./names.js";
 import { scopeOf } from "./replace.js";
@@ -53,7 +54,7 @@ function alertsPanel({ alerts, oldest, newest, after, last }) {
     ["#", (alert) => number(alert.number), "number"],
     ["Raised (UTC)", (alert) => time(alert.at), "tight"],
     ["Watch", (alert) => el("span.watch-id", { title: alert.watch }, alert.watch), "tight"],
-    ["Name", (alert) => [entity(alert.a), alert.link && linkOf(alert.link)]],
+    ["Name", (alert) => [watchedName(alert), alert.link && linkOf(alert.link)]],
     [
       "Connected to",
       (alert) => (alert.b === null ? el("span.hint", {}, "–") : entity(alert.b)),
@@ -87,14 +88,14 @@ function linkOf({ src, dst, time: at, kind, sensor }) {
 }
 
 function evidence(alert) {
-  const isPair = alert.b !== null && alert.b !== alert.a;
+  const [href, words] = evidenceOf(alert);
   return el(
     "a.evidence",
     {
-      href: lookAt(alert.a, isPair && alert.b),
+      href,
       title: `It was true at watermark ${number(alert.watermark)}. This shows the whole graph as it is now.`,
     },
-    isPair ? "Show the path" : "Show its group",
+    words,
   );
 }
 

@@ -1,0 +1,57 @@
+// A name may be stored with a part that an indicator lacks: a host's site, or a user's realm.
+import { atAnySite, atSites, mayHaveSite } from "./sites.js";
+import { inRealms, mayHaveRealm } from "./users.js";
+
+/** Each private address, and each user without a realm, takes a search of its own. */
+const MOST_SEARCHES = 50;
+
+/**
+ * Searches for the fuller names of the first 50 addresses and the first 50 users among `names`.
+ * Every other name that may lack a part is `unsure`, as is one whose search did not finish.
+ * @param {string[]} names
+ * @param {object} freshness
+ * @returns {Promise<{found: Map<string, string[]>, unsure: Set<string>}>}
+ */
+export async function findFullerNames(names, freshness) {
+  const unsure = new Set(names.filter((it) => mayHaveSite(it) || mayHaveRealm(it)));
+  /** @type {Map<string, string[]>} */
+  const found = new Map();
+  /** @param {string} name */
+  const search = async (name) => {
+    const answer = await (mayHaveSite(name) ? atSites : inRealms)(name, freshness);
+    found.set(name, answer.entities);
+    if (answer.complete) unsure.delete(name);
+  };
+  const sought = [mayHaveSite, mayHaveRealm].flatMap((kind) => firstOf([...unsure].filter(kind)));
+  await Promise.allSettled(sought.map(search));
+  return { found, unsure };
+}
+
+/**
+ * A name counts once, in however many letter cases it is tried.
+ * @param {string[]} names
+ */
+function firstOf(names) {
+  const first = new Set([...new Set(names.map((it) => it.toLowerCase()))].slice(0, MOST_SEARCHES));
+  return names.filter((it) => first.has(it.toLowerCase()));
+}
+
+/**
+ * What a watch needs to match a name and all its fuller names.
+ * @param {string} name
+ * @returns {string[]}
+ */
+export function widen(name) {
+  if (mayHaveSite(name)) return [atAnySite(name)];
+  return mayHaveRealm(name) ? [name, `${name.toLowerCase()}@*`] : [name];
+}
+
+/**
+ * Undoes `widen`, since a watch with targets takes only whole names.
+ * @param {string} text
+ * @returns {string}
+ */
+export function narrow(text) {
+  const name = text.replace(/(?:\/32|\/128|@\*)$/, "");
+  return widen(name).includes(text) ? name : text;
+}

@@ -1,0 +1,45 @@
+// Where an alert leads. Its name may be a pattern, which is no entity.
+import { address, lookAt } from "../address.js";
+import { el } from "../dom.js";
+import { isPattern } from "../look/spellings.js";
+import { entity, name } from "../parts.js";
+
+/** @typedef {{a: string, b: string | null, link: {src: string, dst: string} | null}} Alert */
+
+/**
+ * @param {Alert} alert
+ * @returns {[string, string]} an address, and the words for a link to it
+ */
+export function evidenceOf(alert) {
+  const { a, b, link } = alert;
+  const search = searchOf(alert);
+  if (!search) return between(a, b);
+  if (!link) return [search, "Show what matches"];
+  return link.src === b ? between(link.dst, link.src) : between(link.src, link.dst);
+}
+
+/** @param {Alert} alert */
+export function watchedName(alert) {
+  const href = searchOf(alert);
+  return href ? el("a", { href }, name(alert.a)) : entity(alert.a);
+}
+
+/**
+ * @param {string} a
+ * @param {string | null} b
+ * @returns {[string, string]}
+ */
+function between(a, b) {
+  const isPair = b !== null && b !== a;
+  return [lookAt(a, isPair && b, {}), isPair ? "Show the path" : "Show its group"];
+}
+
+/**
+ * @param {Alert} alert
+ * @returns {string | null} the address of the search for its pattern, or null if a whole name matched
+ */
+function searchOf({ a, link }) {
+  const q = a.replace(/^(account:.*@)\*$/s, "$1");
+  const isName = a === link?.src || a === link?.dst || (q === a && !isPattern(a));
+  return isName ? null : address("look", { q });
+}
