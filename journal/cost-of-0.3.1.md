@@ -1,6 +1,6 @@
 # What the fixes of 0.3.1 cost
 
-- **Decision:** Keep the fixes. Sending is 7 to 14% slower for plain links, and 8 to 10% for Zeek's JSON.
+- **Decision:** Keep the fixes. Sending is 7 to 18% slower for plain links, and 8 to 10% for Zeek's JSON.
 - **Stands:** Yes.
 - **Evidence:** Before and after: four alternating runs each of `1db0d386` and `64041188`, on an idle machine with 32 cores.
 - **Repeat it:** Start `bin/ringstream local start --nodes 5 --memory 2g`, and time `bin/ringstream send` of each file below.
@@ -32,8 +32,19 @@ With the later fixes, at `85cf2a8d`, four more alternating runs used new files w
 
 Of those, [timing the disk's calls](sick-nodes.md), going round a saturated connection, and the naming of realms touch every batch. The question log was off.
 
+At `4d184458`, three more alternating runs used new files with 900,000 entities, and the counts again agreed. By then each reply to the project's clients [asked the controller for a mark](clients-as-witnesses.md), and the queues' limit followed the heap's other shares.
+
+| | 0.3.0 | With the fixes |
+|---|---|---|
+| `send` of plain links, 1,000 a second | 1,164, 1,311, 1,332 | 1,067, 1,079, 1,231 |
+| `send` of Zeek's JSON, 1,000 a second | 561, 564, 610 | 503, 560, 516 |
+| Median reply to one link from Python, ms | 25.4, 25.5, 25.3 | 25.5, 25.2, 25.4 |
+| Median reply to a summary from Python, ms | 10.3, 10.1, 10.2 | 10.4, 10.2, 10.1 |
+| CPU of the whole run, s | 279, 249, 238 | 289, 266, 257 |
+
 ## Availability
 
+- Aging waits a day for room that other programs took, and six hours for an absent member. The disks may refuse links meanwhile.
 - Aging [refuses after what may be a flood](floods-spare-others.md). A node that cannot write its question log answers no question.
 - The first backup after a scattered cut uploads everything again.
 - A backup [reads all its files back](verifying-backups.md) before it is done.
