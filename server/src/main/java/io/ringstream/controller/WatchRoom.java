@@ -48,13 +48,7 @@ record WatchRoom(ToLongFunction<WatchLists> size, long most, String what) {
     StoredWatch old = state.watches().get(request.id());
     long added =
         WatchMemory.bytesOf(request.lists()) - (old == null ? 0 : WatchMemory.bytesOf(old.lists()));
-    long needed =
-        WatchMemory.ALERT_BYTES
-            + added
-            + state.watches().values().stream()
-                .map(StoredWatch::listsAsCounted)
-                .mapToLong(WatchMemory::bytesOf)
-                .sum();
+    long needed = WatchMemory.bytesOf(state) + added;
     if (added > 0 && needed > memoryBytes) {
       throw new Refusal(
           Code.CONFLICT,

@@ -21,8 +21,9 @@ public final class WatchMemory {
 
   private static final long BYTES_PER_PAIR = Long.BYTES + Integer.BYTES;
 
-  /** An estimate reads every name, and the sum is asked for often. */
-  private static final Map<WatchLists, Long> ESTIMATES = new MapMaker().weakKeys().makeMap();
+  /** Finding a list's patterns reads every name, and the sum is asked for often. */
+  private static final Map<PackedNameList, Long> PATTERN_BYTES =
+      new MapMaker().weakKeys().makeMap();
 
   private WatchMemory() {}
 
@@ -30,7 +31,7 @@ public final class WatchMemory {
   public static long bytesOf(WatchState state) {
     return ALERT_BYTES
         + state.watches().values().stream()
-            .mapToLong(watch -> ESTIMATES.computeIfAbsent(watch.lists(), WatchMemory::bytesOf))
+            .mapToLong(watch -> bytesOf(watch.listsAsCounted()))
             .sum();
   }
 
@@ -43,8 +44,12 @@ public final class WatchMemory {
     long atShards = names.utf8().length + (Integer.BYTES + TABLE_BYTES_PER_NAME) * names.size();
     return stored
         + atShards
-        + names.likePatterns().mapToLong(index -> bytesOfPattern(names, index)).sum()
+        + PATTERN_BYTES.computeIfAbsent(names, WatchMemory::bytesOfPatterns)
         + BYTES_PER_PAIR * Objects.requireNonNullElse(lists.maxAlerts(), 0);
+  }
+
+  private static long bytesOfPatterns(PackedNameList names) {
+    return names.likePatterns().mapToLong(index -> bytesOfPattern(names, index)).sum();
   }
 
   /** Both ends of a range hold the text, and a pattern with capitals has two spellings. */

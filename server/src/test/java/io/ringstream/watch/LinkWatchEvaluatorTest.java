@@ -154,6 +154,18 @@ class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
   }
 
   @Test
+  void pairsThatAreKeptWhileEachNeighborIsOffCountAsMemory() {
+    save(List.of("bad"));
+    put("w", new WatchLists(PackedNameList.of(List.of("bad")), null, null, 1, null));
+    loop.runFor(10_000);
+    long withOnePair = WatchMemory.bytesOf(state);
+
+    put("w", List.of("bad"));
+
+    assertThat(WatchMemory.bytesOf(state)).isEqualTo(withOnePair);
+  }
+
+  @Test
   void turningEachNeighborOffAndOnRepeatsNoAlert() {
     var each = new WatchLists(PackedNameList.of(List.of("bad")), null, null, 10, null);
     save(List.of("bad"));
