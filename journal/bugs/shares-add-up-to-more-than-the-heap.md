@@ -13,6 +13,6 @@ Three fixed divisions were rejected. A smaller share for watches refuses the mil
 
 **Test:** `MemoryBudgetTest`. No cluster was driven to all its limits at once.
 
-**Cost:** On a node whose watches and producers are both near their limits, senders get 429 sooner, and a batch that is larger than what is left must wait or be split.
+**Cost:** On a node whose watches and producers are both near their limits, senders get 429 sooner. One [large batch](large-batch-never-fits-a-lowered-queue.md) at a time may overrun what is left.
 
 **What remains:** The logs' caches and the ring's messages have no share of their own.

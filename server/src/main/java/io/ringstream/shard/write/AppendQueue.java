@@ -39,17 +39,23 @@ public final class AppendQueue {
 
   /** The memory that all of a node's append queues share. */
   public static final class MemoryPool {
+    private final long shareBytes;
     private long limitBytes;
-    private long freeBytes;
+    private long usedBytes;
 
     public MemoryPool(long bytes) {
-      limitTo(bytes);
+      shareBytes = bytes;
+      limitBytes = bytes;
     }
 
     /** Batches that were admitted under a higher limit stay. */
     public void limitTo(long bytes) {
-      freeBytes += bytes - limitBytes;
       limitBytes = bytes;
+    }
+
+    /** One batch may overrun a lowered limit, or a large one would be refused for good. */
+    private boolean fits(long bytes) {
+      return usedBytes + bytes <= (usedBytes <= limitBytes / 2 ? shareBytes : limitBytes);
     }
   }
 
@@ -81,14 +87,14 @@ public final class AppendQueue {
     }
     forget(arriving.remove(fragment.batch()));
     batch.fragments().add(fragment);
-    while (memoryPool.freeBytes < batch.bytes()) {
+    while (!memoryPool.fits(batch.bytes())) {
       refuse(
           queue
               .takeFromGreedier(save.sender(), batch.bytes())
               .orElseThrow(AppendQueue::backpressure),
           backpressure());
     }
-    memoryPool.freeBytes -= batch.bytes();
+    memoryPool.usedBytes += batch.bytes();
     if (!fragment.last()) {
       arriving.put(fragment.batch(), batch);
       return completedFuture(new Saved(0));
@@ -126,7 +132,7 @@ public final class AppendQueue {
   }
 
   void release(PendingBatch batch) {
-    memoryPool.freeBytes += batch.bytes();
+    memoryPool.usedBytes -= batch.bytes();
     links -= batch.links();
     chargedLinks -= batch.chargedLinks();
     bytes -= batch.bytes();
@@ -176,6 +182,6 @@ public final class AppendQueue {
   }
 
   private void forget(@Nullable Arriving batch) {
-    memoryPool.freeBytes += batch == null ? 0 : batch.bytes();
+    memoryPool.usedBytes -= batch == null ? 0 : batch.bytes();
   }
 }
