@@ -2,7 +2,7 @@
 
 - **Decision:** a reply carries a sealed mark, which the client sends back. A cluster that lacks the mark refuses that client and warns, but does not stop.
 - **Stands:** yes. [The safety argument](../docs/older-disks.md#7-a-client-is-a-witness-too) describes the result.
-- **Evidence:** reasoned, and shown by a fault test. Nothing was timed.
+- **Evidence:** reasoned, and shown by a fault test. The cost was timed once, on a shared machine.
 - **Repeat it:** `OlderDisksIT`.
 
 ## The problem
@@ -24,3 +24,13 @@
 
 A reply to a client that sends the header waits for one more round trip to the active controller, which syncs nothing. A node has one such call under way, for all its replies.
 If it takes over a second, the reply gets the last heartbeat's mark. A change, and a client's first request after an election, also wait for one confirmed read.
+
+An independent test ran three nodes on four shared cores, for two seconds in each case. These are medians in ms, without the header and with it.
+
+| Clients | A question | A batch of one link |
+|---|---|---|
+| 1 | 10.4, 10.5 | 25.4, 25.5 |
+| 8 | 20.9, 20.5 | 81, 96 |
+| 300 | 61, 54 | 109, 107 |
+
+When the active controller was killed or paused, the gap between two receipts at another node grew from about 2.0 to 2.7 seconds.

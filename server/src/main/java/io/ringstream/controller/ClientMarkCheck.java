@@ -1,6 +1,6 @@
 package io.ringstream.controller;
 
-import io.ringstream.api.Refusal;
+import io.ringstream.controller.client.ClientMarks;
 import io.ringstream.controller.protocol.WitnessMessages.CheckMark;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.platform.loop.EventLoop;
@@ -39,8 +39,7 @@ final class ClientMarkCheck {
       LOG.warn(warning);
     }
     warnUntilMillis = loop.nowMillis() + WARN_MILLIS;
-    throw Refusal.unavailable(
-        "The cluster has gone back to older disks, or is a copy, and lacks changes that this client has seen. Tell its operator. To go on without those changes, start this client again.");
+    throw ClientMarks.goneBack();
   }
 
   List<String> warnings() {

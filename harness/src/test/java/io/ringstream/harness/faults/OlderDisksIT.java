@@ -130,6 +130,7 @@ class OlderDisksIT {
       String seen = seenAfter("0");
       seenAfter("f" + seen.substring(1));
       seenAfter(seen.substring(0, 8) + "7" + seen.substring(9));
+      seenAfter(seen.substring(0, 16) + "7" + seen.substring(17));
       assertThat(succeed(0, Client.STATUS).body()).doesNotContain("A client with");
 
       goBack(List.of(0));

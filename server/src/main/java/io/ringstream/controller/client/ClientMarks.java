@@ -3,8 +3,10 @@ package io.ringstream.controller.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.ringstream.api.Refusal;
+import io.ringstream.controller.protocol.ControllerMessages.ReadWatermark;
 import io.ringstream.controller.protocol.HistoryMark;
 import io.ringstream.controller.protocol.WitnessMessages.CheckMark;
 import io.ringstream.controller.protocol.WitnessMessages.ReadMark;
@@ -28,12 +30,14 @@ import java.util.concurrent.CompletableFuture;
  * no mark. Any thread may call.
  *
  * <pre>
- * vouches, as 8 hex digits | round, as 16 | sealed( tenure i64 )
+ * earlier clusters, as 8 hex digits | vouches, as 8 | round, as 16 | sealed( tenure i64 )
  * </pre>
  *
- * So of two marks, the later is the greater text.
+ * So of two marks, the later is the greater text. The first part counts the clusters that the
+ * client used before this one, so that a restored cluster's marks displace the original's.
  */
 public final class ClientMarks {
+  private static final int CLUSTER_DIGITS = 8;
   private static final int ORDER_DIGITS = 24;
   private static final int VOUCH_DIGITS = 8;
   private static final long READ_MILLIS = 1_000;
@@ -41,20 +45,45 @@ public final class ClientMarks {
 
   private final ControllerClient controller;
   private final MetadataCache metadataCache;
+  private final EventLoop loop;
   private final SharedRead<HistoryMark> newest;
 
   public ClientMarks(ControllerClient controller, MetadataCache metadataCache, EventLoop loop) {
     this.controller = controller;
     this.metadataCache = metadataCache;
+    this.loop = loop;
     this.newest = new SharedRead<>(loop, () -> controller.call(new ReadMark(), READ_MILLIS));
   }
 
   /** For one request, whose client has sent {@code text} with the token of that name. */
   public SeenHistory of(String text, String token, boolean isChange) {
     ClusterMetadata metadata = metadataCache.latest();
-    return metadata == null || metadata.featureLevel() < FeatureLevels.SECOND
-        ? SeenHistory.UNSTATED
-        : new Stated(metadata.key(), new CheckMark(open(metadata.key(), text), token), isChange);
+    if (metadata == null) {
+      return SeenHistory.UNSTATED;
+    }
+    String clusters = text.substring(0, Math.min(CLUSTER_DIGITS, text.length()));
+    HistoryMark mark = open(metadata.key(), text.substring(clusters.length()));
+    boolean isOwn = !mark.equals(HistoryMark.NONE);
+    if (!givesMarks(metadata)
+        && (!isOwn || controller.witness().testimony().mark().vouches() > mark.vouches())) {
+      return SeenHistory.UNSTATED;
+    }
+    return new Stated(
+        metadata, isOwn ? clusters : oneMore(clusters), new CheckMark(mark, token), isChange);
+  }
+
+  public static Refusal goneBack() {
+    return Refusal.unavailable(
+        "The cluster has gone back to older disks, or is a copy, and lacks changes that this client has seen. Tell its operator. To go on without those changes, start this client again.");
+  }
+
+  private static boolean givesMarks(ClusterMetadata metadata) {
+    return metadata.featureLevel() >= FeatureLevels.SECOND;
+  }
+
+  private static String oneMore(String clusters) {
+    Integer count = Ints.tryParse(clusters, 16);
+    return HexFormat.of().toHexDigits(count == null ? 0 : count + 1);
   }
 
   private static String seal(Label key, HistoryMark mark) {
@@ -85,13 +114,15 @@ public final class ClientMarks {
   }
 
   private final class Stated implements SeenHistory {
-    private final Label key;
+    private final ClusterMetadata metadata;
+    private final String clusters;
     private final CheckMark seen;
     private final boolean isChange;
     private volatile boolean isChecked;
 
-    Stated(Label key, CheckMark seen, boolean isChange) {
-      this.key = key;
+    Stated(ClusterMetadata metadata, String clusters, CheckMark seen, boolean isChange) {
+      this.metadata = metadata;
+      this.clusters = clusters;
       this.seen = seen;
       this.isChange = isChange;
       this.isChecked = seen.mark().equals(HistoryMark.NONE);
@@ -100,6 +131,9 @@ public final class ClientMarks {
     /** While the mark's controller seems to be the active one, only a change waits for a check. */
     @Override
     public CompletableFuture<?> admit() {
+      if (!givesMarks(metadata)) {
+        return awaitFinalizing().thenCompose(_ -> check());
+      }
       Testimony own = controller.witness().testimony();
       return !isChange && own.isFromThisRun() && own.mark().tenure() == seen.mark().tenure()
           ? completedFuture(true)
@@ -112,7 +146,7 @@ public final class ClientMarks {
           .thenCompose(
               now ->
                   (follows(now) ? completedFuture(true) : check())
-                      .thenApply(_ -> Optional.of(seal(key, now))));
+                      .thenApply(_ -> Optional.of(clusters + seal(metadata.key(), now))));
     }
 
     private boolean follows(HistoryMark now) {
@@ -124,6 +158,24 @@ public final class ClientMarks {
           ? completedFuture(true)
           : controller.call(seen, CHECK_MILLIS).thenRun(() -> isChecked = true);
     }
+  }
+
+  /** Only a finalized cluster gives marks. So this node lags, or the disks are from before that. */
+  private CompletableFuture<?> awaitFinalizing() {
+    return controller
+        .call(new ReadWatermark(), CHECK_MILLIS)
+        .thenCompose(
+            now ->
+                loop.submit(
+                    () ->
+                        metadataCache.await(
+                            now.metadataVersion(), loop, loop.nowMillis() + CHECK_MILLIS)))
+        .thenAccept(
+            confirmed -> {
+              if (!givesMarks(confirmed)) {
+                throw goneBack();
+              }
+            });
   }
 
   /** A reply is not given up for its mark. That of the last heartbeat makes a weaker witness. */
