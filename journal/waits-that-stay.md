@@ -18,6 +18,9 @@ Each of the first four has a twin, in which the running nodes have the same file
 | Two replicas are lost before the third has an acknowledged write | No reachable disk has those links, and a fresh answer must include them. |
 | A follower has no room for what it missed, and the third replica is down | A new link must be on two disks, and the second has no room even for the earlier ones. |
 
+The last row explains only why that shard takes no links. It does not show that the shard must lose its leader, and so serve no reads.
+The marked tests of the third and the last row ask the group to go on, which these arguments show to be unsafe. They record the wait, and must not be made to pass by relaxing a rule.
+
 ## Where a fix is possible, and was not built
 
 - **Empty disks in the controller.** Nothing can go on by itself, but an operator could be let to accept that loss.
