@@ -1,8 +1,7 @@
 package io.ringstream.metadata;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import io.ringstream.KnownBug;
+import io.ringstream.Prerequisite;
 import io.ringstream.platform.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,7 +21,7 @@ class FullDiskTest {
       value = "A disk that something else fills to the last byte stops its node",
       withExceptions = KnownBug.class)
   void aNodeOutlivesMetadataThatItHasNoRoomFor(@TempDir Path data) throws IOException {
-    assumeTrue(Files.isWritable(FULL));
+    Prerequisite.require(Files.isWritable(FULL), FULL.toString());
     var cache = new MetadataCache(data.resolve("plan"));
     ClusterMetadata first = TestMetadata.founding(1);
     cache.adopt(MetadataUpdate.of(first, 0));

@@ -1,8 +1,8 @@
 package io.ringstream.platform.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import io.ringstream.Prerequisite;
 import io.ringstream.platform.disk.FileIo;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -23,7 +23,7 @@ class SyncMarkTest {
       throws IOException {
     FileTime later = FileTime.from(birthOf(folder).toInstant().plusSeconds(60));
     Files.setLastModifiedTime(folder, later);
-    assumeFalse(birthOf(folder).equals(later), "the file system keeps no time of birth");
+    Prerequisite.require(!birthOf(folder).equals(later), "a file system with times of birth");
     Path log = Files.createDirectory(folder.resolve("log"));
     Files.setLastModifiedTime(folder, later);
     new SyncMark(log).close();

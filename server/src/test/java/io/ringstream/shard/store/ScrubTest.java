@@ -2,8 +2,8 @@ package io.ringstream.shard.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.ringstream.Prerequisite;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.os.PageCache;
 import java.io.IOException;
@@ -17,7 +17,8 @@ class ScrubTest {
 
   @Test
   void readsTheDiskAndNotThePageCache(@TempDir Path folder) throws IOException {
-    assumeTrue(Files.isReadable(THREAD_IO) && isOnADisk(folder));
+    Prerequisite.require(
+        Files.isReadable(THREAD_IO) && isOnADisk(folder), "a disk whose reads Linux counts");
     try (LinkStore store = LinkStore.open(folder.resolve("links"), 0)) {
       Stores.save(store, 3, 1);
       store.closeSegment();
