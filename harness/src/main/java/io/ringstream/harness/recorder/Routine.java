@@ -17,16 +17,23 @@ public final class Routine {
 
   /** A tagging, a mute, a cut and the lifting of the mute, and then the same again. */
   public Instruction next() {
+    return next(seenBy(cuts).and(Rule.tagged(Tag.VPN)));
+  }
+
+  private Instruction next(Rule tagged) {
     int round = steps / 4;
     Instruction mute = Instruction.mute("mute-" + round, seenBy(round + 1).and(Rule.unheld()));
     return switch (steps++ % 4) {
-      case 0 ->
-          Instruction.tagging(
-              "hold-" + round, Tag.LEGAL_HOLD, seenBy(cuts).and(Rule.tagged(Tag.VPN)));
+      case 0 -> Instruction.tagging("hold-" + round, Tag.LEGAL_HOLD, tagged);
       case 1 -> mute;
       case 2 -> nextCut();
       default -> mute.lifting();
     };
+  }
+
+  /** Like {@link #next()}, but a tagging picks about twelve times as many links. */
+  public Instruction nextDense() {
+    return next(seenBy(cuts).or(seenBy(cuts + 2)).and(Rule.tagged(Tag.VPN).negate()));
   }
 
   /**

@@ -42,8 +42,8 @@ import java.util.function.Supplier;
  */
 final class Drill implements AutoCloseable {
   /**
-   * It has a base and about six retired stages once it is under load, and every node is a member of
-   * the controller.
+   * It has a base and at least six retired stages once it is under load, and every node is a member
+   * of the controller.
    */
   static final ClusterSpec FIVE_NODES = ClusterSpec.ofNodes(5).withForestMemory("8m");
 
@@ -60,6 +60,11 @@ final class Drill implements AutoCloseable {
 
   private static final int ANALYSTS = 12;
   private static final int WATCHED_BATCHES = 12_000;
+
+  /** The opening of a {@link Grind}, and six seconds' worth of its steady load. */
+  private static final int BATCHES_BEFORE_FAULTS = 2_000;
+
+  private static final int MIN_TAGGED_LINKS = 2_000;
   private static final Pace OPENING = Pace.of(100_000).withoutProbes();
   private static final Pace STEADY = Pace.of(15_000).withoutProbes();
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
@@ -93,7 +98,8 @@ final class Drill implements AutoCloseable {
 
   /**
    * The jobs, and {@code early} before them, come after an eighth of the opening. So the forest has
-   * both a base and retired stages.
+   * both a base and retired stages, which a later job would merge into a new base. To make up for
+   * that, the tagging is a dense one. The mute also hides the links that come after it.
    */
   static Drill underLoad(Clusters clusters, ClusterSpec spec, Consumer<Drill> early) {
     var grind = new Grind();
@@ -105,18 +111,37 @@ final class Drill implements AutoCloseable {
       drill.recorder.sendUpTo(opening / 8, OPENING);
       drill.recorder.awaitSent(opening / 8);
       early.accept(drill);
-      drill.carryOut(drill.routine.next());
+      assertThat(drill.carryOut(drill.routine.nextDense()).matched())
+          .as("tagged links")
+          .isGreaterThan(MIN_TAGGED_LINKS);
       Instruction mute = drill.routine.next();
-      drill.recorder.job(mute);
-      drill.recorder.sendUpTo(opening, OPENING);
+      drill.startBuilding(mute);
+      drill.recorder.sendUpTo((double) BATCHES_BEFORE_FAULTS / grind.batches(), OPENING);
       drill.recorder.sendUpTo(1, STEADY);
-      drill.awaitDone(mute);
+      assertThat(drill.awaitDone(mute).matched()).as("muted links").isPositive();
+      drill.awaitStatus(
+          "the opening to be saved",
+          status -> status.linksSaved() >= (long) BATCHES_BEFORE_FAULTS * grind.linksPerBatch());
+      if (spec.nodes() == FIVE_NODES.nodes() && spec.options().containsAll(FIVE_NODES.options())) {
+        drill.awaitStatus("a base and six stages", status -> Ring.retiredStages(status) >= 1 + 6);
+      }
       drill.awaitHealthy();
       return drill;
     } catch (RuntimeException | AssertionError e) {
       drill.close();
       throw e;
     }
+  }
+
+  /** A base has the links that were saved when its generation began, however late that is. */
+  private void startBuilding(Instruction job) {
+    long before = newestGeneration(awaitStatus("a status", _ -> true));
+    recorder.job(job);
+    awaitStatus("a generation for " + job, status -> newestGeneration(status) > before);
+  }
+
+  private static long newestGeneration(Status status) {
+    return status.generations().stream().mapToLong(Status.Generation::id).max().orElseThrow();
   }
 
   /** The names are spread over a few minutes of load, so that alerts fall due during the faults. */
