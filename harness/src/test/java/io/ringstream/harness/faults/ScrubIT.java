@@ -28,9 +28,9 @@ class ScrubIT {
   @Test
   void theScrubFindsDamageBeforeItIsNeeded() {
     ClusterSpec spec = Ring.withTinyStages(3).withSetting("scrub-every=2s");
-    try (var drill = new Drill(clusters, spec, Traffic.TANGLE.of(5, 140_000))) {
-      drill.recorder.sendUpTo(0.3, Pace.of(50_000));
-      drill.recorder.awaitSent(0.3);
+    try (var drill = new Drill(clusters, spec, Traffic.TANGLE.of(5, 280_000))) {
+      drill.recorder.sendUpTo(0.45, Pace.of(50_000));
+      drill.recorder.awaitSent(0.45);
       drill.closeSegments();
       drill.recorder.sendUpTo(sentShare, Pace.of(50_000));
       drill.recorder.awaitSent(sentShare);
