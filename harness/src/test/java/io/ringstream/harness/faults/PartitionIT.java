@@ -1,5 +1,6 @@
 package io.ringstream.harness.faults;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Freshness;
@@ -102,9 +103,10 @@ class PartitionIT {
     drill.network.heal();
   }
 
-  /** The head, and then the builder. */
+  /** The head, and then the builder, at one moment. */
   private static List<Integer> ring(Drill drill) {
-    return List.of(drill.find(Role.HEAD), drill.find(Role.BUILDER));
+    Status.Generation ring = drill.serving();
+    return List.of(requireNonNull(ring.head()), ring.stages().getLast().host());
   }
 
   private static boolean shareAShard(Drill drill, List<Integer> nodes) {
