@@ -404,6 +404,7 @@ final class FollowedLog implements AutoCloseable {
         }
         files.remove(at);
         file.close();
+        knownMillis = 0; // It has no place now, so a restart would take it for a new file.
       } else {
         kept++;
       }

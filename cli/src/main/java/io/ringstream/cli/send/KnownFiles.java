@@ -23,6 +23,8 @@ record KnownFiles(String pattern, List<Integer> dated, List<Neighbour> neighbour
   record Neighbour(String name, String inode, int headBytes, String headHash) {}
 
   static KnownFiles of(Rotations source, List<Listed> rotations, List<Listed> neighbours) {
+    // No other file is opened: it may be this command's lock, which closing it would release.
+    List<Listed> awaitable = source.unarchived();
     return new KnownFiles(
         source.pattern(),
         newestDated(source, rotations, MAX_DATED).stream()
@@ -30,7 +32,11 @@ record KnownFiles(String pattern, List<Integer> dated, List<Neighbour> neighbour
             .toList(),
         neighbours.stream()
             .limit(MAX_NEIGHBOURS)
-            .map(it -> describe(source, it, HEAD_BYTES))
+            .map(
+                it ->
+                    awaitable.stream().anyMatch(it::isSameFile)
+                        ? describe(source, it, HEAD_BYTES)
+                        : new Neighbour(nameOf(it), "", 0, ""))
             .toList());
   }
 

@@ -311,6 +311,37 @@ class UnusualRotationsTest extends FollowedLogFixture {
     assertThat(read()).containsExactly("b 2", "c 3");
   }
 
+  @Test
+  void aRestartGoesOnAfterMoreRotationsWereSentThanStayOpen() throws IOException {
+    write("a 1\n");
+    read();
+    for (int minute = 10; minute < 20 + FollowedLog.MAX_FINISHED_FILES; minute++) {
+      rename("log-2026010100" + minute);
+      write("b " + minute + "\n");
+    }
+    stamp(dir);
+    restart();
+    read();
+    write("b 99\n");
+    read();
+    rename("log-202601010100");
+    write("c 3\n");
+    restart();
+
+    assertThat(read()).containsExactly("c 3");
+  }
+
+  /** A process loses its lock on a file when it closes any descriptor of that file. */
+  @Test
+  void theLockOfAStateBesideTheLogIsNotOpened() throws IOException {
+    Files.createFile(dir.resolve("log.state.lock"));
+    beforeOpening.put("log.state.lock", () -> {});
+    write("a 1\n");
+
+    assertThat(read()).containsExactly("a 1");
+    assertThat(beforeOpening).containsKey("log.state.lock");
+  }
+
   private void missRotationTo(String name) throws IOException {
     write("a 1\n");
     read();
