@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 
 /** Takes each batch to the cluster and its dead letters to their topic, however long that takes. */
 final class BatchSender {
@@ -19,16 +20,19 @@ final class BatchSender {
 
   private final BiFunction<BatchIntent, byte[], Receipt> cluster;
   private final MessageValidator validator;
+  private final BooleanSupplier hasSameMapping;
   private final DeadLetters deadLetters;
   private final Totals totals;
 
   BatchSender(
       BiFunction<BatchIntent, byte[], Receipt> cluster,
       MessageValidator validator,
+      BooleanSupplier hasSameMapping,
       DeadLetters deadLetters,
       Totals totals) {
     this.cluster = cluster;
     this.validator = validator;
+    this.hasSameMapping = hasSameMapping;
     this.deadLetters = deadLetters;
     this.totals = totals;
   }
@@ -46,20 +50,45 @@ final class BatchSender {
 
   /** Returns how many messages became dead letters. */
   private int send(BatchIntent intent, Sorted batch) throws InterruptedException {
-    // First, so that a saved batch shows that its other messages are dead letters.
-    deadLetters.post(batch.deadLetters());
-    try {
-      save(intent, batch);
-      return batch.deadLetters().size();
-    } catch (Refusal refusal) {
-      Token.Limits passed = Json.MAPPER.convertValue(refusal.where(), Token.Limits.class);
-      Sorted allowed = validator.within(passed).sortAll(batch.readable());
-      if (allowed.deadLetters().isEmpty()) {
-        throw refusal;
+    int dead = 0;
+    Sorted rest = batch;
+    while (true) {
+      // First, so that a saved batch shows that its other messages are dead letters.
+      deadLetters.post(rest.deadLetters());
+      dead += rest.deadLetters().size();
+      try {
+        save(intent, rest);
+        return dead;
+      } catch (Refusal refusal) {
+        // The rest keeps the sequence, so it counts once even if an earlier try was saved.
+        rest =
+            refusal.code() == Code.INVALID_LINK
+                ? withoutUnreadable(rest, refusal)
+                : withinLimits(rest, refusal);
       }
-      // The rest keeps the sequence, so it counts once even if an earlier try was saved.
-      return batch.deadLetters().size() + send(intent, allowed);
     }
+  }
+
+  /** By the same mapping, a name can be too long only once the cluster has named its realm. */
+  private Sorted withoutUnreadable(Sorted batch, Refusal refusal) {
+    if (!(refusal.where().get("line") instanceof Number line) || !hasSameMapping.getAsBoolean()) {
+      throw unreadable(refusal.detail());
+    }
+    return validator
+        .withoutLine(
+            batch.readable(),
+            line.intValue(),
+            "The cluster refused its batch for it. " + refusal.detail())
+        .orElseThrow(() -> unreadable(refusal.detail()));
+  }
+
+  private Sorted withinLimits(Sorted batch, Refusal refusal) {
+    Token.Limits passed = Json.MAPPER.convertValue(refusal.where(), Token.Limits.class);
+    Sorted allowed = validator.within(passed).sortAll(batch.readable());
+    if (allowed.deadLetters().isEmpty()) {
+      throw refusal;
+    }
+    return allowed;
   }
 
   private void save(BatchIntent intent, Sorted batch) throws InterruptedException {
@@ -94,7 +123,7 @@ final class BatchSender {
         }
         return true;
       }
-      throw refusal.code() == Code.INVALID_LINK ? unreadable(refusal.detail()) : refusal;
+      throw refusal;
     }
   }
 

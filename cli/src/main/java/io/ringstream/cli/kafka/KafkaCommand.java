@@ -146,6 +146,7 @@ public final class KafkaCommand implements Callable<Integer> {
               (intent, body) ->
                   cluster.saveWhole(intent.producer(), intent.sequence(), body, options),
               validator,
+              () -> Formats.named(formatName, cluster).mappingText().equals(format.mappingText()),
               new DeadLetters(producer, deadLetterTopic),
               totals);
       var member =

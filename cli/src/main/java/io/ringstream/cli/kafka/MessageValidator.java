@@ -129,8 +129,8 @@ final class MessageValidator {
     int nextLine = 1;
     for (Message message : sent) {
       int first = nextLine;
-      int last = first + CharMatcher.is('\n').countIn(new String(message.value(), UTF_8));
-      nextLine = last + (hasZeekHeader(message) ? 2 : 1);
+      nextLine += linesOf(message);
+      int last = nextLine - 1;
       Optional<Receipt.Problem> own =
           named.stream().filter(it -> it.line() >= first && it.line() <= last).findFirst();
       if (own.isPresent()) {
@@ -148,6 +148,25 @@ final class MessageValidator {
       }
     }
     return dead;
+  }
+
+  /** The same messages, but the one that has this line of their batch is a dead letter. */
+  Optional<Sorted> withoutLine(List<Message> sent, int line, String reason) {
+    int last = 0;
+    for (int at = 0; at < sent.size(); at++) {
+      last += linesOf(sent.get(at));
+      if (line <= last) {
+        var rest = new ArrayList<>(sent);
+        var dead = new DeadLetter(rest.remove(at), reason);
+        return Optional.of(new Sorted(sent.size(), rest, join(rest), List.of(dead)));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private int linesOf(Message message) {
+    return CharMatcher.is('\n').countIn(new String(message.value(), UTF_8))
+        + (hasZeekHeader(message) ? 2 : 1);
   }
 
   private void bisect(List<Message> messages, List<Message> readable, List<DeadLetter> dead) {
