@@ -98,8 +98,8 @@ final class CsvFormat {
   private void readAsOne(List<Line> lines) {
     TableLayout layout = table.layout();
     Line record = joined(lines);
-    if (layout.rowWithoutQuoting(lines.getFirst().text()).isEmpty()
-        || layout.rowWithoutQuoting(lines.getLast().text()).isEmpty()) {
+    if (!layout.fitsWithoutQuoting(lines.getFirst().text())
+        || !layout.fitsWithoutQuoting(lines.getLast().text())) {
       read(record);
       return;
     }
@@ -108,9 +108,17 @@ final class CsvFormat {
         Stream.of(lines.getFirst(), lines.getLast())
             .filter(
                 line ->
-                    layout.givesSameLink(
-                        record.text(), layout.rowWithoutQuoting(line.text()).orElseThrow()))
+                    layout
+                        .rowWithoutQuoting(line.text())
+                        .filter(row -> layout.givesSameLink(record.text(), row))
+                        .isPresent())
             .findFirst();
+    List<Line> withNames =
+        lines.stream().filter(line -> layout.rowWithoutQuoting(line.text()).isPresent()).toList();
+    if (withNames.equals(certain.stream().toList())) {
+      read(record);
+      return;
+    }
     for (Line line : lines) {
       if (certain.filter(line::equals).isPresent()) {
         read(record);

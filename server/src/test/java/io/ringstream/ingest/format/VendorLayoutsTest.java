@@ -305,6 +305,19 @@ class VendorLayoutsTest {
     assertThat(body.skipped()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "src\tdst\tnote\na\t\t'odd\nc\td\tx\ng\t\t27'\ne\tf\tx\n",
+        "src\tnote\tdst\na\t'odd\tb\nc\tx\td\n\t27'\th\ne\tx\tf\n"
+      })
+  void aQuoteInARowThatLacksANameHidesNoOtherRow(String table) {
+    ParsedBody body = read(as(BodyFormat.CSV), json(table));
+
+    assertThat(Bodies.pairs(body)).containsExactly("e f");
+    assertThat(body.skipped()).isEqualTo(Map.of("unreadable", 3L));
+  }
+
   @Test
   void twoQuotesInATableWithTabsInventNoLink() {
     String table = "src\tnote\tdst\na\t'odd\tb\nc\t27'\td\ne\tx\tf\n";

@@ -79,12 +79,14 @@ public final class TableLayout {
     return row.texts().size() == titles.size();
   }
 
-  /**
-   * Tables with tabs often have no quoting. This is the line's row in such a one, if it has both
-   * names.
-   */
+  /** Tables with tabs often have no quoting, so that a quote there is a cell's own text. */
+  public boolean fitsWithoutQuoting(String line) {
+    return separator.character == '\t' && CharMatcher.is('\t').countIn(line) + 1 == titles.size();
+  }
+
+  /** The line's row in such a table, if it has both names. */
   public Optional<Cells> rowWithoutQuoting(String line) {
-    if (separator.character != '\t' || CharMatcher.is('\t').countIn(line) + 1 != titles.size()) {
+    if (!fitsWithoutQuoting(line)) {
       return Optional.empty();
     }
     return Optional.of(new Cells(Splitter.on('\t').splitToList(line), new BitSet()))
