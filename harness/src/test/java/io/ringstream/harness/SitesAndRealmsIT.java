@@ -187,9 +187,11 @@ class SitesAndRealmsIT {
           .isEqualTo(503);
       assertThat(send(0, secret, logon("ida", "10.2.0.6").with("site", "bern")).status())
           .isEqualTo(200);
+      assertThat(admin.status().warnings()).anyMatch(it -> it.contains("token site further"));
 
       admin.tokens().setSite("further", "");
 
+      assertThat(admin.status().warnings()).noneMatch(it -> it.contains("token site further"));
       assertThat(send(1, secret, logon("ida", "10.2.0.7")).status()).isEqualTo(200);
       assertThat(search("10.2.0.0/24"))
           .containsExactlyInAnyOrder("host:10.2.0.7", "host:bern/10.2.0.6");

@@ -1,7 +1,9 @@
 package io.ringstream.controller;
 
 import io.ringstream.api.Restore;
+import io.ringstream.api.SiteNames;
 import io.ringstream.api.Status;
+import io.ringstream.api.Token;
 import io.ringstream.controller.protocol.ControllerMessages;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.reconcile.SlowNodeDetector;
@@ -86,6 +88,7 @@ record StatusBuilder(
                 List.copyOf(policies.values()),
                 nodeWarnings(nodes, recovery),
                 slowWarnings(),
+                siteWarnings(),
                 zones.all(),
                 recovery.all(),
                 ProducerWarnings.of(metadata, liveness),
@@ -205,6 +208,13 @@ record StatusBuilder(
     int replicas = Math.min(ClusterMetadata.REPLICAS, state.metadata().workers().size());
     return liveness.hasAllReplicas(generation)
         && generation.directory().partitions().stream().allMatch(nodes -> nodes.size() >= replicas);
+  }
+
+  private List<String> siteWarnings() {
+    return state.metadata().accessTokens().tokens().stream()
+        .filter(Token::awaitsSite)
+        .map(token -> SiteNames.howToState(token.name()))
+        .toList();
   }
 
   private Optional<String> restoreWarning() {
