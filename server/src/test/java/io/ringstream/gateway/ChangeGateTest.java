@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.gateway.admission.GatewayFixture;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -116,7 +117,7 @@ class ChangeGateTest extends GatewayFixture {
   @Test
   @ExpectedToFail(
       value = "A key that is used again with another body passes for a retry",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aKeyThatComesAgainWithAnotherBodyIsNoRetry() throws Exception {
     start();
     var ids = new ArrayList<Long>();
@@ -130,6 +131,6 @@ class ChangeGateTest extends GatewayFixture {
       ids.add(cluster.lastAuthor.precondition().changeId());
     }
 
-    assertThat(ids.get(1)).isEqualTo(ids.get(0)).isNotEqualTo(ids.get(2));
+    KnownBug.showsIn(() -> assertThat(ids.get(1)).isEqualTo(ids.get(0)).isNotEqualTo(ids.get(2)));
   }
 }

@@ -6,6 +6,7 @@ import static io.ringstream.api.Realm.State.SET;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Realm;
 import java.util.List;
 import java.util.Map;
@@ -83,7 +84,7 @@ class RealmTableTest {
   @Test
   @ExpectedToFail(
       value = "The reservation of a gateway that died keeps its short name",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aReservationThatNobodyEndsKeepsNoNameFromASavedLogon() {
     RealmTable after =
         new RealmTable(Map.of())
@@ -91,7 +92,8 @@ class RealmTableTest {
             .reserve(2, List.of("corp.two.example"))
             .claim(2);
 
-    assertThat(after.realms().get("corp.two.example").realm().name()).isEqualTo("corp");
+    KnownBug.showsIn(
+        () -> assertThat(after.realms().get("corp.two.example").realm().name()).isEqualTo("corp"));
   }
 
   private static Realm entry(RealmTable table, String realm) {

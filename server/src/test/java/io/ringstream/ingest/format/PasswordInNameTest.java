@@ -2,6 +2,7 @@ package io.ringstream.ingest.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -49,12 +50,14 @@ class PasswordInNameTest {
   @Test
   @ExpectedToFail(
       value = "A password that is typed as a guest's name becomes an account",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aPasswordThatIsTheWholeNameIsNotSaved() {
     String zeek =
         "{'_path':'ntlm','ts':1,'id.orig_h':'10.0.0.1','success':true,'username':'Autumn2031'}";
 
-    assertThat(Bodies.pairs(Bodies.read(Bodies.as(BodyFormat.ZEEK), Bodies.json(zeek))))
-        .noneMatch(it -> it.contains("autumn2031"));
+    KnownBug.showsIn(
+        () ->
+            assertThat(Bodies.pairs(Bodies.read(Bodies.as(BodyFormat.ZEEK), Bodies.json(zeek))))
+                .noneMatch(it -> it.contains("autumn2031")));
   }
 }

@@ -11,6 +11,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Link;
 import java.time.Instant;
 import java.util.List;
@@ -331,15 +332,17 @@ class VendorLayoutsTest {
   @Test
   @ExpectedToFail(
       value = "A flow row without its header is read by the default columns if it fits them",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aFlowRowWithSwappedPortsGivesTheSameLinkWithoutItsHeader() {
     String header =
         "version account-id interface-id srcaddr dstaddr dstport srcport protocol packets bytes start end action log-status\n";
     String row =
         "2 123456789010 eni-1 10.0.0.1 10.0.0.2 22 50000 6 1 60 1767225600 1767225660 ACCEPT OK\n";
 
-    assertThat(Bodies.pairs(read(as(BodyFormat.VPCFLOW), row)))
-        .isEqualTo(Bodies.pairs(read(as(BodyFormat.VPCFLOW), header + row)));
+    KnownBug.showsIn(
+        () ->
+            assertThat(Bodies.pairs(read(as(BodyFormat.VPCFLOW), row)))
+                .isEqualTo(Bodies.pairs(read(as(BodyFormat.VPCFLOW), header + row))));
   }
 
   private static ParsedBody cloudTrail(String identity, String error) {
