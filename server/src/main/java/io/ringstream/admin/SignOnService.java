@@ -71,7 +71,7 @@ public record SignOnService(
   @Override
   public Map<String, ProviderToken> knownProviderTokens() {
     return Optional.ofNullable(metadataCache.latest())
-        .map(it -> it.signOn().providerTokens())
+        .map(it -> it.signOn().providerTokens(calendar.instant()))
         .orElse(Map.of());
   }
 

@@ -189,11 +189,14 @@ public record SignOnState(
     return withSessions(next);
   }
 
-  public Map<String, ProviderToken> providerTokens() {
+  public Map<String, ProviderToken> providerTokens(Instant now) {
     var tokens = new TreeMap<String, ProviderToken>();
-    sessions.forEach(
-        (sha256, session) ->
-            Optional.ofNullable(session.providerToken()).ifPresent(it -> tokens.put(sha256, it)));
+    unexpired(now)
+        .sessions()
+        .forEach(
+            (sha256, session) ->
+                Optional.ofNullable(session.providerToken())
+                    .ifPresent(it -> tokens.put(sha256, it)));
     return tokens;
   }
 

@@ -48,8 +48,19 @@ class SignOnUpdaterTest {
     SignOnUpdater.review(state, new ReviewSession("s", first, second));
     SignOnUpdater.review(state, new ReviewSession("s", first, null));
 
-    assertThat(state.metadata().signOn().providerTokens()).containsEntry("s", second);
+    assertThat(state.metadata().signOn().providerTokens(Instant.EPOCH)).containsEntry("s", second);
     assertThat(state.metadata().signOn().toString()).doesNotContain("second");
+  }
+
+  @Test
+  void theTokenOfAnExpiredSessionIsNoLongerUsed() {
+    var ann = new VerifiedPerson("user:ann", "7", List.of("soc"));
+    var token = new ProviderToken("first", true);
+    SignOnUpdater.open(state, new OpenSession("s", ann, SETTINGS, Instant.EPOCH, token));
+    Instant expiry = Instant.ofEpochSecond(SETTINGS.sessionSeconds());
+
+    assertThat(state.metadata().signOn().providerTokens(expiry.minusMillis(1))).containsKey("s");
+    assertThat(state.metadata().signOn().providerTokens(expiry)).isEmpty();
   }
 
   @Test

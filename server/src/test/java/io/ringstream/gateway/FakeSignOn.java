@@ -50,7 +50,7 @@ final class FakeSignOn implements SignOnApi {
 
   @Override
   public Map<String, ProviderToken> knownProviderTokens() {
-    return state.get().providerTokens();
+    return state.get().providerTokens(Instant.EPOCH);
   }
 
   @Override

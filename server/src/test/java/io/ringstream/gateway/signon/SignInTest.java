@@ -23,6 +23,7 @@ import io.ringstream.gateway.RawHttpClient.Response;
 import io.ringstream.gateway.admission.GatewayFixture;
 import io.ringstream.service.Author;
 import io.ringstream.service.SignOnApi.ProviderToken;
+import io.ringstream.service.SignOnApi.Registration;
 import java.io.IOException;
 import java.net.URI;
 import java.util.HashMap;
@@ -61,18 +62,7 @@ class SignInTest extends GatewayFixture {
 
   @Test
   void onlyTheRefusalOfItsRefreshTokenEndsASession() throws Exception {
-    provider.replies.put(
-        "/token",
-        Map.of(
-            "id_token",
-            signedBy(key),
-            "access_token",
-            "a",
-            "token_type",
-            "Bearer",
-            "refresh_token",
-            "r1"));
-    finish();
+    signInWithARefreshToken();
 
     checkSessionsWith(Map.of("access_token", "b", "token_type", "Bearer", "refresh_token", "r2"));
     checkSessionsWith(Map.of("error", "invalid_client"));
@@ -94,6 +84,50 @@ class SignInTest extends GatewayFixture {
     checkSessionsWith(Map.of("error", "invalid_grant"));
 
     KnownBug.showsIn(() -> assertThat(people()).isEmpty());
+  }
+
+  @Test
+  @ExpectedToFail(value = "A check does not read the groups", withExceptions = KnownBug.class)
+  void aSessionEndsWhenItsAccountLeavesTheGroup() throws Exception {
+    signInWithARefreshToken();
+    claims.put("groups", "canteen");
+
+    checkSessionsWith(
+        Map.of("id_token", signedBy(key), "access_token", "b", "token_type", "Bearer"));
+
+    KnownBug.showsIn(() -> assertThat(people()).isEmpty());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A spent refresh token is refused like a closed account's",
+      withExceptions = KnownBug.class)
+  void aLostReplyToARefreshEndsNoSession() throws Exception {
+    signInWithARefreshToken();
+
+    checkSessionsWith(Map.of());
+    checkSessionsWith(Map.of("error", "invalid_grant"));
+
+    KnownBug.showsIn(() -> assertThat(people()).hasSize(1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A prompt for consent would lock people out at some providers",
+      withExceptions = KnownBug.class)
+  void offlineAccessIsAskedForAsAStrictProviderDemands() {
+    ObjectNode fields = Json.MAPPER.valueToTree(provider.settings());
+    fields.putArray("scopes").add("offline_access");
+    var registration =
+        new Registration(Json.MAPPER.convertValue(fields, SignOn.Settings.class), "");
+    try (var connection = new ProviderConnection(null)) {
+      var attempt = new SignInAttempt(secret, URI.create(provider.issuer()));
+
+      String url = new OpenIdProvider(connection, registration).start(attempt, false).url();
+
+      assertThat(url).contains("offline_access");
+      KnownBug.showsIn(() -> assertThat(url).contains("prompt=consent"));
+    }
   }
 
   @Test
@@ -220,6 +254,21 @@ class SignInTest extends GatewayFixture {
   })
   void onlyHttpsAndLoopbackAreFitForSecrets(URI url, boolean isSafe) {
     assertThat(ProviderConnection.isSafe(url)).isEqualTo(isSafe);
+  }
+
+  private void signInWithARefreshToken() throws Exception {
+    provider.replies.put(
+        "/token",
+        Map.of(
+            "id_token",
+            signedBy(key),
+            "access_token",
+            "a",
+            "token_type",
+            "Bearer",
+            "refresh_token",
+            "r1"));
+    assertThat(finish().status()).isEqualTo(200);
   }
 
   private void checkSessionsWith(Map<String, String> reply) {
