@@ -45,13 +45,13 @@ A mute also hides later links, so the same links are muted in all three. A secon
 | `DifferingReplicasUpgradeIT`, `RevisionsIT` | Stricter | Each had asserted a loss, and now forbids it. |
 | `RestoreIT`, `SmallDiskIT` | Stricter | No assertion is gone. `SmallDiskIT` still judges rest by 3 s without a change. |
 | `StoreBackupIT` | Nearly | The backup that must upload under half of its bytes follows no new link. |
-| The benchmark's kill | Nearly | A kill that waits for its victim shortens that node's absence. |
+| The benchmark's kill | Now | A kill that waited for its victim shortened that node's absence. The restart now counts from the kill. |
 
 ## Tests that failed now and then, or in silence
 
 - `PartitionIT`'s set-up no longer depends on which node the controller prefers. It took the head and the builder from two statuses, between which either could move. It now takes one.
-- The script of a damaged log kills each start after 8 s, which [an overloaded machine outlasts](bugs/killed-restart-leaves-a-node-that-nothing-finds.md). It still does.
-- The batch of 2.5 million links that a busy node refused was not sent again. Its likely cause is still open, and `ParseTimerTest` shows it.
+- The script of a damaged log kills each start after 8 s, which [an overloaded machine outlasts](bugs/killed-restart-leaves-a-node-that-nothing-finds.md). It still does, but passed once on four overloaded cores.
+- The batch of 2.5 million links was refused again, with 503, on four overloaded cores. Its likely cause is still open, and `ParseTimerTest` shows it.
 - `SlowRingIT` keeps its small margin, since only a higher limit or a lighter load would widen it. We did not measure it again.
 - `FullDiskTest`, `SyncMarkTest` and `ScrubTest` skipped themselves on an unfit machine. In CI they now fail. Both loops that return once a race is won fail if none is.
 

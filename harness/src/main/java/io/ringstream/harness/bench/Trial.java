@@ -198,8 +198,8 @@ final class Trial {
       double second = secondAt(load.killAt);
       events.add(new Event(second, () -> kill(victim, cluster)));
       if (load.restartAfterSeconds != null) {
-        Runnable restart = () -> cluster.restart(kill.orElseThrow().node());
-        events.add(new Event(second + load.restartAfterSeconds, restart));
+        Duration absence = Duration.ofSeconds(load.restartAfterSeconds);
+        events.add(new Event(second + absence.toSeconds(), () -> restart(absence, cluster)));
       }
     }
     events.sort(Comparator.comparingDouble(Event::second));
@@ -221,6 +221,13 @@ final class Trial {
     cluster.kill(loss.node());
     kill = Optional.of(loss);
     System.out.println("Killed " + loss + ".");
+  }
+
+  /** A kill that had to wait for its victim does not shorten the absence. */
+  private void restart(Duration absence, LocalCluster cluster) {
+    Loss loss = kill.orElseThrow();
+    Await.sleep(absence.minusNanos(System.nanoTime() - loss.nanos()));
+    cluster.restart(loss.node());
   }
 
   /** Where someone else does the killing, the clients can tell only who fell silent, and when. */
