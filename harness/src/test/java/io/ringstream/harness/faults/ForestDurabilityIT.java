@@ -116,6 +116,8 @@ class ForestDurabilityIT {
     try (var drill = Drill.underLoad(clusters, ClusterSpec.ofNodes(3))) {
       Status.Generation before = drill.serving();
       drill.nodes.pauseNextAt("write *.export.tmp");
+      // The whole era takes nearly as long as one wait may.
+      drill.awaitStatus("about half of the era", status -> status.linksSaved() > 1_000_000);
       int builder = drill.nodes.awaitPaused();
       drill.nodes.all().forEach(node -> drill.nodes.holdReadsOfLinks(node, true));
 
