@@ -190,3 +190,4 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [Clients witness the controller's history](clients-as-witnesses.md) | Yes | Tests and reading |
 | [Nineteen places where two documents disagreed](disagreeing-documents.md) | Yes | Tests and reading |
 | [Why a group waits when it cannot tell](waits-that-stay.md) | Yes | Tests and reading |
+| [How the upgrade to 0.3.1 was tried](release-0.3.1.md) | Yes | Tests and reading |

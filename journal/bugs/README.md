@@ -753,3 +753,20 @@ The README lists [those that are still open](../../README.md#known-issues). [The
 - [The shares of a node's heap added up to more than the heap](shares-add-up-to-more-than-the-heap.md)
 - [A short outage of one node made aging delete half of the links](short-outage-of-one-node-makes-aging-delete-half-of-the-links.md)
 - [A store that never answered a deletion held up the others](silent-store-delays-the-other-stores.md)
+- [A client was no witness after a restore or an upgrade](client-is-no-witness-after-a-restore-or-an-upgrade.md)
+- [A pasted list called known users, hosts and networks "not seen"](console-calls-names-with-a-site-or-realm-not-seen.md)
+- [The console missed a name that is stored in mixed case](console-misses-a-name-in-mixed-case.md)
+- [The console opened a pattern's alert as an unknown entity](console-opens-a-patterns-alert-as-an-unknown-entity.md)
+- [A cut deleted evidence when its exception matched nothing](cut-deletes-evidence-when-its-exception-matches-nothing.md)
+- [The cluster went on refreshing the tokens of expired sessions](expired-sessions-are-still-refreshed.md)
+- [`send --follow` lost its lock if its state was named after the log](follow-loses-its-lock-beside-the-log.md)
+- [`send --follow` took rotations that it had sent for new ones](follow-stops-after-a-long-catch-up.md)
+- [`kafka` never got past a message that only the cluster could not read](kafka-never-passes-a-message-that-only-the-cluster-refuses.md)
+- [The pairs that a watch keeps were missing from one sum of the watches' memory](kept-pairs-are-missing-from-the-memory-of-watches.md)
+- [A large batch never fitted into queues whose limit was lowered](large-batch-never-fits-a-lowered-queue.md)
+- [A quote in a row that lacks a name hid other rows of a table with tabs](quote-in-a-row-without-a-name-hides-rows.md)
+- [The Reach tab showed no stale mark](reach-tab-shows-no-stale-mark.md)
+- [Replacing a watch dropped its webhook's Authorization header](replacing-a-watch-drops-its-authorization.md)
+- [The status did not show that a token awaited its site](status-is-silent-about-an-awaited-site.md)
+- [A watch on a suffix with a final dot, or a defanged one, never alerted](watch-on-a-suffix-with-a-final-dot-or-defanged-never-alerts.md)
+- ["Watch these…" missed names that later came with a site or realm](watch-these-misses-names-with-a-site-or-realm.md)
