@@ -9,4 +9,6 @@ That left the controller of a cluster of four with [a loss and a restart](a-loss
 
 **Fix.** The script starts every node that stops. The product did not change.
 
-**Test.** The script then passed five runs of five, with the same faults. `FailedVoteSyncIT` covers the failed sync.
+**Test.** The script then passed five runs of five, with the same faults.
+An independent review saw the same failure on 0.3.0 with the old script: the two nodes stopped 29 ms apart, and one stayed down. Once that one was started, the drain succeeded.
+`FailedVoteSyncIT` had only failed this sync while a single node started. It now also fails it on two of four nodes during a drain, demands that both stop, and restarts all nodes after a purge.
