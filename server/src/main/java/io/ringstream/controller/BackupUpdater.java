@@ -29,8 +29,20 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Commits and audits the changes to the catalog of backups. */
-record BackupUpdater(Supplier<ActiveController> controller) {
+final class BackupUpdater {
   private static final Author CLUSTER = Author.cluster(AuditEntryBuilder.CLUSTER);
+
+  private final Supplier<ActiveController> controller;
+
+  /**
+   * The catalog's last start when this process first read it. Every later backup is this cluster's
+   * own, even if it names no data folders, because a copy runs in other processes.
+   */
+  private long ownAfterMillis = Long.MAX_VALUE;
+
+  BackupUpdater(Supplier<ActiveController> controller) {
+    this.controller = controller;
+  }
 
   void serve(LoopRpc endpoint) {
     endpoint.serve(ListBackups.class, _ -> commit(CLUSTER, ClusterMetadata::backups));
@@ -38,7 +50,8 @@ record BackupUpdater(Supplier<ActiveController> controller) {
     endpoint.serve(StartPolicyBackup.class, ask -> commit(CLUSTER, it -> startIfDue(it, ask)));
     endpoint.serve(DeleteBackup.class, ask -> commit(ask.author(), it -> delete(it, ask)));
     endpoint.serve(
-        AdvanceBackup.class, ask -> commitAt(CLUSTER, (it, time) -> advance(it, ask, time)));
+        AdvanceBackup.class,
+        ask -> commitAt(CLUSTER, (it, time) -> advance(it, ask, time, ownAfterMillis)));
   }
 
   static BackupCatalog start(ClusterMetadata metadata, StartBackup ask) {
@@ -104,7 +117,8 @@ record BackupUpdater(Supplier<ActiveController> controller) {
         .orElse(catalog);
   }
 
-  static BackupCatalog advance(ClusterMetadata metadata, AdvanceBackup ask, TimeTrust time) {
+  static BackupCatalog advance(
+      ClusterMetadata metadata, AdvanceBackup ask, TimeTrust time, long ownAfterMillis) {
     BackupRecord backup = ask.expected();
     if (!metadata.backups().all().contains(backup)) {
       return metadata.backups();
@@ -120,7 +134,8 @@ record BackupUpdater(Supplier<ActiveController> controller) {
       }
     }
     if (ask.next() instanceof BackupRecord.Done && !time.hasDoubt()) {
-      for (BackupRecord old : expiredBy(backup, catalog, metadata.policies(), time.seenMillis())) {
+      for (BackupRecord old :
+          expiredBy(backup, catalog, metadata.policies(), time.seenMillis(), ownAfterMillis)) {
         catalog = deleting(metadata, catalog, old);
       }
     }
@@ -135,14 +150,16 @@ record BackupUpdater(Supplier<ActiveController> controller) {
       BackupRecord newest,
       BackupCatalog catalog,
       Map<String, StoredPolicy> policies,
-      long nowMillis) {
+      long nowMillis,
+      long ownAfterMillis) {
     for (var named : policies.entrySet()) {
       if (named.getValue().policy() instanceof Policy.Backup policy
           && newest.belongsTo(named.getKey(), policy)) {
         List<BackupRecord> inherited = catalog.inherited();
         List<BackupRecord> own =
             catalog.inState(BackupRecord.Done.class).reversed().stream()
-                .filter(it -> it.belongsTo(named.getKey(), policy) && !inherited.contains(it))
+                .filter(it -> it.belongsTo(named.getKey(), policy))
+                .filter(it -> it.startedMillis() > ownAfterMillis || !inherited.contains(it))
                 .toList();
         return own.stream()
             .filter(it -> !it.isDatedAfter(nowMillis))
@@ -190,6 +207,7 @@ record BackupUpdater(Supplier<ActiveController> controller) {
         author,
         pendingState -> {
           ClusterMetadata before = pendingState.metadata();
+          ownAfterMillis = Math.min(ownAfterMillis, before.backups().lastStartedMillis());
           BackupCatalog after =
               change.apply(before, active.timeGuard().present(pendingState.timeTrust()));
           if (!after.equals(before.backups())) {

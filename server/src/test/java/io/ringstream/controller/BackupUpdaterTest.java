@@ -22,6 +22,7 @@ import io.ringstream.service.Author;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,7 @@ class BackupUpdaterTest {
   private static final BackupRecord.Done DONE = new BackupRecord.Done(0, 1, 1, 1, 1, 0, List.of());
 
   private List<Integer> dataFolders = List.of(1, 2, 3);
+  private long ownAfterMillis = Long.MAX_VALUE;
 
   private TimeTrust time = new TimeTrust(TimeTrust.Level.CONFIRMED, NOON);
   private ClusterMetadata metadata =
@@ -102,6 +104,25 @@ class BackupUpdaterTest {
 
     assertThat(states()).isEqualTo("[DONE, DONE, DONE, DONE]");
     assertThat(new BackupHealth(metadata, time.seenMillis()).warnings()).isEmpty();
+  }
+
+  @Test
+  void beforeTheFinalizeAPolicyStillDeletesWhatItMadeSinceTheNodeStarted() {
+    ownAfterMillis = NOON + 24 * HOUR;
+    backUpDailyOn(Collections.nCopies(6, List.of()));
+
+    assertThat(states()).isEqualTo("[DONE, DONE, DELETING, DELETING, DONE, DONE]");
+    assertThat(new BackupHealth(metadata, time.seenMillis()).warnings()).isEmpty();
+  }
+
+  @Test
+  void backupsThatPileUpBeforeTheFinalizeAreNamed() {
+    backUpDailyOn(Collections.nCopies(5, List.of()));
+
+    assertThat(new BackupHealth(metadata, time.seenMillis()).warnings())
+        .singleElement()
+        .asString()
+        .contains("up to " + metadata.backups().all().getFirst().id());
   }
 
   @Test
@@ -181,7 +202,7 @@ class BackupUpdaterTest {
     assertThat(metadata.purgeableJobs()).isZero();
 
     commit(BackupUpdater.delete(metadata, new DeleteBackup("a", false, ANN)));
-    commit(BackupUpdater.advance(metadata, new AdvanceBackup(running, DONE), time));
+    commit(BackupUpdater.advance(metadata, new AdvanceBackup(running, DONE), time, ownAfterMillis));
 
     assertThat(metadata.purgeableJobs()).isOne();
     assertThat(states()).isEqualTo("[DELETING]");
@@ -197,7 +218,9 @@ class BackupUpdaterTest {
       commit(BackupUpdater.startIfDue(metadata, new StartPolicyBackup(turns.getLast(), now)));
       end(DONE);
       for (BackupRecord expired : metadata.backups().inState(BackupRecord.Deleting.class)) {
-        commit(BackupUpdater.advance(metadata, new AdvanceBackup(expired, null), time));
+        commit(
+            BackupUpdater.advance(
+                metadata, new AdvanceBackup(expired, null), time, ownAfterMillis));
       }
     }
 
@@ -235,7 +258,8 @@ class BackupUpdaterTest {
         state == DONE
             ? new BackupRecord.Done(time.seenMillis(), 1, 1, 1, 1, 0, dataFolders)
             : state;
-    commit(BackupUpdater.advance(metadata, new AdvanceBackup(running, dated), time));
+    commit(
+        BackupUpdater.advance(metadata, new AdvanceBackup(running, dated), time, ownAfterMillis));
   }
 
   private void commit(BackupCatalog next) {

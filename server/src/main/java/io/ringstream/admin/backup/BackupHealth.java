@@ -77,11 +77,19 @@ public record BackupHealth(ClusterMetadata metadata, long nowMillis) {
                 named ->
                     named.getValue().policy() instanceof Policy.Backup policy
                         && inherited.belongsTo(named.getKey(), policy)
-                        && metadata.backups().all().stream()
-                                .filter(
-                                    it -> namesFolders(it) && it.belongsTo(named.getKey(), policy))
-                                .count()
-                            >= policy.keep());
+                        && isReplaced(inherited, named.getKey(), policy));
+  }
+
+  /**
+   * Backups from before the finalize count half, since a warning would hold up a rolling upgrade.
+   */
+  private boolean isReplaced(BackupRecord backup, String name, Policy.Backup policy) {
+    List<BackupRecord> later =
+        metadata.backups().inState(BackupRecord.Done.class).stream()
+            .filter(it -> it.belongsTo(name, policy) && it.startedMillis() > backup.startedMillis())
+            .toList();
+    return later.stream().filter(BackupHealth::namesFolders).count() >= policy.keep()
+        || later.size() >= 2 * policy.keep();
   }
 
   private static boolean namesFolders(BackupRecord backup) {

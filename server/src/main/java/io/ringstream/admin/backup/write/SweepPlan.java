@@ -68,7 +68,7 @@ record SweepPlan(
     files
         .store()
         .delete(doomed.stream().map(it -> BackupRepository.listedKey(cluster, it)).toList());
-    List<Long> spared = runningElsewhere(Sets.union(kept.keySet(), doomed));
+    List<Long> spared = spare(runningElsewhere(Sets.union(kept.keySet(), doomed)));
     deleteSettings(kept, doomed, spared);
     if (kept.isEmpty()) {
       files.deleteRevocationsIfUnneeded(cluster);
@@ -81,9 +81,6 @@ record SweepPlan(
    * A cluster and its copy write into the same folders, and each backup writes its settings first.
    */
   private List<Long> runningElsewhere(Set<Long> ended) {
-    if (featureLevel < FeatureLevels.SECOND) {
-      return List.of();
-    }
     String folder = BackupRepository.settingsFolder(cluster);
     return files.store().list(folder).keySet().stream()
         .filter(key -> key.endsWith(".settings"))
@@ -92,6 +89,17 @@ record SweepPlan(
         .filter(start -> !ended.contains(start))
         .filter(start -> catalog.all().stream().noneMatch(it -> it.startedMillis() == start))
         .toList();
+  }
+
+  /** Before feature level 2, an order can name no backup to spare, so the sweep waits. */
+  private List<Long> spare(List<Long> starts) {
+    if (featureLevel >= FeatureLevels.SECOND) {
+      return starts;
+    } else if (starts.stream().anyMatch(start -> start <= catalog.lastStartedMillis())) {
+      throw BackupStoreException.temporary(
+          "The store has an unfinished backup, which a copy of this cluster may be writing. Deleting goes on once that has ended, or the upgrade is finalized.");
+    }
+    return List.of();
   }
 
   /** A manifest is sent only after the indexes. A full store must not prevent the deleting. */

@@ -71,6 +71,7 @@ class ShardUploadTest {
   private final List<Link> model = new ArrayList<>();
   private final List<BackupRecord> catalog = new ArrayList<>();
   private String author = "ann";
+  private int featureLevel = FeatureLevels.SECOND;
   private long watermark;
   private long nowMillis = DAY_0.toEpochMilli();
   private ShardStateMachine replica;
@@ -388,6 +389,20 @@ class ShardUploadTest {
   }
 
   @Test
+  void beforeTheFinalizeASweepWaitsForTheBackupThatACopyIsWriting() {
+    featureLevel = FeatureLevels.FIRST;
+    save(0, 1_000);
+    delete(finish(begin()));
+    assertThat(keys("")).isEmpty();
+    complete(upload(begin()));
+    catalog.removeLast();
+    List<String> written = keys("");
+
+    assertThatThrownBy(() -> delete(finish(begin()))).hasMessageContaining("unfinished backup");
+    assertThat(keys("")).containsAll(written);
+  }
+
+  @Test
   void aControllerThatHasGoneBackSweepsNoBackupThatItHasForgotten() {
     save(0, 1_000);
     BackupManifest known = finish(begin());
@@ -551,7 +566,7 @@ class ShardUploadTest {
     catalog.replaceAll(it -> isDoomed.test(it) ? it.in(new BackupRecord.Deleting(null, true)) : it);
     hearCatalog();
     catalog.removeIf(isDoomed);
-    return new SweepPlan(files, CLUSTER, cache.metadata().backups(), STORE, FeatureLevels.SECOND)
+    return new SweepPlan(files, CLUSTER, cache.metadata().backups(), STORE, featureLevel)
         .begin(1)
         .getFirst();
   }
