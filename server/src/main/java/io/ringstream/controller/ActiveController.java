@@ -580,6 +580,7 @@ final class ActiveController implements CommitBatcher.Listener {
                 new StatusBuilder(state, liveness, ringProgress, throttle, security)
                     .describe(self, asker, watches.warnings())
                     .withMoreWarnings(clientMarks.warnings())
+                    .withMoreWarnings(jobs.warnings(state.metadata()))
                     .withMoreWarnings(growth.warnings(state.metadata()))
                     .withMoreWarnings(heartbeats.clockWarnings(state.metadata())))
         .thenApply(status -> viewDescriptions.addTo(status, rounds.state()))

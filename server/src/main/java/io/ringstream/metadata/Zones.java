@@ -1,6 +1,7 @@
 package io.ringstream.metadata;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -118,6 +119,30 @@ public record Zones(Map<Integer, String> byNode) {
         .filter(move -> gap.applyAsLong(move) >= 2)
         .sorted(Comparator.comparingLong(gap).reversed())
         .toList();
+  }
+
+  /**
+   * How many replicas one of those nodes has at most, once that many groups of that size are spread
+   * and balanced. A node of a small zone has more than the others.
+   */
+  public int balancedLoad(int node, List<Integer> nodes, int groups, int size) {
+    var zones = new ArrayList<List<Integer>>();
+    byZone(nodes)
+        .forEach((name, in) -> zones.addAll(Lists.partition(in, name.isEmpty() ? 1 : in.size())));
+    zones.sort(Comparator.comparingInt(zone -> -zone.size()));
+    int mostInAZone = groups * Math.max(1, size - zones.size() + 1);
+    int replicasLeft = groups * size;
+    int nodesLeft = nodes.size();
+    for (List<Integer> zone : zones) {
+      if (replicasLeft * zone.size() > mostInAZone * nodesLeft) {
+        if (zone.contains(node)) {
+          return Math.ceilDiv(mostInAZone, zone.size());
+        }
+        replicasLeft -= mostInAZone;
+        nodesLeft -= zone.size();
+      }
+    }
+    return Math.ceilDiv(replicasLeft, nodesLeft);
   }
 
   /** Whether a majority of the group is left, whichever zone is lost. */

@@ -23,6 +23,21 @@ class ZonesTest {
   }
 
   @Test
+  void aBalancedLoadIsEvenUnlessALargeZoneMayTakeNoMore() {
+    assertThat(balancedLoads(Zones.NONE, 5)).containsExactly(8, 8, 8, 8, 8);
+    assertThat(balancedLoads(zones(4, _ -> 0), 4)).containsExactly(9, 9, 9, 9);
+    assertThat(balancedLoads(IN_TURN, 5)).containsExactly(6, 6, 12, 6, 6);
+    assertThat(balancedLoads(zones(4, node -> node / 3), 4)).containsExactly(8, 8, 8, 12);
+    assertThat(balancedLoads(zones(6, node -> Math.min(3, node)), 6))
+        .containsExactly(8, 8, 8, 4, 4, 4);
+  }
+
+  private static List<Integer> balancedLoads(Zones zones, int nodes) {
+    List<Integer> all = IntStream.range(0, nodes).boxed().toList();
+    return all.stream().map(node -> zones.balancedLoad(node, all, 12, 3)).toList();
+  }
+
+  @Test
   void aGroupIsSpreadIfAMajorityOutlastsEveryZone() {
     assertThat(List.of(List.of(0, 1, 2), List.of(0, 1, 2, 3, 4))).allMatch(IN_TURN::isSpread);
     assertThat(

@@ -1,5 +1,6 @@
 package io.ringstream.controller.job;
 
+import io.ringstream.api.Policy;
 import io.ringstream.controller.protocol.ControllerMessages.Usage;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.ControllerState;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /** Tells whether the nodes that are up report their disks as they are after all done cuts. */
 final class FreedSpace {
@@ -85,6 +87,21 @@ final class FreedSpace {
         nowMillis.getAsLong() - lastUnpurgedMillis < MEASURED_WITHIN_MILLIS);
   }
 
+  List<String> warnings(ClusterMetadata metadata) {
+    List<Integer> full =
+        metadata.workers().stream()
+            .filter(node -> liveness.nodeReport(node).filter(it -> it.disk().full()).isPresent())
+            .filter(node -> ownShare(metadata, node) < 1)
+            .toList();
+    return full.isEmpty()
+            || metadata.policies().values().stream()
+                .noneMatch(it -> it.policy() instanceof Policy.Aging)
+        ? List.of()
+        : List.of(
+            "The nodes %s hold replicas in place of a member that went down. For six hours, aging drops no link because of those: bring that member back, remove it, or order a cut by hand."
+                .formatted(full));
+  }
+
   /**
    * A job takes room that it gives back, and aging's cut would have to wait for it anyway. So the
    * fill during a job counts only if links are being refused. Views never count: they can be built
@@ -111,10 +128,14 @@ final class FreedSpace {
     if (nowMillis.getAsLong() >= standInsUntilMillis) {
       return 1;
     }
-    int all = metadata.shards().stream().mapToInt(shard -> shard.target().size()).sum();
-    int even = Math.ceilDiv(all, Math.max(1, metadata.workers().size()));
+    List<Integer> nodes =
+        Stream.concat(metadata.workers().stream(), Stream.of(node)).distinct().toList();
+    int own =
+        metadata
+            .zones()
+            .balancedLoad(node, nodes, metadata.shards().size(), metadata.wantedReplicas(0));
     long held = metadata.shards().stream().filter(shard -> shard.holders().contains(node)).count();
-    return held <= even ? 1 : (double) even / held;
+    return held <= own ? 1 : (double) own / held;
   }
 
   /** No cut makes room on a node that has been drained. */

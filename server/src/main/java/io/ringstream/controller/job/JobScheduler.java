@@ -100,6 +100,11 @@ public final class JobScheduler {
     return freedSpace.usage(state);
   }
 
+  /** Names the full disks on which aging makes no room for now. */
+  public List<String> warnings(ClusterMetadata metadata) {
+    return freedSpace.warnings(metadata);
+  }
+
   /** How many of the first jobs every member has purged, as far as this leader has seen. */
   public int purgedEverywhere() {
     return purgedEverywhere;

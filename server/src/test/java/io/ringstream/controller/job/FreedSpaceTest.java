@@ -4,7 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.ringstream.KnownBug;
+import io.ringstream.api.Policy;
+import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.metadata.TestMetadata;
+import io.ringstream.metadata.Zones;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -28,6 +35,37 @@ class FreedSpaceTest extends JobQueueFixture {
   }
 
   @Test
+  void theStatusSaysWhyAgingLeavesSuchADiskFull() {
+    var aging = new StoredPolicy(new Policy.Aging(0.8, 0.5, List.of(), 0L), "desk", 0, 0);
+    commit(next -> next.revise(next.metadata().withPolicies(Map.of("safety", aging))));
+
+    standInForFourMembersAt(97);
+    reconcile();
+
+    assertThat(scheduler.warnings(state().metadata()))
+        .singleElement()
+        .asString()
+        .contains("[0, 1]", "aging drops no link");
+  }
+
+  @Test
+  void aNodeThatHoldsMoreBecauseItsZoneIsSmallStandsInForNobody() {
+    var zones = new Zones(Map.of(0, "a", 1, "b", 2, "c", 3, "c", 4, "c", 5, "c"));
+    var six = TestMetadata.founding(6);
+    commit(
+        next ->
+            next.revise(
+                next.metadata().withMembers(six.members(), six.draining()).withZones(zones)));
+    IntStream.range(0, state().metadata().shards().size())
+        .forEach(shard -> commit(next -> placeOn(next, shard, List.of(0, 1, 2 + shard % 2))));
+
+    reportFor(300, 97);
+
+    assertThat(scheduler.usage(state()).diskFill()).isEqualTo(0.97);
+    assertThat(scheduler.usage(state()).diskFull()).isTrue();
+  }
+
+  @Test
   @ExpectedToFail(
       value = "Aging goes by the fullest disk, though replicas could move off it",
       withExceptions = KnownBug.class)
@@ -37,6 +75,11 @@ class FreedSpaceTest extends JobQueueFixture {
     IntStream.range(0, 6).forEach(node -> reportDisk(node, node == 0 ? 90 : 10, 0, 0));
 
     KnownBug.showsIn(() -> assertThat(scheduler.usage(state()).diskFill()).isLessThan(0.85));
+  }
+
+  private static void placeOn(NextControllerState next, int shard, List<Integer> nodes) {
+    ClusterMetadata metadata = next.metadata();
+    next.revise(metadata.withPlacement(shard, metadata.placement(shard).towards(nodes).arrived()));
   }
 
   private void standInForFourMembersAt(long usedBytes) {
