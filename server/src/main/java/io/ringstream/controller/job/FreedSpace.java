@@ -9,9 +9,12 @@ import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestProgress;
 import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.ReplicaPlacement;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -30,12 +33,19 @@ final class FreedSpace {
   /** How long a member may take to return and to get its replicas back. */
   private static final long RETURN_MILLIS = Duration.ofHours(6).toMillis();
 
+  /** How long a node may take to delete a replica that has moved, and to report that room. */
+  private static final long DELETED_WITHIN_MILLIS = 60_000;
+
   private final NodeLiveness liveness;
   private final LongSupplier nowMillis;
   private final NavigableMap<Long, Double> recentFills = new TreeMap<>();
+  private final Map<Integer, StandIn> standIns = new TreeMap<>();
   private long lastUnpurgedMillis;
   private List<Integer> absent = List.of();
   private long standInsUntilMillis = Long.MIN_VALUE;
+
+  /** A node that was last seen then to hold more replicas than its own. */
+  private record StandIn(double leastOwnShare, long seenMillis) {}
 
   FreedSpace(NodeLiveness liveness, LongSupplier nowMillis) {
     this.liveness = liveness;
@@ -55,6 +65,7 @@ final class FreedSpace {
       standInsUntilMillis = now + RETURN_MILLIS;
     }
     absent = down;
+    noteStandIns(metadata, now);
     recentFills.headMap(now - MEASURED_WITHIN_MILLIS).clear();
     recentFills.put(now, lastingFill(metadata));
     // A member that returns with an old disk has yet to purge even the cuts that count as purged.
@@ -83,7 +94,7 @@ final class FreedSpace {
         disks(metadata).stream().anyMatch(OwnUse::needsACut)
             // A disk that refuses a batch is full too, unless a cut has made room since.
             || (liveness.largeBatches().hasRefusedSince(lastUnpurgedMillis + MEASURED_WITHIN_MILLIS)
-                && metadata.workers().stream().allMatch(node -> ownShare(metadata, node) == 1)),
+                && metadata.workers().stream().allMatch(node -> ownShare(node) == 1)),
         nowMillis.getAsLong() - lastUnpurgedMillis < MEASURED_WITHIN_MILLIS);
   }
 
@@ -91,7 +102,7 @@ final class FreedSpace {
     List<Integer> full =
         metadata.workers().stream()
             .filter(node -> liveness.nodeReport(node).filter(it -> it.disk().full()).isPresent())
-            .filter(node -> ownShare(metadata, node) < 1)
+            .filter(node -> ownShare(node) < 1)
             .toList();
     return full.isEmpty()
             || metadata.policies().values().stream()
@@ -124,17 +135,39 @@ final class FreedSpace {
   }
 
   /** The part of a node's replicas that it would also have if no member were away. */
-  private double ownShare(ClusterMetadata metadata, int node) {
-    if (nowMillis.getAsLong() >= standInsUntilMillis) {
-      return 1;
+  private double ownShare(int node) {
+    StandIn standIn = standIns.get(node);
+    return standIn == null ? 1 : standIn.leastOwnShare();
+  }
+
+  private void noteStandIns(ClusterMetadata metadata, long now) {
+    if (now >= standInsUntilMillis) {
+      standIns.clear();
+      return;
     }
+    for (int node : metadata.memberIds()) {
+      double share = placedShare(metadata, node);
+      if (share < 1) {
+        standIns.put(node, new StandIn(Math.min(share, ownShare(node)), now));
+      }
+    }
+    standIns.values().removeIf(it -> now - it.seenMillis() >= DELETED_WITHIN_MILLIS);
+  }
+
+  /** Shards and partitions move back at their own paces. */
+  private static double placedShare(ClusterMetadata metadata, int node) {
+    return Math.min(
+        placedShare(
+            metadata, node, metadata.shards().stream().map(ReplicaPlacement::holders).toList()),
+        placedShare(metadata, node, metadata.serving().directory().partitions()));
+  }
+
+  private static double placedShare(
+      ClusterMetadata metadata, int node, List<? extends Collection<Integer>> groups) {
     List<Integer> nodes =
         Stream.concat(metadata.workers().stream(), Stream.of(node)).distinct().toList();
-    int own =
-        metadata
-            .zones()
-            .balancedLoad(node, nodes, metadata.shards().size(), metadata.wantedReplicas(0));
-    long held = metadata.shards().stream().filter(shard -> shard.holders().contains(node)).count();
+    int own = metadata.zones().balancedLoad(node, nodes, groups.size(), metadata.wantedReplicas(0));
+    long held = groups.stream().filter(group -> group.contains(node)).count();
     return held <= own ? 1 : (double) own / held;
   }
 
@@ -149,9 +182,7 @@ final class FreedSpace {
         .flatMap(
             node ->
                 liveness.nodeReport(node).stream()
-                    .map(
-                        it ->
-                            OwnUse.of(it.disk(), foreign.bytesOn(node), ownShare(metadata, node))))
+                    .map(it -> OwnUse.of(it.disk(), foreign.bytesOn(node), ownShare(node))))
         .toList();
   }
 }

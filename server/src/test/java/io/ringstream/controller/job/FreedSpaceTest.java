@@ -7,9 +7,11 @@ import io.ringstream.KnownBug;
 import io.ringstream.api.Policy;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.DirectoryAssignment;
 import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.metadata.Zones;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -32,6 +34,31 @@ class FreedSpaceTest extends JobQueueFixture {
     reportFor(6 * 3_600, 97);
 
     assertThat(scheduler.usage(state()).diskFull()).isTrue();
+  }
+
+  @Test
+  void theyDoNotCountUntilTheNodeHasHadTimeToDeleteThem() {
+    standInForFourMembersAt(97);
+    reconcile();
+
+    giveBackTheShards();
+    reportFor(10, 97);
+    assertThat(scheduler.usage(state()).diskFull()).isFalse();
+
+    reportFor(60, 97);
+    assertThat(scheduler.usage(state()).diskFull()).isTrue();
+  }
+
+  @Test
+  void thoseOfTheForestDoNotCountThoughTheShardsHaveMovedBack() {
+    standInForFourMembersAt(97);
+    var directory = new DirectoryAssignment(Collections.nCopies(4, List.of(0, 1)), 0, 0);
+    commit(next -> next.revise(next.metadata().with(next.metadata().serving().with(directory))));
+
+    giveBackTheShards();
+    reportFor(300, 97);
+
+    assertThat(scheduler.usage(state()).diskFull()).isFalse();
   }
 
   @Test
@@ -75,6 +102,11 @@ class FreedSpaceTest extends JobQueueFixture {
     IntStream.range(0, 6).forEach(node -> reportDisk(node, node == 0 ? 90 : 10, 0, 0));
 
     KnownBug.showsIn(() -> assertThat(scheduler.usage(state()).diskFill()).isLessThan(0.85));
+  }
+
+  private void giveBackTheShards() {
+    commit(next -> placeOn(next, 0, List.of(0, 2, 3)));
+    commit(next -> placeOn(next, 1, List.of(1, 4, 5)));
   }
 
   private static void placeOn(NextControllerState next, int shard, List<Integer> nodes) {
