@@ -6,6 +6,6 @@
 
 **Cause:** A missing header meant "none", though no analyst can read the old one.
 
-**Fix:** The header stays while the URL does, as the signing secret does. Another URL never gets it.
+**Fix:** The header stays while the URL does, as the signing secret does. Another URL never gets it. Review showed that a watch given to another owner still posted with it, so a change of owner now drops it.
 
 **Test:** `WatchCoordinatorTest`.

@@ -50,7 +50,10 @@ record WatchUploadPlanner(InstantSource calendar, RandomGenerator random, long m
         request
             .author()
             .nextOwner("watch", request.id(), old == null ? null : old.owner(), request.owner());
-    Webhook webhook = webhookFor(request, old == null ? null : old.webhook());
+    Webhook webhook =
+        old == null
+            ? webhookFor(request, null, false)
+            : webhookFor(request, old.webhook(), old.owner().equals(owner));
     if (old != null
         && old.owner().equals(owner)
         && old.lists().equals(request.lists())
@@ -81,7 +84,8 @@ record WatchUploadPlanner(InstantSource calendar, RandomGenerator random, long m
     return changes;
   }
 
-  private @Nullable Webhook webhookFor(PutWatch request, @Nullable Webhook old) {
+  private @Nullable Webhook webhookFor(
+      PutWatch request, @Nullable Webhook old, boolean ownerStays) {
     String url = request.url();
     String secret = request.secret();
     if (url == null) {
@@ -90,7 +94,7 @@ record WatchUploadPlanner(InstantSource calendar, RandomGenerator random, long m
     String authorization = request.authorization();
     if (old != null && old.url().equals(url)) {
       // Whoever replaces a watch is not shown its header, so cannot be asked to repeat it.
-      authorization = authorization == null ? old.authorization() : authorization;
+      authorization = authorization == null && ownerStays ? old.authorization() : authorization;
       if (secret == null || secret.equals(old.secret())) {
         return new Webhook(url, authorization, old.secret(), old.secretOwner(), request.format());
       }

@@ -92,10 +92,23 @@ class WatchCoordinatorTest extends WatchCoordinatorFixture {
     assertThat(authorizationAfterSetting("b", null)).isNull();
   }
 
+  @Test
+  void aNewOwnerIsNotGivenTheOldAuthorization() {
+    await(watches.setPrefixes(new SetPrefixes(List.of("https://hooks.example/"), ADMIN)));
+
+    assertThat(authorizationAfterSetting("a", "Splunk 7", "ann")).isEqualTo("Splunk 7");
+    assertThat(authorizationAfterSetting("a", null, "ann")).isEqualTo("Splunk 7");
+    assertThat(authorizationAfterSetting("a", null, "bob")).isNull();
+  }
+
   private String authorizationAfterSetting(String path, String authorization) {
+    return authorizationAfterSetting(path, authorization, null);
+  }
+
+  private String authorizationAfterSetting(String path, String authorization, String owner) {
     var lists = new WatchLists(PackedNameList.of(List.of("a")), PackedNameList.of(List.of("b")));
     String url = "https://hooks.example/" + path;
-    await(watches.put(new PutWatch("siem", lists, url, authorization, null, null, null, ADMIN)));
+    await(watches.put(new PutWatch("siem", lists, url, authorization, null, null, owner, ADMIN)));
     return rounds.state().watches().watches().get("siem").webhook().authorization();
   }
 
