@@ -8,10 +8,15 @@ import io.ringstream.harness.cluster.Command;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Request;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A command that protects, watches or finds nothing says so. */
 class SilentMissesIT {
@@ -100,7 +105,7 @@ class SilentMissesIT {
     for (String slip :
         List.of(
             "cut --entity x --yes --except-tag a,b",
-            "cut --entity x --yes --except-tag a --except-tag A",
+            "cut --entity x --yes --except-tag a --except-tag b|c",
             "hold set h --newer-than 30d --tag a,b",
             "policy schedule p --every 7d --older-than 30d --except-tag a,b",
             "policy aging p --threshold 85 --keep 50 --min-age 30d --except-tag a;b",
@@ -116,6 +121,32 @@ class SilentMissesIT {
         .contains("1 link dropped");
     assertThat(run(cluster, "hold", "set", "h", "--newer-than=30d", "--tag=later").output())
         .contains("no stored link");
+  }
+
+  @Test
+  void aScriptMaySpareATagBeforeItsFirstUse() {
+    LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(1));
+    cluster.client().save(line("x", "y"));
+
+    Command cut = run(cluster, "cut", "--entity=x", "--except-tag=legal-hold", "--yes");
+
+    assertThat(cut.output()).containsSubsequence("no stored link", "legal-hold", "1 link dropped");
+    assertThat(cut.exitCode()).isZero();
+  }
+
+  @Test
+  void aFeedWithMorePrivateAddressesThanThereMayBeNetworksIsWatched(@TempDir Path folder)
+      throws IOException {
+    LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(1));
+    List<String> addresses =
+        IntStream.rangeClosed(0, 50_000).mapToObj(n -> "10.0." + n / 256 + "." + n % 256).toList();
+    Path feed = Files.write(folder.resolve("assets.txt"), addresses);
+
+    Command added =
+        run(cluster, "watch", "add", "--file", feed, "--format=plain", "--expire-days=1");
+
+    assertThat(added.output()).contains("50,001", "only without a site");
+    assertThat(added.exitCode()).isZero();
   }
 
   private static Command run(LocalCluster cluster, Object... arguments) {

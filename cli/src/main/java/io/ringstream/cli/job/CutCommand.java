@@ -51,7 +51,9 @@ public final class CutCommand extends JobCommand {
       // changed.
       Optional<Job> earlier = placing.chosenId().flatMap(id -> find(cluster, id));
       if (earlier.isEmpty()) {
-        new TagSlips(cluster, terminal).refuseUnused(selection.exceptTags());
+        var slips = new TagSlips(cluster, terminal);
+        slips.refuseLists(selection.exceptTags());
+        slips.warnOfUnused(selection.exceptTags());
       }
       boolean isLimitGiven = maxDropped != null || earlier.isPresent();
       DryRun dryRun = count(cluster, dryRunOnly || !isLimitGiven);

@@ -101,7 +101,8 @@ public final class LinkSelection {
         terminal.note("Warning: no stored link was found for " + keep + ". Check its spelling.");
       }
     } catch (Refusal unsure) {
-      terminal.note("It is in force, but the links that it keeps could not be counted.");
+      terminal.note(
+          "Warning: the links for " + keep + " could not be counted, but it applies even so.");
     }
   }
 

@@ -20,19 +20,7 @@ record TagSlips(Ringstream cluster, Terminal terminal) {
     }
   }
 
-  /** A cut touches only saved links, so an exception that none of them meets spares nothing. */
-  void refuseUnused(List<String> tags) {
-    for (String tag : tags) {
-      if (!isInUse(tag)) {
-        throw unused(
-            tag,
-            "so it would spare nothing. Check its spelling, and give each tag its own --except-tag."
-                + " To cut even so, put !(%s) into --where instead.".formatted(hasTag(tag)));
-      }
-    }
-  }
-
-  /** The links that a hold or a policy is to keep may be still to come. */
+  /** A script, a hold or a policy may name a tag before its first use. */
   void warnOfUnused(List<String> tags) {
     tags.forEach(tag -> LinkSelection.warnIfNoneIsKept(cluster, terminal, hasTag(tag)));
   }

@@ -47,6 +47,7 @@ final class Feed {
   private final Instant now;
   private final Map<String, Instant> expiries = new LinkedHashMap<>();
   private final Map<String, Instant> statedExpiries = new HashMap<>();
+  private final Map<String, String> addressesByNetwork = new HashMap<>();
   private final Map<String, Integer> skipped = new TreeMap<>();
 
   enum Format {
@@ -86,8 +87,14 @@ final class Feed {
         String network = name + (name.contains(".") ? "/32" : "/128");
         expiries.put(network, requireNonNull(expiries.remove(name)));
         statedExpiries.put(network, statedExpiry(name));
+        addressesByNetwork.put(network, name);
       }
     }
+  }
+
+  /** The name as it was before {@link #watchAtEverySite}. */
+  String withoutSites(String name) {
+    return addressesByNetwork.getOrDefault(name, name);
   }
 
   /** How many indicators were left out, by their kind or the reason. */

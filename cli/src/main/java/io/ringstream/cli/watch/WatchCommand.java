@@ -1,5 +1,7 @@
 package io.ringstream.cli.watch;
 
+import io.ringstream.api.Code;
+import io.ringstream.api.Refusal;
 import io.ringstream.api.Watch;
 import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.terminal.Exit;
@@ -56,10 +58,7 @@ public final class WatchCommand implements Callable<Integer> {
     String id = options.id();
     Watch.Definition watch = options.definition().ownedBy(owner);
     try (Ringstream cluster = remote.connect()) {
-      Watch.Saved saved =
-          options.isVerbatim()
-              ? cluster.watches().setVerbatim(id, watch)
-              : cluster.watches().set(id, watch);
+      Watch.Saved saved = set(cluster, id, watch, options);
       remote.show(saved, terminal -> describe(saved, terminal));
       if (!options.skipped().isEmpty()) {
         remote
@@ -72,6 +71,31 @@ public final class WatchCommand implements Callable<Integer> {
               .toList(),
           "name");
       noteBare(Objects.requireNonNullElse(watch.b(), List.of()), "target");
+    }
+  }
+
+  /** There is less room for networks than for names, and a feed that fits as names must be set. */
+  private Watch.Saved set(
+      Ringstream cluster, String id, Watch.Definition watch, WatchOptions options) {
+    try {
+      return options.isVerbatim()
+          ? cluster.watches().setVerbatim(id, watch)
+          : cluster.watches().set(id, watch);
+    } catch (Refusal refusal) {
+      Watch.Definition smaller = options.withoutSites(watch);
+      boolean lacksRoom =
+          refusal.code() == Code.CONFLICT
+              && String.valueOf(refusal.getMessage()).contains("Remove or shorten");
+      if (!lacksRoom || smaller.equals(watch)) {
+        throw refusal;
+      }
+      Watch.Saved saved = set(cluster, id, smaller, options);
+      remote
+          .terminal()
+          .note(
+              "Warning: the feed's private addresses match only without a site. "
+                  + refusal.getMessage());
+      return saved;
     }
   }
 

@@ -6,7 +6,6 @@ import com.google.common.collect.Comparators;
 import io.ringstream.api.Watch;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Formatting;
-import io.ringstream.model.search.AnyRealm;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -132,7 +131,7 @@ final class WatchOptions {
   }
 
   static boolean isPattern(String name) {
-    return PATTERN.matcher(name).matches() || AnyRealm.isPattern(name);
+    return PATTERN.matcher(name).matches();
   }
 
   static boolean hasKind(String name) {
@@ -187,9 +186,14 @@ final class WatchOptions {
     } else if (targetFile != null && b.isEmpty()) {
       throw new Failure(targetFile + " has no names: add some, or leave --to-file out.");
     }
+    return definitionOf(a, b.isEmpty() ? null : b, expiries);
+  }
+
+  private Watch.Definition definitionOf(
+      List<String> a, @Nullable List<String> b, Map<String, Instant> expiries) {
     return new Watch.Definition(
         a,
-        b.isEmpty() ? null : b,
+        b,
         webhook,
         webhook == null ? null : System.getenv("RINGSTREAM_WEBHOOK_AUTHORIZATION"),
         null,
@@ -199,6 +203,18 @@ final class WatchOptions {
         expiries,
         webhookFormat,
         null);
+  }
+
+  /** The same watch with the feed's private addresses as whole names, which take less room. */
+  Watch.Definition withoutSites(Watch.Definition watch) {
+    var expiries = new HashMap<String, Instant>();
+    for (String name : watch.a()) {
+      Instant expiry = watch.expires().getOrDefault(name, Instant.MAX);
+      expiries.merge(feed.withoutSites(name), expiry, Comparators::max);
+    }
+    expiries.values().removeIf(Instant.MAX::equals);
+    List<String> a = watch.a().stream().map(feed::withoutSites).toList();
+    return definitionOf(a, watch.b(), expiries).ownedBy(watch.owner());
   }
 
   static String describe(Map<String, Integer> skipped) {
