@@ -1437,7 +1437,7 @@ paths:
         A request that takes a name or a target away first has the old lists checked against every
         acknowledged link, as the removal of a watch does. It gets 503 while that is not possible.
 
-        Without `b`, muted links count too, and a name may be a network, a suffix such as `*.bad.example`, or a user in any realm such as `account:ann@*`.
+        Without `b`, muted links count too, and a name may be a network or a suffix such as `*.bad.example`.
         With `b`, those get 422. So does a malformed network in any watch.
 
         A watch may have 250,000 names. There may be 1,000 watches, with a million names in all.
@@ -3058,7 +3058,7 @@ components:
         webhook:
           type: [string, "null"]
           description: Gets each alert as a POST, at least once and in order. It must begin with a prefix that an admin has set.
-        authorization: {type: [string, "null"], description: The Authorization header of those posts. Without it an unchanged URL keeps its header.}
+        authorization: {type: [string, "null"], description: The Authorization header of those posts. Without it a watch keeps its header while its URL and owner stay.}
         secret:
           type: [string, "null"]
           description: The key that signs them, as in Standard Webhooks. By default the cluster makes one for each new URL.

@@ -6,6 +6,6 @@
 
 **Cause:** The console and the feeds chose whole names, which match byte for byte.
 
-**Fix:** A private address is watched as a network of one address, and a suffix also in Punycode. No pattern could match a user in any realm, so watches now take `account:ann@*`, from feature level 2. Listing the known realms instead was rejected: the realm table lacks those of plain links, and every realm that is yet to come. These patterns count towards the limit of 50,000. A watch with targets still needs whole names, and the console's receipt says which lack a part.
+**Fix:** A private address is watched as a network of one address, and a suffix also in Punycode. A user is named in each realm of the cluster's table, and the receipt says that others are not covered. **Realms that only plain links have, or that come later, are still open.** A pattern `account:ann@*` covered them, but was taken out as a new feature. A watch with targets still needs whole names, and the console's receipt says which lack a part.
 
-**Test:** `ConsoleListsIT`, `PatternTableTest`, `WatchServiceTest` and `WatchOptionsTest`.
+**Test:** `WatchOptionsTest` and `ConsoleListsIT`, where `aWatchedUserAlertsInARealmThatComesLater` is expected to fail.

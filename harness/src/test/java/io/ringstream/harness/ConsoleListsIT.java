@@ -9,6 +9,7 @@ import static org.openqa.selenium.Keys.ENTER;
 import io.ringstream.harness.http.Request;
 import java.net.URLEncoder;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ConsoleListsIT extends ConsoleFixture {
   @BeforeAll
   void saveTheLinks() {
+    client.send(Request.put("/v1/realms/depot.example", Map.of("name", "depot")));
+    client.send(Request.put("/v1/realms/ad.example", Map.of("name", "office")));
     client.save(
         line("host:HR-PC-22", "domain:Phish.Example")
             + line("host:laptop-7", "account:svc-backup@depot")
@@ -121,7 +124,31 @@ class ConsoleListsIT extends ConsoleFixture {
 
     browser.type("form.order [name=id]", "vault", ENTER);
 
-    assertThat(browser.await("form.order .result", "vault watches")).contains("a site or realm");
+    assertThat(browser.await("form.order .result", "vault watches"))
+        .contains("only without a site", "Other realms are not covered");
+  }
+
+  @Test
+  void aUserIsWatchedInEachKnownRealmAndTheReceiptSaysSo() {
+    entitiesIn("svc-backup\nnewcomer");
+    browser.click("#watch-these");
+    browser.type("form.order [name=b]", "host:vault");
+
+    browser.type("form.order [name=id]", "staff", ENTER);
+
+    assertThat(browser.await("form.order .result", "staff watches"))
+        .contains("Other realms are not covered");
+    assertThat(client.send(Request.get("/v1/watches/staff")).json().toString())
+        .contains("svc-backup@depot", "svc-backup@office", "newcomer@depot", "newcomer@office")
+        .doesNotContain("@*");
+  }
+
+  @Test
+  @ExpectedToFail(value = "No pattern matches any realm", withExceptions = AssertionError.class)
+  void aWatchedUserAlertsInARealmThatComesLater() {
+    watchAndThenSee("later", "visitor", "account:visitor@branch");
+
+    assertThat(watchesThatAlerted()).contains("later");
   }
 
   @Test
@@ -132,9 +159,16 @@ class ConsoleListsIT extends ConsoleFixture {
   }
 
   @ParameterizedTest
+  @CsvSource({"user, leaver, account:leaver@depot", "dotted, eve.adams, account:eve.adams@office"})
+  void aWatchedUserAlertsInAKnownRealm(String id, String user, String account) {
+    watchAndThenSee(id, user, account);
+
+    assertThat(watchesThatAlerted()).containsOnlyOnce(id);
+    browser.await("[data-alert]:first-child .entity", account);
+  }
+
+  @ParameterizedTest
   @CsvSource({
-    "user, leaver, account:leaver@depot",
-    "dotted, eve.adams, account:eve.adams@depot",
     "address, 10.0.0.77, host:bergen/10.0.0.77",
     "suffix, *.bücher.example., domain:www.xn--bcher-kva.example"
   })

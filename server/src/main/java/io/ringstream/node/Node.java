@@ -380,13 +380,7 @@ public final class Node implements ClusterApi {
 
   @Override
   public Watches watches() {
-    return asMember(
-        new WatchService(
-            controller,
-            watchedLinks,
-            alertPaths,
-            world.loops().feed(),
-            () -> metadataCache.metadata().featureLevel()));
+    return asMember(new WatchService(controller, watchedLinks, alertPaths, world.loops().feed()));
   }
 
   @Override

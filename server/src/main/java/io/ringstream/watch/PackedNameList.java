@@ -54,7 +54,7 @@ public record PackedNameList(byte[] utf8, int[] ends) {
     return new String(utf8, start(index), ends[index] - start(index), UTF_8);
   }
 
-  /** The indexes of the names that are written like a suffix, a network or a user in any realm. */
+  /** The indexes of the names that are written like a domain's suffix or a network. */
   public IntStream likePatterns() {
     return IntStream.range(0, size()).filter(i -> isLikePattern(start(i), ends[i]));
   }
@@ -66,9 +66,7 @@ public record PackedNameList(byte[] utf8, int[] ends) {
       }
     }
     int afterKind = from + "domain:".length();
-    return utf8[from] == '*'
-        || (afterKind < to && utf8[to - 2] == '@' && utf8[to - 1] == '*')
-        || (afterKind < to && utf8[afterKind] == '*');
+    return utf8[from] == '*' || (afterKind < to && utf8[afterKind] == '*');
   }
 
   /** Those of this list's names, as indexes into the other list, as far as it has them. */

@@ -15,8 +15,6 @@ import io.ringstream.controller.protocol.WatchMessages.PutWatch;
 import io.ringstream.controller.protocol.WatchMessages.ReadAlerts;
 import io.ringstream.controller.protocol.WatchMessages.SetPrefixes;
 import io.ringstream.controller.protocol.WatchMessages.Watches;
-import io.ringstream.model.search.AnyRealm;
-import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
@@ -31,7 +29,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,11 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param background sorts long lists of names
  */
 public record WatchService(
-    ControllerClient controller,
-    LinkLookup links,
-    AlertPaths paths,
-    EventLoop background,
-    IntSupplier featureLevel)
+    ControllerClient controller, LinkLookup links, AlertPaths paths, EventLoop background)
     implements ClusterApi.Watches {
   private static final long TIMEOUT_MILLIS = 3_500;
   private static final long BYTES_PER_EXPIRY = 112;
@@ -54,13 +47,6 @@ public record WatchService(
     return background.submit(
         () -> {
           List<String> b = watch.b();
-          if (b == null
-              && watch.a().stream().anyMatch(AnyRealm::isPattern)
-              && featureLevel.getAsInt() < FeatureLevels.SECOND) {
-            throw new Refusal(
-                Code.CONFLICT,
-                "A name that ends in @* matches only once the upgrade is finalized. Until then, name the realm.");
-          }
           PackedNameList a = PackedNameList.of(watch.a());
           var lists =
               new WatchLists(

@@ -2,7 +2,6 @@ package io.ringstream.gateway.endpoints;
 
 import io.ringstream.api.Watch;
 import io.ringstream.gateway.request.StrictDecoding;
-import io.ringstream.model.search.AnyRealm;
 import io.ringstream.model.search.NamePattern;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -35,9 +34,6 @@ final class WatchedPatterns {
           field,
           "has %s, but no domain in a log ends like that. Write a suffix like *.bad.example"
               .formatted(name));
-    } else if (hasTargets && AnyRealm.isPattern(name)) {
-      throw StrictDecoding.invalid(
-          field, "has %s, but a watch with targets needs the realm".formatted(name));
     } else if (hasTargets && (name.startsWith("*.") || (hasSlash && NamePattern.isNetwork(name)))) {
       throw StrictDecoding.invalid(
           field,

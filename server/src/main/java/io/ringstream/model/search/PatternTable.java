@@ -1,7 +1,5 @@
 package io.ringstream.model.search;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -13,15 +11,12 @@ import java.util.stream.Stream;
 
 /**
  * Finds the suffixes and networks that a name is in, among many. Any two of their ranges of keys
- * are disjoint or nested, so a binary search and a walk outwards find them all. The patterns of
- * {@link AnyRealm} are in a hash table.
+ * are disjoint or nested, so a binary search and a walk outwards find them all.
  */
 public final class PatternTable {
   private static final int NONE = -1;
 
   private final List<Entry> entries = new ArrayList<>();
-
-  private final ListMultimap<String, Integer> users = ArrayListMultimap.create();
 
   /** For each entry, the nearest one that contains it. */
   private final int[] outer;
@@ -37,12 +32,6 @@ public final class PatternTable {
                 .flatMap(spelling -> new NamePattern(spelling).ranges().stream())
                 .filter(range -> SearchKeys.isSecondKey(range.low()))
                 .forEach(range -> entries.add(new Entry(range, number))));
-    patternsByNumber.forEach(
-        (number, text) -> {
-          if (AnyRealm.isPattern(text)) {
-            users.put(text.toLowerCase(Locale.ROOT), number);
-          }
-        });
     Comparator<byte[]> unsigned = Arrays::compareUnsigned;
     entries.sort(
         Comparator.comparing(
@@ -61,10 +50,6 @@ public final class PatternTable {
 
   /** Visits the number of each pattern that the name matches, perhaps more than once. */
   public void forEachMatch(byte[] name, int from, int to, IntConsumer visitor) {
-    String user = users.isEmpty() ? null : AnyRealm.patternOf(name, from, to);
-    if (user != null) {
-      users.get(user).forEach(visitor::accept);
-    }
     for (byte[] key : SearchKeys.secondKeys(name, from, to)) {
       for (int at = lastFrom(key); at != NONE; at = outer[at]) {
         if (contains(at, key) && entries.get(at).range().accepts(name, from, to)) {

@@ -2,7 +2,6 @@ package io.ringstream.controller.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.api.Watch;
 import io.ringstream.controller.protocol.WatchMessages.Definition;
 import io.ringstream.controller.protocol.WatchMessages.GetWatch;
 import io.ringstream.metadata.TestMetadata;
@@ -10,7 +9,6 @@ import io.ringstream.platform.config.Configs;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.ManualRpc;
-import io.ringstream.service.Author;
 import io.ringstream.service.ReplyMemory;
 import io.ringstream.watch.PackedNameList;
 import io.ringstream.watch.WatchLists;
@@ -37,21 +35,11 @@ class WatchServiceTest {
   }
 
   @Test
-  void aUserIsNotWatchedInEveryRealmWhileOlderNodesWouldMissIt() {
-    var put =
-        new WatchService(controller, null, null, loop, () -> 1)
-            .put("w", Watch.Definition.of(List.of("account:ann@*"), null), Author.cluster("ann"));
-    loop.runFor(0);
-
-    assertThat(put.exceptionNow()).hasMessageContaining("finalized");
-  }
-
-  @Test
   void aWatchIsReadOnceItsTrueSizeHasBeenReserved() {
     var reserved = new ArrayList<Long>();
 
     var read =
-        new WatchService(controller, null, null, loop, () -> 2)
+        new WatchService(controller, null, null, loop)
             .definition("feed", new ReplyMemory(reserved::add));
     loop.runFor(0);
     peers.reply(GetWatch.class, get -> get.maxBytes() == 0, new Definition(10, null, null, "ann"));

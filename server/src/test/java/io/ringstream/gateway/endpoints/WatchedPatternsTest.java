@@ -22,7 +22,6 @@ class WatchedPatternsTest {
         "*.bad.example",
         "*.bücher.example",
         "*._tcp.Example",
-        "account:ann@*",
         "203.0.113.0/24",
         "host:oslo/10.0.0.0/8",
         "2001:db8::/32"

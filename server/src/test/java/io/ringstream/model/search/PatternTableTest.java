@@ -14,20 +14,6 @@ import org.junit.jupiter.api.Test;
 
 class PatternTableTest {
   @Test
-  void aUserIsMatchedInEveryRealmAndLetterCase() {
-    var table = new PatternTable(Map.of(0, "account:Ann@*"));
-    var found = new ArrayList<String>();
-
-    for (String name :
-        List.of(
-            "account:ann@a", "account:ANN@B.c", "account:anna@a", "account:ann", "host:ann@a")) {
-      table.forEachMatch(("." + name).getBytes(UTF_8), 1, name.length() + 1, _ -> found.add(name));
-    }
-
-    assertThat(found).containsExactly("account:ann@a", "account:ANN@B.c");
-  }
-
-  @Test
   void aPatternWithCapitalsAlsoMatchesNamesAsLogsSpellThem() {
     var table = new PatternTable(Map.of(0, "*.BAD.example", 1, "Oslo/10.0.0.0/24"));
     var found = new ArrayList<Integer>();

@@ -1,9 +1,13 @@
 // A name may be stored with a part that an indicator lacks: a host's site, or a user's realm.
+import { realmNames } from "./realms.js";
 import { atAnySite, atSites, mayHaveSite } from "./sites.js";
 import { inRealms, mayHaveRealm } from "./users.js";
 
 /** Each private address, and each user without a realm, takes a search of its own. */
 const MOST_SEARCHES = 50;
+
+/** The names for a watch travel in an address, whose length browsers limit. */
+const MOST_ACCOUNTS = 10_000;
 
 /**
  * Searches for the fuller names of the first 50 addresses and the first 50 users among `names`.
@@ -37,13 +41,25 @@ function firstOf(names) {
 }
 
 /**
- * What a watch needs to match a name and all its fuller names.
- * @param {string} name
+ * The accounts that the users among `names` would have in the realms of the cluster's table.
+ * @param {string[]} names
  * @returns {string[]}
  */
+export function inKnownRealms(names) {
+  const realms = realmNames();
+  const users = new Set(names.filter(mayHaveRealm).map((it) => it.toLowerCase()));
+  return [...users]
+    .slice(0, MOST_ACCOUNTS / realms.length)
+    .flatMap((user) => realms.map((realm) => `${user}@${realm}`));
+}
+
+/**
+ * What a watch needs to match a name at every site.
+ * @param {string} name
+ * @returns {string}
+ */
 export function widen(name) {
-  if (mayHaveSite(name)) return [atAnySite(name)];
-  return mayHaveRealm(name) ? [name, `${name.toLowerCase()}@*`] : [name];
+  return mayHaveSite(name) ? atAnySite(name) : name;
 }
 
 /**
@@ -52,6 +68,6 @@ export function widen(name) {
  * @returns {string}
  */
 export function narrow(text) {
-  const name = text.replace(/(?:\/32|\/128|@\*)$/, "");
-  return widen(name).includes(text) ? name : text;
+  const name = text.replace(/\/(?:32|128)$/, "");
+  return widen(name) === text ? name : text;
 }

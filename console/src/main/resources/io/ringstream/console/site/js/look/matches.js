@@ -7,7 +7,7 @@ import { badge, entity, name, note, panel, stamp, table } from "../parts.js";
 import { may } from "../permissions.js";
 import { count, number } from "../text.js";
 import { answered } from "./answered.js";
-import { findFullerNames, widen } from "./fuller-names.js";
+import { findFullerNames, inKnownRealms, widen } from "./fuller-names.js";
 import { investigate } from "./listing.js";
 import { rememberRealms } from "./realms.js";
 import { mayHaveSite } from "./sites.js";
@@ -99,7 +99,7 @@ export function indicators(text, freshness) {
     const pieces = surely.flatMap(allPiecesOf);
     const cells = cellsIn(text);
     const readings = [...otherReadingsOf(text), ...cells];
-    await readRealms(text);
+    await readRealms(text, surely.flatMap(namesToWatch).some(mayHaveRealm));
     const names = [...surely, ...pieces, ...cells, ...readings].flatMap(namesToLookUp);
     const { found, unsure } = await findFullerNames(names, freshness);
     const withFuller = (it) => [it, ...(found.get(it) ?? [])];
@@ -173,8 +173,9 @@ function allPiecesOf(indicator) {
 }
 
 /** Reads the realm table if the text may name an account. If that fails, the last one serves. */
-async function readRealms(text) {
-  if (/[@\\/]/.test(text)) await call("GET", "realms", undefined, 1).then(rememberRealms, () => {});
+async function readRealms(text, hasUsers = false) {
+  if (hasUsers || /[@\\/]/.test(text))
+    await call("GET", "realms", undefined, 1).then(rememberRealms, () => {});
 }
 
 /** Each lookup is at least as new as the first, whose answer is returned. */
@@ -241,11 +242,13 @@ async function knownOf(entities) {
 
 function indicatorActions(rows, patterns, text, verdict, view) {
   const cells = (row) => [row.indicator, row.entity, row.group ?? "", `${row.size}`, verdict(row)];
-  const toWatch = (row) => (row.group ? row.entity : namesToWatch(row.indicator).flatMap(widen));
+  const toWatch = (row) => (row.group ? row.entity : namesToWatch(row.indicator).map(widen));
   const ranges = patterns.flatMap(patternSpellings);
   const ofRows = new Set(rows.flatMap(toWatch));
-  const whole = wholeNamesIn(text).filter((it) => !ofRows.has(widen(it)[0]));
-  const names = [...new Set([...ofRows, ...whole, ...ranges])].join("\n");
+  const whole = wholeNamesIn(text).filter((it) => !ofRows.has(widen(it)));
+  const mayBeUser = (row) => !row.group || row.entity.startsWith("account:");
+  const accounts = inKnownRealms(rows.filter(mayBeUser).flatMap((row) => namesToWatch(row.indicator)));
+  const names = [...new Set([...ofRows, ...whole, ...accounts, ...ranges])].join("\n");
   return el(
     "span.actions",
     {},

@@ -11,6 +11,11 @@ export function rememberRealms(table) {
   names = new Map(Object.entries(table.realms).map(([realm, entry]) => [realm, entry.name]));
 }
 
+/** @returns {string[]} */
+export function realmNames() {
+  return [...names.values()];
+}
+
 /**
  * Links from before the table have a realm's first label, so that is tried unless it is taken.
  * @param {string} realm

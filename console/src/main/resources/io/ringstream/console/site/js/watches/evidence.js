@@ -39,7 +39,6 @@ function between(a, b) {
  * @returns {string | null} the address of the search for its pattern, or null if a whole name matched
  */
 function searchOf({ a, link }) {
-  const q = a.replace(/^(account:.*@)\*$/s, "$1");
-  const isName = a === link?.src || a === link?.dst || (q === a && !isPattern(a));
-  return isName ? null : address("look", { q });
+  const isName = a === link?.src || a === link?.dst || !isPattern(a);
+  return isName ? null : address("look", { q: a });
 }

@@ -4,6 +4,7 @@ import { sendFromForm } from "../changes.js";
 import { el, fill } from "../dom.js";
 import { keepDraft } from "../drafts.js";
 import { narrow } from "../look/fuller-names.js";
+import { mayHaveRealm } from "../look/users.js";
 import { idField, panel } from "../parts.js";
 import { mayChange } from "../permissions.js";
 import { explain } from "../refusal.js";
@@ -152,6 +153,22 @@ async function save(form, result, waiting) {
   await sendFromForm(result, subject, async () => receipt(a, b, narrowed, await send()));
 }
 
+/** @param {string[]} watched */
+function realmWarning(watched) {
+  const users = watched.filter(mayHaveRealm);
+  const placed = new Set(watched.map((name) => name.match(/^(.*)@/s)?.[1]?.toLowerCase()));
+  const unplaced = users.find((user) => !placed.has(user.toLowerCase()));
+  return (
+    users.length > 0 &&
+    el(
+      "p.warning",
+      {},
+      "A user is watched only in the realms that the list names, as in account:ann@corp. Other realms are not covered.",
+      unplaced && ` The list names no realm for ${disarm(unplaced)}.`,
+    )
+  );
+}
+
 function receipt(a, b, narrowed, { watch, secret }) {
   const { id } = watch;
   const whole = b.length > 0 ? [...a, ...b] : a.filter((name) => !PATTERN.test(name));
@@ -168,8 +185,9 @@ function receipt(a, b, narrowed, { watch, secret }) {
       el(
         "p.warning",
         {},
-        `A watch with targets needs whole names, so ${count(narrowed.length, "name")} such as ${disarm(narrowed[0])} will match only without a site or realm. Add those, as in host:oslo/10.0.0.5 or account:ann@corp.`,
+        `A watch with targets needs whole names, so ${count(narrowed.length, "name")} such as ${disarm(narrowed[0])} will match only without a site. Add the site, as in host:oslo/10.0.0.5.`,
       ),
+    realmWarning(a),
     bare > 0 &&
       el(
         "p.warning",
