@@ -770,3 +770,7 @@ The README lists [those that are still open](../../README.md#known-issues). [The
 - [The status did not show that a token awaited its site](status-is-silent-about-an-awaited-site.md)
 - [A watch on a suffix with a final dot, or a defanged one, never alerted](watch-on-a-suffix-with-a-final-dot-or-defanged-never-alerts.md)
 - ["Watch these…" missed names that later came with a site or realm](watch-these-misses-names-with-a-site-or-realm.md)
+- [A restart turned aging off for six hours in uneven zones](a-restart-turns-aging-off-in-uneven-zones.md)
+- [Aging deleted half of the links as an absent member returned](aging-cuts-as-an-absent-member-returns.md)
+- [A long feed of private addresses was refused](long-feed-of-private-addresses-is-refused.md)
+- [A backup policy deleted nothing until the upgrade was finalized](policy-deletes-nothing-until-the-finalize.md)
