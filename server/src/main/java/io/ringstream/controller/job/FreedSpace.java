@@ -6,19 +6,17 @@ import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.ForeignFiles;
 import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.controller.state.PlacedShare;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestProgress;
 import io.ringstream.metadata.JobRecord;
-import io.ringstream.metadata.ReplicaPlacement;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 
 /** Tells whether the nodes that are up report their disks as they are after all done cuts. */
 final class FreedSpace {
@@ -146,29 +144,12 @@ final class FreedSpace {
       return;
     }
     for (int node : metadata.memberIds()) {
-      double share = placedShare(metadata, node);
+      double share = PlacedShare.of(metadata, node);
       if (share < 1) {
         standIns.put(node, new StandIn(Math.min(share, ownShare(node)), now));
       }
     }
     standIns.values().removeIf(it -> now - it.seenMillis() >= DELETED_WITHIN_MILLIS);
-  }
-
-  /** Shards and partitions move back at their own paces. */
-  private static double placedShare(ClusterMetadata metadata, int node) {
-    return Math.min(
-        placedShare(
-            metadata, node, metadata.shards().stream().map(ReplicaPlacement::holders).toList()),
-        placedShare(metadata, node, metadata.serving().directory().partitions()));
-  }
-
-  private static double placedShare(
-      ClusterMetadata metadata, int node, List<? extends Collection<Integer>> groups) {
-    List<Integer> nodes =
-        Stream.concat(metadata.workers().stream(), Stream.of(node)).distinct().toList();
-    int own = metadata.zones().balancedLoad(node, nodes, groups.size(), metadata.wantedReplicas(0));
-    long held = groups.stream().filter(group -> group.contains(node)).count();
-    return held <= own ? 1 : (double) own / held;
   }
 
   /** No cut makes room on a node that has been drained. */
