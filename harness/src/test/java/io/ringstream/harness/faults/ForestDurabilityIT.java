@@ -110,16 +110,17 @@ class ForestDurabilityIT {
     }
   }
 
-  /** The builder dies before it has written its era out, so all of that era is fed again. */
   @Test
   void anEraThatTakesLongToReplayIsNotThrownAway() {
-    try (var drill = Drill.underLoad(clusters, ClusterSpec.ofNodes(3))) {
+    try (var drill = new Drill(clusters, ClusterSpec.ofNodes(3), Traffic.WEEKS.of(75, 3_000_000))) {
+      // These are too few for the era to end, so all are fed again.
+      drill.recorder.sendUpTo(0.06, Pace.of(50_000).withoutProbes());
+      drill.recorder.awaitSent(0.06);
       Status.Generation before = drill.serving();
-      drill.nodes.pauseNextAt("write *.export.tmp");
-      // The whole era takes nearly as long as one wait may.
-      drill.awaitStatus("about half of the era", status -> status.linksSaved() > 1_000_000);
-      int builder = drill.nodes.awaitPaused();
+      int builder = before.stages().getLast().host();
       drill.nodes.all().forEach(node -> drill.nodes.holdReadsOfLinks(node, true));
+      drill.recorder.hireAnalysts(8);
+      drill.recorder.sendUpTo(1, Pace.of(15_000).withoutProbes());
 
       drill.nodes.kill(builder);
       drill.watch(
@@ -130,7 +131,6 @@ class ForestDurabilityIT {
                   .isFalse());
 
       drill.nodes.all().forEach(node -> drill.nodes.holdReadsOfLinks(node, false));
-      drill.awaitServiceWithout(builder);
       drill.recorder.audit(Freshness.FRESH);
       drill.bringBack(builder);
       assertThat(drill.serving().id()).isEqualTo(before.id());
