@@ -12,7 +12,7 @@
 | `SlowRingIT` | 1.8 million links, and the connection of 600 kB/s | With homes, that connection no longer saturates: the lag stayed under 23,000 links. At 20 kB/s it does, and the lag reached 1.16 million, against a limit of 400,000. That case is expected to fail. Fair refusals are checked only under a delay. |
 | `FailingDiskIT` | Failed syncs of `.run` and `.stage`, each with a cut | A journal is no longer synced. |
 | `DamageIT` | Both kinds of damage add up on one cluster | |
-| `ForestDurabilityIT` | The slow replay runs under a drill's whole load. The builder dies as it writes out an era, so all of that is fed again. | No journal has copies, so the partition hides only the builder. |
+| `ForestDurabilityIT` | Senders during the slow replay | It replays fewer links, and has no watches or jobs. No journal has copies, so the partition hides only the builder. |
 | `ScrubIT` | 126,000 links before the segments close, which had become 42,000. As many follow, for stages. | |
 | `Drill.underLoad` | The number of tagged links | They all lie in the first eighth of the opening, and so in the base. |
 
@@ -50,6 +50,7 @@ A mute also hides later links, so the same links are muted in all three. A secon
 ## Tests that failed now and then, or in silence
 
 - `PartitionIT`'s set-up no longer depends on which node the controller prefers. It took the head and the builder from two statuses, between which either could move. It now takes one.
+- `aa25b331` ran the slow replay under a drill's whole load, but its wait for the era could take 105 s of 120. A second wait, for a million links, then outlasted the builder's pause by 70 s. So the era was fed again before any read was held, and the test failed. Both changes are taken back. The stricter test needs one longer wait that ends at the pause.
 - The script of a damaged log kills each start after 8 s, which [an overloaded machine outlasts](bugs/killed-restart-leaves-a-node-that-nothing-finds.md). It still does, but passed once on four overloaded cores.
 - The batch of 2.5 million links was refused again, with 503, on four overloaded cores. Its likely cause is still open, and `ParseTimerTest` shows it.
 - `SlowRingIT` keeps its small margin, since only a higher limit or a lighter load would widen it. We did not measure it again.
