@@ -68,10 +68,6 @@ public final class Main {
       for (String file : args) {
         start(ConfigFile.read(Path.of(file)), output);
       }
-    } catch (StartupException failure) {
-      System.err.println(failure.getMessage());
-      LogOutput.drain();
-      System.exit(2);
     } catch (RuntimeException | LinkageError failure) {
       throw FatalExit.because("the node could not start", failure);
     }

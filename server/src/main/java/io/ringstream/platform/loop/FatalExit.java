@@ -35,7 +35,7 @@ public final class FatalExit {
 
   /** For when starting again would not help. The exit status says so, as at start-up. */
   public static Error refusing(String sentence) {
-    halt(2, () -> System.err.println(sentence));
+    halt(2, () -> LogOutput.endWith(sentence));
     return new AssertionError(sentence);
   }
 

@@ -36,6 +36,9 @@ public final class LogOutput extends OutputStream {
   private final AtomicLong droppedLines = new AtomicLong();
   private final AtomicLong blockedSeconds = new AtomicLong();
 
+  /** Only the writer's thread uses it. */
+  private boolean ended;
+
   LogOutput(PrintStream target) {
     this.target = target;
   }
@@ -48,6 +51,16 @@ public final class LogOutput extends OutputStream {
     System.setErr(new PrintStream(output, false, System.err.charset()));
     installed = output;
     return output;
+  }
+
+  /** Makes the sentence the log's last line, whatever other threads log after it. */
+  static void endWith(String sentence) {
+    LogOutput output = installed;
+    if (output == null) {
+      System.err.println(sentence);
+    } else {
+      output.writer.execute(() -> output.passLast(sentence));
+    }
   }
 
   /** Gives the waiting lines a few seconds to get out, before the process ends. */
@@ -89,7 +102,18 @@ public final class LogOutput extends OutputStream {
     var _ = Uninterruptibles.awaitUninterruptibly(written, limit);
   }
 
+  private void passLast(String sentence) {
+    if (!ended) {
+      ended = true;
+      target.println(sentence);
+      target.flush();
+    }
+  }
+
   private void pass(byte[] line) {
+    if (ended) {
+      return;
+    }
     target.write(line, 0, line.length);
     target.flush();
     blockedSeconds.set(0);

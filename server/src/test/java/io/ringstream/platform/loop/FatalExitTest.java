@@ -2,8 +2,11 @@ package io.ringstream.platform.loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 
 class FatalExitTest {
@@ -16,13 +19,45 @@ class FatalExitTest {
     }
   }
 
+  /** Another thread goes on logging while it stops. */
+  static final class Interrupted {
+    private Interrupted() {}
+
+    public static void main(String[] arguments) throws InterruptedException {
+      LogOutput.install();
+      var logging = new CountDownLatch(100);
+      Thread.ofPlatform()
+          .daemon()
+          .start(
+              () -> {
+                while (true) {
+                  System.err.println("All is well");
+                  logging.countDown();
+                }
+              });
+      logging.await();
+      throw FatalExit.refusing("Give this node an empty folder.");
+    }
+  }
+
+  private static Process start(Class<?> main) throws IOException {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    return new ProcessBuilder(java, "-cp", System.getProperty("java.class.path"), main.getName())
+        .start();
+  }
+
+  @RepeatedTest(5)
+  void aRefusalIsTheLastLineOfTheLog() throws Exception {
+    Process process = start(Interrupted.class);
+
+    assertThat(process.errorReader().lines().toList().getLast())
+        .isEqualTo("Give this node an empty folder.");
+    assertThat(process.waitFor()).isEqualTo(2);
+  }
+
   @Test
   void aProcessStopsThoughNobodyReadsItsOutput() throws Exception {
-    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    Process process =
-        new ProcessBuilder(
-                java, "-cp", System.getProperty("java.class.path"), Talkative.class.getName())
-            .start();
+    Process process = start(Talkative.class);
     try {
       assertThat(process.waitFor(Duration.ofMinutes(2))).isTrue();
       assertThat(process.exitValue()).isEqualTo(2);
