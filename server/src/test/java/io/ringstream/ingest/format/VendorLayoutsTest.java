@@ -156,6 +156,14 @@ class VendorLayoutsTest {
   }
 
   @Test
+  void anEmptyListIsAMissingValue() {
+    ParsedBody body = read(as(BodyFormat.CSV), "src,dst\na,b\nc,[]\nd,{}\n");
+
+    assertThat(Bodies.pairs(body)).containsExactly("a b");
+    assertThat(body.skipped()).isEqualTo(Map.of("unreadable", 2L));
+  }
+
+  @Test
   void aListOfOneTagIsNoTag() {
     ParsedBody body =
         read(as(BodyFormat.CSV), "src,dst,tags\na,b,{x}\na,b,[x]\na,b,{}\na,b,[x];[y]\n");

@@ -18,8 +18,9 @@ public final class CellText {
   private static final int SHOWN_CHARACTERS = 60;
   private static final int DIGITS_OF_SECONDS = 10;
 
-  /** In another case, these are people's names. */
-  private static final Set<String> NO_VALUE = Set.of("System.Object[]", "NA", "NaN", "nan", "NaT");
+  /** In another case, the last four are people's names. */
+  private static final Set<String> NO_VALUE =
+      Set.of("System.Object[]", "[]", "{}", "NA", "NaN", "nan", "NaT");
 
   private static final Pattern TOTAL =
       Pattern.compile(
