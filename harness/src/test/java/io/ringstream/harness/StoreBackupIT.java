@@ -87,6 +87,7 @@ class StoreBackupIT {
 
       for (String earlier : List.of("the first", "the one after the cut")) {
         String id = list(client).getFirst().id();
+        client.save(Handmade.line("host:late", "after:" + id));
         Script.run("backup", "--to", BUCKET, "--dir", old.dir()).requireSuccess();
         Script.run("backups", "delete", id, "--dir", old.dir()).requireSuccess();
         assertThat(
