@@ -38,6 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("long")
 class BackupIT {
   private static final Pattern SECOND_PAGES = Pattern.compile("\\?sequence=1 ");
+  private static final Pattern FETCHED_PAGES = Pattern.compile("GET /v1/backup/shards/");
 
   @RegisterExtension static final Clusters clusters = new Clusters();
 
@@ -283,6 +284,36 @@ class BackupIT {
     client.jobCut("one", "dst == 'b1'");
     client.awaitCut("one", Job::purged);
     assertThat(page(client, point).toString()).startsWith("409").contains("overtaken");
+  }
+
+  @Test
+  void aBackupThatASignalStopsLeavesNoFolder() throws Exception {
+    LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(1));
+    cluster.client().save(Handmade.line("a", "b"));
+    Path log = dir.resolve("log");
+    try (var proxy = new StallingProxy(cluster.endpoint(0).url().getPort(), FETCHED_PAGES)) {
+      Process backup =
+          Script.startWith(
+              Map.of("RINGSTREAM_TOKEN", cluster.token()),
+              log,
+              "backup",
+              "--to",
+              folder(),
+              "--url",
+              proxy.endpoint());
+      try {
+        Await.until("a request for a page", proxy::hasStalled, it -> it);
+        assertThat(folder()).isNotEmptyDirectory();
+
+        backup.destroy();
+
+        assertThat(backup.waitFor()).isNotZero();
+      } finally {
+        backup.destroyForcibly();
+      }
+    }
+    assertThat(folder()).doesNotExist();
+    assertThat(log).content().doesNotContain("Exception");
   }
 
   private Path folder() {

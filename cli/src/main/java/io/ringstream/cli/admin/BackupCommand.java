@@ -8,6 +8,7 @@ import io.ringstream.api.Refusal;
 import io.ringstream.cli.admin.BackupFolder.Contents;
 import io.ringstream.cli.admin.BackupFolder.Slot;
 import io.ringstream.cli.remote.Remote;
+import io.ringstream.cli.terminal.CtrlC;
 import io.ringstream.cli.terminal.Exit;
 import io.ringstream.cli.terminal.Failure;
 import io.ringstream.cli.terminal.Formatting;
@@ -67,7 +68,8 @@ public final class BackupCommand implements Callable<Integer> {
     }
     Path folder = localFolder();
     Terminal terminal = remote.terminal();
-    try (Ringstream cluster = remote.locate(TIMEOUT).connect()) {
+    try (var _ = CtrlC.calls(Thread.currentThread()::interrupt);
+        Ringstream cluster = remote.locate(TIMEOUT).connect()) {
       Contents contents = fill(BackupFolder.create(folder), cluster, terminal);
       String sentence =
           "Backed up %s and %s at watermark %s."
@@ -110,7 +112,9 @@ public final class BackupCommand implements Callable<Integer> {
       var contents = new Contents(id, point, pages, links.get(), summary, true, views);
       folder.finish(contents);
       return contents;
-    } catch (RuntimeException | InterruptedException failure) {
+    } catch (RuntimeException | IOException | InterruptedException failure) {
+      // A thread that is interrupted cannot sync the deletion.
+      var _ = Thread.interrupted();
       DurableFiles.deleteTree(folder.path());
       throw failure;
     }
