@@ -19,6 +19,7 @@ import io.ringstream.shard.store.StoredChunk;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 
@@ -43,8 +44,13 @@ record BackupReader(
     }
   }
 
+  /** For a copy through the command, which every later cut overtakes. */
   Exported export(Export request) {
     Read read = read(request, PAGE_LINKS);
+    Optional<JobRecord> cut = metadataCache.metadata().cutAfter(request.watermark());
+    if (cut.isPresent()) {
+      throw overtakenBy(cut.get());
+    }
     var survivors = new ChunkMerger();
     long reached =
         read.rules()
@@ -129,11 +135,15 @@ record BackupReader(
   private void requireNoLaterCut(long watermark) {
     JobRecord cut = metadataCache.metadata().cutAfter(watermark).orElse(null);
     if (cut != null && cut.number() <= metadataCache.metadata().purgeableJobs()) {
-      throw new Refusal(
-          Code.CONFLICT,
-          (cut.kind() == Job.Kind.CUT ? "The cut " : "A long series of jobs, up to ")
-              + cut.spec().id()
-              + " has overtaken this backup: make it again.");
+      throw overtakenBy(cut);
     }
+  }
+
+  private static Refusal overtakenBy(JobRecord cut) {
+    return new Refusal(
+        Code.CONFLICT,
+        (cut.kind() == Job.Kind.CUT ? "The cut " : "A long series of jobs, up to ")
+            + cut.spec().id()
+            + " has overtaken this backup: make it again.");
   }
 }

@@ -6,6 +6,8 @@ import io.ringstream.api.Job;
 import io.ringstream.api.Link;
 import io.ringstream.forest.ForestMemoryLimits;
 import io.ringstream.metadata.AppliedJobs;
+import io.ringstream.metadata.BackupCatalog;
+import io.ringstream.metadata.BackupRecord;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobRecord;
@@ -32,6 +34,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -148,6 +151,22 @@ class ShardReadServiceTest {
     assertThat(first.reached()).isOne();
     assertThat(sourcesIn(first)).containsExactly("host:0");
     assertThat(sourcesIn(next)).containsExactly("host:1");
+  }
+
+  @Test
+  void aCutOvertakesACopyThroughTheCommandThoughABackupToAStoreGoesOn() {
+    var running = new BackupRecord.Running(0, null, List.of(), 0, null, List.of());
+    var toAStore = new BackupRecord("b", "file:///store", false, "ann", 1, running);
+    hear(
+        cutOfAll(new JobRecord.Done(WATERMARK + 1, LINKS, 0, false))
+            .withBackups(new BackupCatalog(List.of(toAStore), 1, Map.of())));
+    var all = new Export(0, 0, LINKS, WATERMARK, 1);
+
+    CompletableFuture<Exported> page = peers.ask(all);
+    scan.runFor(0);
+
+    assertThat(page.exceptionNow()).hasMessageContaining("The cut all has overtaken");
+    assertThat(service.backupSource().links(all).positions()).containsExactly(0, 1, 2);
   }
 
   @Test
