@@ -10,4 +10,4 @@
 
 **Test:** `AuditServiceTest`.
 
-**What remains:** A crash loses the sum of the last minute. That token's first refusal is in the log by then, unless the controller was away too.
+**What remains:** A crash loses the last minute's count of repeats. [The first refusal on each route](crash-hides-which-routes-a-token-tried.md) is in the log by then, unless the controller was away too.

@@ -33,7 +33,7 @@ public final class AuditService {
   private final JobAndAuditArchive archive;
   private final ControllerClient controller;
 
-  /** For each token that was refused lately, how often each request has been refused since. */
+  /** For each token that was refused lately, its requests and their refusals that no entry has. */
   private final Map<String, Map<String, Long>> repeats = new HashMap<>();
 
   /** {@code reader} is a loop that may wait for the disk. */
@@ -57,21 +57,21 @@ public final class AuditService {
   }
 
   /**
-   * A token's first refusal is recorded at once, and its further ones in one entry a minute, so
-   * that a flood fills neither the log nor a queue.
+   * A token's first refusal of each request is recorded at once, and all repeats in one entry a
+   * minute, so that a flood fills neither the log nor a queue.
    *
    * @param request one of a fixed set, such as {@code PUT /v1/cuts/{id}}
    */
   public void recordForbidden(String token, String request) {
+    boolean isTokensFirst;
     synchronized (repeats) {
-      Map<String, Long> counts = repeats.get(token);
-      if (counts != null) {
-        counts.merge(request, 1L, Long::sum);
+      Map<String, Long> counts = repeats.computeIfAbsent(token, _ -> new HashMap<>());
+      isTokensFirst = counts.isEmpty();
+      if (counts.merge(request, 0L, (earlier, _) -> earlier + 1) > 0) {
         return;
       }
-      repeats.put(token, new HashMap<>());
     }
-    record(token, request, "");
+    record(token, request, "", isTokensFirst);
   }
 
   /** Records the sums so far, because the node is about to stop. */
@@ -84,15 +84,19 @@ public final class AuditService {
     return tokens.isEmpty() ? completedFuture(true) : main.pause(FLUSH_MILLIS);
   }
 
-  private void record(String token, String subject, String detail) {
-    send(new RecordAudit(token, "request.forbidden", subject, detail), true);
+  private void record(String token, String subject, String detail, boolean startsAMinute) {
+    send(new RecordAudit(token, "request.forbidden", subject, detail), startsAMinute, true);
   }
 
   /** It is sent until the controller has it. The token's further refusals add up meanwhile. */
-  private void send(RecordAudit entry, boolean isFirstTry) {
+  private void send(RecordAudit entry, boolean startsAMinute, boolean isFirstTry) {
     main.when(
         controller.call(entry, TIMEOUT_MILLIS),
-        _ -> main.after(SUMMARY_MILLIS, () -> summarize(entry.by())),
+        _ -> {
+          if (startsAMinute) {
+            main.after(SUMMARY_MILLIS, () -> summarize(entry.by()));
+          }
+        },
         _ -> {
           if (isFirstTry) {
             LOG.warn(
@@ -101,25 +105,27 @@ public final class AuditService {
                 entry.subject(),
                 entry.detail());
           }
-          main.after(TIMEOUT_MILLIS, () -> send(entry, false));
+          main.after(TIMEOUT_MILLIS, () -> send(entry, startsAMinute, false));
         });
   }
 
   private void summarize(String token) {
-    Map<String, Long> counts;
+    List<String> lines;
     synchronized (repeats) {
-      counts = repeats.remove(token);
-      if (counts == null || counts.isEmpty()) {
+      Map<String, Long> counts = repeats.getOrDefault(token, Map.of());
+      lines =
+          counts.entrySet().stream()
+              .filter(each -> each.getValue() > 0)
+              .map(each -> each.getKey() + ": " + each.getValue())
+              .sorted()
+              .toList();
+      if (lines.isEmpty()) {
+        repeats.remove(token);
         return;
       }
-      repeats.put(token, new HashMap<>());
+      counts.replaceAll((_, _) -> 0L);
     }
-    List<String> lines =
-        counts.entrySet().stream()
-            .map(each -> each.getKey() + ": " + each.getValue())
-            .sorted()
-            .toList();
-    record(token, "(the last minute)", String.join(", ", lines));
+    record(token, "(the last minute)", String.join(", ", lines), true);
   }
 
   private List<AuditEntry> withArchived(AuditPage recent, long after, int limit) {

@@ -39,16 +39,26 @@ class AuditServiceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Further 403s are summed up in memory, which a crash loses",
-      withExceptions = KnownBug.class)
   void everyKindOf403LeavesTheNodeAtOnce() {
     audit.recordForbidden("mallory", "GET /v1/tokens");
     audit.recordForbidden("mallory", "GET /v1/backup");
 
-    String sent = recordedWithin(0).toString();
+    assertThat(recordedWithin(0))
+        .extracting(RecordAudit::subject)
+        .containsExactly("GET /v1/tokens", "GET /v1/backup");
+  }
 
-    KnownBug.showsIn(() -> assertThat(sent).contains("GET /v1/backup"));
+  @Test
+  @ExpectedToFail(
+      value = "Repeated 403s are summed up in memory, which a crash loses",
+      withExceptions = KnownBug.class)
+  void aRepeated403LeavesTheNodeAtOnce() {
+    audit.recordForbidden("mallory", "GET /v1/tokens");
+    assertThat(recordedWithin(0)).hasSize(1);
+
+    audit.recordForbidden("mallory", "GET /v1/tokens");
+
+    KnownBug.showsIn(() -> assertThat(recordedWithin(0)).hasSize(1));
   }
 
   @Test
@@ -66,26 +76,39 @@ class AuditServiceTest {
   void aNodeThatStopsRecordsItsLastMinute() {
     audit.recordForbidden("mallory", "GET /v1/tokens");
     audit.recordForbidden("mallory", "GET /v1/backup");
+    audit.recordForbidden("mallory", "GET /v1/backup");
     audit.flush();
 
     assertThat(recordedWithin(0)).extracting(RecordAudit::detail).contains("GET /v1/backup: 1");
   }
 
   @Test
-  void aFloodOf403sMakesOneEntryAtOnceAndOneAMinuteThatHidesNoRoute() {
+  void aFloodOf403sMakesOneEntryForEachRouteAndThenOneAMinuteThatHidesNoRoute() {
+    flood();
+    assertThat(recordedWithin(0))
+        .extracting(RecordAudit::subject)
+        .containsExactly("GET /v1/tokens", "GET /v1/backup");
+    assertThat(recordedWithin(AuditService.SUMMARY_MILLIS))
+        .extracting(RecordAudit::detail)
+        .containsExactly("GET /v1/backup: 1, GET /v1/tokens: 999");
 
+    flood();
+    assertThat(recordedWithin(0)).isEmpty();
+    assertThat(recordedWithin(AuditService.SUMMARY_MILLIS))
+        .extracting(RecordAudit::detail)
+        .containsExactly("GET /v1/backup: 2, GET /v1/tokens: 1000");
+    assertThat(recordedWithin(AuditService.SUMMARY_MILLIS)).isEmpty();
+
+    flood();
+    assertThat(recordedWithin(0)).hasSize(2);
+  }
+
+  private void flood() {
     for (int tries = 0; tries < 1_000; tries++) {
       audit.recordForbidden("mallory", "GET /v1/tokens");
     }
     audit.recordForbidden("mallory", "GET /v1/backup");
-
-    assertThat(recordedWithin(0))
-        .extracting(RecordAudit::subject)
-        .containsExactly("GET /v1/tokens");
-    assertThat(recordedWithin(AuditService.SUMMARY_MILLIS))
-        .extracting(RecordAudit::detail)
-        .containsExactly("GET /v1/backup: 1, GET /v1/tokens: 999");
-    assertThat(recordedWithin(AuditService.SUMMARY_MILLIS)).isEmpty();
+    audit.recordForbidden("mallory", "GET /v1/backup");
   }
 
   private List<RecordAudit> recordedWithin(long millis) {
