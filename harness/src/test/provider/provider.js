@@ -43,6 +43,11 @@ provider.use(async (context, next) => {
   context.body = {};
 });
 provider.use(async (context, next) => {
+  if (!context.path.startsWith("/ungroup/")) return next();
+  groups[context.path.slice("/ungroup/".length)] = [];
+  context.body = {};
+});
+provider.use(async (context, next) => {
   await next();
   console.log(context.path, context.status);
 });

@@ -57,8 +57,16 @@ final class IdentityProvider implements AutoCloseable {
   }
 
   void closeAccount(String account) {
+    order("/close/" + account);
+  }
+
+  void removeGroups(String account) {
+    order("/ungroup/" + account);
+  }
+
+  private void order(String path) {
     var endpoint = new Endpoint(URI.create(issuer), null);
-    assertThat(endpoint.send(Request.get("/close/" + account)).isSuccess()).isTrue();
+    assertThat(endpoint.send(Request.get(path)).isSuccess()).isTrue();
     endpoint.hangUp();
   }
 

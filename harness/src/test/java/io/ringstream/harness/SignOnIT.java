@@ -264,6 +264,18 @@ class SignOnIT {
         .anyMatch(line -> line.contains(account + "@") && line.contains("no longer vouches"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"bob", "kim"})
+  void aSessionEndsWhenItsAccountLeavesTheGroup(String account) {
+    setSignOn("--group staff=viewer --session 3m");
+    String secret = signInAtTheConsole(account);
+    awaitOnEveryNode(secret, 200);
+
+    provider.removeGroups(account);
+
+    assertThat(awaitOnEveryNode(secret, 401).body()).doesNotContain("expired at");
+  }
+
   private String signInAtTheConsole(String account) {
     browser.open(balancer.url());
     leaveForTheProvider();

@@ -76,6 +76,13 @@ public record SignOnService(
   }
 
   @Override
+  public Optional<String> knownGroupOf(String sha256) {
+    return Optional.ofNullable(metadataCache.latest())
+        .map(it -> it.signOn().sessions().get(sha256))
+        .map(session -> session.grant().group());
+  }
+
+  @Override
   public boolean isTurnToCheckSessions() {
     return leads.getAsBoolean();
   }

@@ -46,6 +46,9 @@ public interface SignOnApi {
   /** By the hashes of the sessions' secrets, as this node last heard them. */
   Map<String, ProviderToken> knownProviderTokens();
 
+  /** The group that gave a session its role. Empty if this node knows no such session. */
+  Optional<String> knownGroupOf(String sha256);
+
   /** Only one node may use those tokens, since a provider may accept each just once. */
   boolean isTurnToCheckSessions();
 

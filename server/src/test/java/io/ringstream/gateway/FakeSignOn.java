@@ -54,6 +54,11 @@ final class FakeSignOn implements SignOnApi {
   }
 
   @Override
+  public Optional<String> knownGroupOf(String sha256) {
+    return Optional.ofNullable(state.get().sessions().get(sha256)).map(it -> it.grant().group());
+  }
+
+  @Override
   public boolean isTurnToCheckSessions() {
     return true;
   }

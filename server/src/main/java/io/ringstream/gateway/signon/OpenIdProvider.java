@@ -12,6 +12,8 @@ import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
 import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jwt.JWT;
+import com.nimbusds.jwt.SignedJWT;
+import com.nimbusds.oauth2.sdk.AccessTokenResponse;
 import com.nimbusds.oauth2.sdk.AuthorizationCode;
 import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
 import com.nimbusds.oauth2.sdk.AuthorizationGrant;
@@ -25,8 +27,10 @@ import com.nimbusds.oauth2.sdk.auth.ClientAuthenticationMethod;
 import com.nimbusds.oauth2.sdk.auth.ClientSecretBasic;
 import com.nimbusds.oauth2.sdk.auth.ClientSecretPost;
 import com.nimbusds.oauth2.sdk.auth.Secret;
+import com.nimbusds.oauth2.sdk.http.HTTPResponse;
 import com.nimbusds.oauth2.sdk.id.ClientID;
 import com.nimbusds.oauth2.sdk.pkce.CodeChallengeMethod;
+import com.nimbusds.oauth2.sdk.token.AccessToken;
 import com.nimbusds.oauth2.sdk.token.BearerAccessToken;
 import com.nimbusds.oauth2.sdk.token.RefreshToken;
 import com.nimbusds.oauth2.sdk.token.Token;
@@ -51,6 +55,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +70,13 @@ final class OpenIdProvider {
 
   /** {@code token} is null if the provider offers no way to ask about the account later. */
   record Vouched(Map<String, Object> claims, @Nullable ProviderToken token) {}
+
+  /**
+   * @param next the token for the next check
+   * @param groups gives the account's claim of groups, or null if the provider leaves it out. It
+   *     may ask the provider and fail, so {@code next} should be kept first.
+   */
+  record Checked(ProviderToken next, Supplier<@Nullable Object> groups) {}
 
   private final ProviderConnection connection;
   private final SignOn.Settings settings;
@@ -124,15 +136,13 @@ final class OpenIdProvider {
     }
   }
 
-  /** The token for the next check, or empty if the provider no longer vouches for the account. */
-  Optional<ProviderToken> check(ProviderToken token) {
+  /** Empty if the provider no longer vouches for the account. */
+  Optional<Checked> check(ProviderToken token) {
     if (!token.refreshes()) {
-      var request =
-          new UserInfoRequest(
-              metadata.getUserInfoEndpointURI(), new BearerAccessToken(token.value()));
-      return connection.send(request.toHTTPRequest()).getStatusCode() == 401
+      HTTPResponse info = askUserInfo(new BearerAccessToken(token.value()));
+      return info.getStatusCode() == 401
           ? Optional.empty()
-          : Optional.of(token);
+          : Optional.of(new Checked(token, () -> groupsIn(info)));
     }
     var grant = new RefreshTokenGrant(new RefreshToken(token.value()));
     TokenResponse reply;
@@ -142,15 +152,49 @@ final class OpenIdProvider {
       throw refused("The provider's reply is not valid OpenID Connect.");
     }
     if (reply.indicatesSuccess()) {
-      return Optional.of(
-          requireNonNullElse(
-              keepable(reply.toSuccessResponse().getTokens().getRefreshToken()), token));
+      AccessTokenResponse refresh = reply.toSuccessResponse();
+      ProviderToken next =
+          requireNonNullElse(keepable(refresh.getTokens().getRefreshToken()), token);
+      return Optional.of(new Checked(next, () -> groupsAfter(refresh)));
     }
     String error = quote(reply.toErrorResponse().getErrorObject().getCode());
     if (!error.equals("invalid_grant")) {
       throw refused("The provider refused the cluster's request (%s).".formatted(error));
     }
     return Optional.empty();
+  }
+
+  /**
+   * As at a sign-in, the ID token counts before UserInfo. Its signature is not checked, since it
+   * comes straight from the provider and can only end a session.
+   */
+  private @Nullable Object groupsAfter(AccessTokenResponse refresh) {
+    Object groups = null;
+    if (refresh.getCustomParameters().get("id_token") instanceof String idToken) {
+      try {
+        groups = SignedJWT.parse(idToken).getJWTClaimsSet().getClaim(settings.groupsClaim());
+      } catch (java.text.ParseException _) {
+        throw refused("The ID token of the provider's refresh cannot be read.");
+      }
+    }
+    return groups != null || metadata.getUserInfoEndpointURI() == null
+        ? groups
+        : groupsIn(askUserInfo(refresh.getTokens().getAccessToken()));
+  }
+
+  private @Nullable Object groupsIn(HTTPResponse userInfo) {
+    try {
+      UserInfoResponse reply = UserInfoResponse.parse(userInfo);
+      UserInfo info = reply.indicatesSuccess() ? reply.toSuccessResponse().getUserInfo() : null;
+      return info == null ? null : info.getClaim(settings.groupsClaim());
+    } catch (ParseException _) {
+      throw refused("The provider's reply is not valid OpenID Connect.");
+    }
+  }
+
+  private HTTPResponse askUserInfo(AccessToken token) {
+    return connection.send(
+        new UserInfoRequest(metadata.getUserInfoEndpointURI(), token).toHTTPRequest());
   }
 
   private static @Nullable ProviderToken keepable(@Nullable Token token) {
@@ -238,8 +282,7 @@ final class OpenIdProvider {
 
   private Map<String, Object> userInfo(OIDCTokens tokens, IDTokenClaimsSet verified)
       throws ParseException {
-    var request = new UserInfoRequest(metadata.getUserInfoEndpointURI(), tokens.getAccessToken());
-    UserInfoResponse reply = UserInfoResponse.parse(connection.send(request.toHTTPRequest()));
+    UserInfoResponse reply = UserInfoResponse.parse(askUserInfo(tokens.getAccessToken()));
     UserInfo info = reply.indicatesSuccess() ? reply.toSuccessResponse().getUserInfo() : null;
     // The claim that is then missing says more to an admin than this failure would.
     return info != null && info.getSubject().equals(verified.getSubject())

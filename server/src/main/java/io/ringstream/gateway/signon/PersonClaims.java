@@ -11,7 +11,9 @@ import io.ringstream.service.SignOnApi.VerifiedPerson;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a person's name and groups from the provider's claims. */
 final class PersonClaims {
@@ -78,14 +80,18 @@ final class PersonClaims {
     return prefixed(name);
   }
 
+  /** Empty if the claim is missing, or is neither a name nor a list. */
+  static Optional<List<String>> groupsIn(@Nullable Object claim) {
+    return switch (claim) {
+      case String one -> Optional.of(List.of(one));
+      case List<?> several -> Optional.of(several.stream().map(String::valueOf).toList());
+      case null, default -> Optional.empty();
+    };
+  }
+
   /** A person may have thousands. These are the ones with a role, or else a few to quote. */
   private static List<String> groups(Map<String, Object> claims, SignOn.Settings settings) {
-    List<String> all =
-        switch (claims.get(settings.groupsClaim())) {
-          case String one -> List.of(one);
-          case List<?> several -> several.stream().map(String::valueOf).toList();
-          case null, default -> List.of();
-        };
+    List<String> all = groupsIn(claims.get(settings.groupsClaim())).orElse(List.of());
     List<String> mapped =
         settings.groups().stream().map(SignOn.Grant::group).filter(all::contains).toList();
     return mapped.isEmpty()

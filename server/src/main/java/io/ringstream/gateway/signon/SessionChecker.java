@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Ends the sessions for which the provider no longer vouches. A provider that is down ends none. It
- * has one thread of its own.
+ * Ends the sessions for which the provider no longer vouches, or whose group it no longer names. A
+ * provider that is down, or that leaves the groups out, ends none. It has one thread of its own.
  */
 public final class SessionChecker implements AutoCloseable {
   static final long MAX_PERIOD_MILLIS = 300_000;
@@ -106,13 +106,22 @@ public final class SessionChecker implements AutoCloseable {
     }
 
     void run(OpenIdProvider provider) {
-      ProviderToken next = provider.check(latest).orElse(null);
-      if (next != null) {
-        latest = next;
+      OpenIdProvider.Checked checked = provider.check(latest).orElse(null);
+      if (checked == null) {
+        cluster.review(sha256, stored, null).join();
+        return;
       }
-      if (!stored.equals(next)) {
-        cluster.review(sha256, stored, next).join();
+      latest = checked.next();
+      if (!stored.equals(latest)) {
+        cluster.review(sha256, stored, latest).join();
       }
+      if (PersonClaims.groupsIn(checked.groups().get()).filter(this::lackItsGroup).isPresent()) {
+        cluster.review(sha256, latest, null).join();
+      }
+    }
+
+    private boolean lackItsGroup(List<String> groups) {
+      return cluster.knownGroupOf(sha256).filter(group -> !groups.contains(group)).isPresent();
     }
   }
 }

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a real provider cannot be made to do: send bad ID tokens, or hang. */
@@ -87,13 +88,63 @@ class SignInTest extends GatewayFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "A check does not read the groups", withExceptions = KnownBug.class)
   void aSessionEndsWhenItsAccountLeavesTheGroup() throws Exception {
     signInWithARefreshToken();
-    claims.put("groups", "canteen");
+    offerUserInfo(Map.of("sub", "7", "groups", List.of()));
+    claims.put("groups", List.of("canteen", "soc"));
+    checkSessionsWith(refreshWith(signedBy(key)));
+    assertThat(people()).as("the ID token counts first, as at the sign-in").hasSize(1);
 
-    checkSessionsWith(
-        Map.of("id_token", signedBy(key), "access_token", "b", "token_type", "Bearer"));
+    claims.put("groups", "canteen");
+    checkSessionsWith(refreshWith(signedBy(key)));
+
+    assertThat(people()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSessionEndsWhenUserInfoNoLongerNamesItsGroup(boolean refreshes) throws Exception {
+    offerUserInfo(Map.of("sub", "7", "groups", List.of("soc")));
+    claims.remove("groups");
+    if (refreshes) {
+      signInWithARefreshToken();
+    } else {
+      assertThat(finishWith(signedBy(key)).status()).isEqualTo(200);
+    }
+    checkSessionsWith(refreshWith(signedBy(key)));
+    assertThat(people()).hasSize(1);
+
+    offerUserInfo(Map.of("sub", "7", "groups", List.of()));
+    checkSessionsWith(refreshWith(signedBy(key)));
+
+    assertThat(people()).isEmpty();
+  }
+
+  @Test
+  void groupsThatCannotBeReadCostNeitherTheSessionNorItsNewToken() throws Exception {
+    signInWithARefreshToken();
+    claims.remove("groups");
+    offerUserInfo(Map.of("error", "insufficient_scope"));
+
+    checkSessionsWith(refreshWith("no token"));
+    assertThat(cluster.signOn().knownProviderTokens().values())
+        .containsExactly(new ProviderToken("r2", true));
+
+    checkSessionsWith(refreshWith(signedBy(key)));
+    offerUserInfo(Map.of("sub", "7"));
+    checkSessionsWith(refreshWith(signedBy(key)));
+    assertThat(people()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Some providers leave the groups out of every refresh",
+      withExceptions = KnownBug.class)
+  void aSessionEndsWithItsLastGroupAtAProviderThatOmitsAnEmptyClaim() throws Exception {
+    signInWithARefreshToken();
+    claims.remove("groups");
+
+    checkSessionsWith(refreshWith(signedBy(key)));
 
     KnownBug.showsIn(() -> assertThat(people()).isEmpty());
   }
@@ -269,6 +320,16 @@ class SignInTest extends GatewayFixture {
             "refresh_token",
             "r1"));
     assertThat(finish().status()).isEqualTo(200);
+  }
+
+  private static Map<String, String> refreshWith(String idToken) {
+    return Map.of(
+        "id_token", idToken, "access_token", "b", "token_type", "Bearer", "refresh_token", "r2");
+  }
+
+  private void offerUserInfo(Map<String, Object> reply) {
+    provider.discovery.put("userinfo_endpoint", provider.issuer() + "/me");
+    provider.replies.put("/me", reply);
   }
 
   private void checkSessionsWith(Map<String, String> reply) {

@@ -1,0 +1,15 @@
+# A session kept the role of a group that the person had left
+
+**Found by:** a review of the documented limits.
+
+**How it showed:** A person whom the provider had taken out of a group kept its role for up to twelve hours by default.
+
+**Cause:** The periodic check asked only whether the account was open.
+
+**Fix:** The check reads the groups from the refresh's ID token, or else from UserInfo. It ends the session if they lack the group that gave the role. A new refresh token is committed before the groups are read, so a failure to read them cannot lose it.
+
+**Test:** `SignInTest.aSessionEndsWhenItsAccountLeavesTheGroup`, `aSessionEndsWhenUserInfoNoLongerNamesItsGroup` and `groupsThatCannotBeReadCostNeitherTheSessionNorItsNewToken`. `SignOnIT.aSessionEndsWhenItsAccountLeavesTheGroup` uses `oidc-provider` with both kinds of token.
+
+**Cost:** One more request to UserInfo for each check whose ID token has no groups. A person who has moved to another group with a role signs in again. If a provider spells groups differently in UserInfo than in the first ID token, and a check gets no ID token, that check ends the session.
+
+**What remains:** [A missing claim ends no session](../guards-that-stay.md#a-provider-leaves-the-groups-out).
