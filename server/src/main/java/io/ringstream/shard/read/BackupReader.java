@@ -1,5 +1,7 @@
 package io.ringstream.shard.read;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.ringstream.api.Code;
 import io.ringstream.api.Job;
 import io.ringstream.api.Refusal;
@@ -95,6 +97,7 @@ record BackupReader(
     Read read = read(request, STEP_LINKS);
     LongStream.Builder positions = LongStream.builder();
     var tagged = new ArrayList<BackupSource.Tagged>();
+    long tagBytes = 0;
     for (StoredChunk stored : read.withLinks()) {
       Chunk links = stored.chunk().unpack();
       var additions =
@@ -104,6 +107,7 @@ record BackupReader(
       ReadFilter.Filtered filtered =
           read.rules().applyFilter(stored, links, read.span(), additions::add);
       positionsOf(filtered, filtered.rows()).forEach(positions);
+      tagBytes += tagBytesOf(filtered.chunk(), filtered.rows());
       for (ReadFilter.Addition added : additions) {
         long[] at = positionsOf(filtered, added.rows()).toArray();
         if (added.order() > knownTaggings && at.length > 0) {
@@ -111,7 +115,16 @@ record BackupReader(
         }
       }
     }
-    return new BackupSource.Survivors(read.reached(), positions.build().toArray(), tagged);
+    return new BackupSource.Survivors(
+        read.reached(), positions.build().toArray(), tagged, tagBytes);
+  }
+
+  private static long tagBytesOf(Chunk chunk, BitSet rows) {
+    int[] bytesOfSet =
+        chunk.tagSets().stream()
+            .mapToInt(tags -> tags.stream().mapToInt(tag -> tag.getBytes(UTF_8).length).sum())
+            .toArray();
+    return rows.stream().mapToLong(row -> bytesOfSet[chunk.tagSet()[row]]).sum();
   }
 
   /** The positions of those rows that survive. */

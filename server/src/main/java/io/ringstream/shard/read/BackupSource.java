@@ -12,8 +12,12 @@ public interface BackupSource {
   /** The surviving links before the position {@code reached}, and the position of each. */
   record Links(long reached, long[] positions, List<PackedChunk> chunks) {}
 
-  /** The positions of the surviving links before {@code reached}, and the tags they have gained. */
-  record Survivors(long reached, long[] positions, List<Tagged> tagged) {}
+  /**
+   * The positions of the surviving links before {@code reached}, and the tags they have gained.
+   *
+   * @param tagBytes the text of all their tags, old and new, counted for each link
+   */
+  record Survivors(long reached, long[] positions, List<Tagged> tagged, long tagBytes) {}
 
   /** The links to which the tagging with that number has added its tag. */
   record Tagged(int tagging, String tag, long[] positions) {}

@@ -12,16 +12,24 @@ import java.util.stream.LongStream;
 final class PageEditsBuilder {
   private static final int MAX_ADDED_TAGS = 4 * BackupPage.MAX_LINKS;
 
+  /**
+   * New tags can give each link a set of its own, which repeats its old tags. A restore saves the
+   * page as one batch, and this is about half of what the smallest node can queue.
+   */
+  private static final long MAX_TAG_BYTES = 32 << 20;
+
   private final LongStream.Builder kept = LongStream.builder();
   private final SortedMap<Integer, Tagging> taggings = new TreeMap<>();
   private int links;
   private int addedTags;
+  private long tagBytes;
 
   private record Tagging(String tag, LongStream.Builder positions) {}
 
   void add(BackupSource.Survivors next) {
     LongStream.of(next.positions()).forEach(kept);
     links += next.positions().length;
+    tagBytes += next.tagBytes();
     for (BackupSource.Tagged tagged : next.tagged()) {
       Tagging tagging =
           taggings.computeIfAbsent(
@@ -40,7 +48,7 @@ final class PageEditsBuilder {
   }
 
   boolean isTooLarge() {
-    return addedTags > MAX_ADDED_TAGS;
+    return addedTags > MAX_ADDED_TAGS || (hasTags() && tagBytes > MAX_TAG_BYTES);
   }
 
   PageEdits build() {

@@ -30,6 +30,7 @@ import io.ringstream.metadata.TestMetadata;
 import io.ringstream.model.Chunks;
 import io.ringstream.model.PackedChunk;
 import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.config.MemoryBudget;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.ManualRpc;
@@ -50,6 +51,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -192,6 +194,38 @@ class ShardUploadTest {
 
     assertThat(restored(finish(begin()))).isEqualTo(model);
     assertThat(pageKeys()).hasSize(3);
+  }
+
+  /** Each letter is a tagging, so nearly every link gets a set of tags of its own. */
+  @Test
+  void aPageThatTaggingsWouldSwellStillFitsTheQueueOfARestore() {
+    List<List<String>> sets =
+        Stream.generate(() -> Stream.generate(this::longTag).limit(Link.MAX_TAGS).toList())
+            .limit(30)
+            .toList();
+    Supplier<Link> link =
+        () -> {
+          String letters = new String(random.ints(5, 'a', 'q').toArray(), 0, 5);
+          return new Link(letters, "hub", DAY_0, "s", sets.get(random.nextInt(sets.size())));
+        };
+    for (int chunk = 0; chunk < 40; chunk++) {
+      replica.store().append(Chunks.pack(Stream.generate(link).limit(4_000).toList()));
+      replica.store().commit();
+    }
+    watermark++;
+    finish(begin());
+    for (char letter = 'a'; letter < 'q'; letter++) {
+      done(Job.Kind.TAGGING, "src.contains('" + letter + "')", "case-" + letter);
+    }
+
+    List<PageIndex.Entry> pages = files.pages(finish(begin()).shards().getFirst());
+
+    long queueBytes =
+        MemoryBudget.of(MemoryBudget.MIN_TOTAL_BYTES, Long.MAX_VALUE).appendQueueBytes();
+    assertThat(pages.stream().mapToInt(PageIndex.Entry::links).sum()).isEqualTo(160_000);
+    assertThat(pages)
+        .map(page -> files.links(page).stream().mapToLong(it -> it.bytes().length).sum())
+        .allSatisfy(bytes -> assertThat(bytes).isLessThan(queueBytes));
   }
 
   @Test
@@ -445,6 +479,10 @@ class ShardUploadTest {
       model.addAll(Chunks.linksOf(chunk));
     }
     watermark++;
+  }
+
+  private String longTag() {
+    return new String(random.ints(Link.MAX_TAG_BYTES, '!', '~').toArray(), 0, Link.MAX_TAG_BYTES);
   }
 
   private void backUpFor37DaysAndTag() {
