@@ -27,10 +27,11 @@
 | After a jump, setting a policy is refused | Not pursued here. It deletes nothing, and `clock confirm` ends it. |
 | A backup after `trust-disk` shares pages by position | Not pursued here. It belongs to the work on older disks. |
 | Deleting in an S3 store that never replies holds up other stores | [Fixed](bugs/silent-store-delays-the-other-stores.md). |
-| While a backup to a store runs, a cut does not overtake a copy through the command | Open. That copy began before the cut, and is exact at its watermark, as the store's backup is. |
-| A signal leaves half a copy's folder | Open. It has no file `contents`, so no restore takes it, but it holds links until somebody deletes it. |
-| Edits may make a page too large for one batch | Not tried. A restore would wait or fail, and not answer from a part. |
+| While a backup to a store runs, a cut does not overtake a copy through the command | [Fixed](bugs/copy-beside-a-stored-backup-keeps-a-cuts-links.md). |
+| A signal leaves half a copy's folder | [Fixed](bugs/signal-leaves-half-a-backups-folder.md). |
+| Edits may make a page too large for one batch | [Fixed](bugs/taggings-swell-a-shared-page-beyond-what-a-restore-takes.md). |
+| Groups get new ids in a restored cluster | No bug. The documents of 0.3.0 promise the same id only within one cluster, and say that a restore gives new ones. See [why](disagreeing-documents.md). |
 | Another cluster's damaged revocations block all tokens | Intended. That cluster may have been restored from this one and revoked any of them. The restore says what to do. |
-| What a copy revokes counts in a restore of the original | Intended for revoking and shutting out: the secret or the person is the same in both. Open: a copy can also let in a person whom the original shut out after its last backup. |
+| What a copy revokes counts in a restore of the original | Intended for revoking and shutting out: the secret or the person is the same in both. [Open](bugs/copy-of-a-cluster-erases-who-was-shut-out.md): a copy can also let in a person whom the original shut out after its last backup. |
 | A parse that ends in the last 500 ms leaves the save no time | Open, and not tried. The batch gets 503 and is not acknowledged. It is one more case of a slow body that gets no final refusal. |
 | "Too slow twice" goes by token and size | Left. The second body has the very same size, and has itself taken 85% of a deadline in CPU time. Its 413 says to send smaller batches. |

@@ -126,6 +126,24 @@ class AccessRestoreTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A copy of a cluster has its id, and so writes its revocations",
+      withExceptions = KnownBug.class)
+  void aPersonWhomOnlyACopyLetsInStaysShutOut() {
+    var original = new Revocations(List.of(), List.of(MAL));
+    files.update("c", original, Set.of(MAL.name()));
+    assertThat(access().safeguards(null)).isNotNull();
+
+    var storeOfTheCopy = new BackupRepository(files.store());
+    storeOfTheCopy.update("c", Revocations.NONE, Set.of(MAL.name()));
+
+    KnownBug.showsIn(
+        () ->
+            assertThat(access().safeguards(null))
+                .isEqualTo(new Backup.Safeguards(List.of(), original.shutOut())));
+  }
+
+  @Test
   void whatARestoredClusterHasRevokedStaysSoInTheBackupsOfTheFirst() {
     files.store().put(BackupRepository.manifestKey("d", 2), new byte[0]);
     files.write(

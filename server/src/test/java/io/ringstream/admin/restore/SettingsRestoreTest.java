@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.reflect.Reflection;
+import io.ringstream.KnownBug;
 import io.ringstream.admin.backup.SettingsBackup;
 import io.ringstream.api.Backup;
 import io.ringstream.api.Holds;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores the view "logons" of ann into a cluster in which kim has it. */
 class SettingsRestoreTest {
@@ -29,19 +31,45 @@ class SettingsRestoreTest {
 
   @Test
   void aViewThatHadFailedIsRestoredAfterThoseThatWereReady() {
-    View failed =
-        Json.MAPPER.convertValue(
-            Json.MAPPER.<ObjectNode>valueToTree(view(View.State.FAILED)).put("id", "case"),
-            View.class);
     var point =
         new Backup(0, 0, List.of(), List.of(), Map.of(), List.of(), Map.of(), Map.of(), "", null);
-    var views = SettingsBackup.definitionsOf(List.of(failed, view(View.State.READY)));
+    var views = SettingsBackup.definitionsOf(List.of(failedCase(), view(View.State.READY)));
     byte[] head =
         CborCodec.encode(
             new SettingsBackup.Head(point, List.of(), Map.of(), views, List.of(), List.of(), 0));
 
     assertThat(new SettingsBackup(1, _ -> head).head().views().keySet())
         .containsExactly("logons", "case");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A backup does not say which views had failed, so all are built together",
+      withExceptions = KnownBug.class)
+  void aViewThatHadFailedIsNotBuiltBesideOneThatWasReady() {
+    var views = SettingsBackup.definitionsOf(List.of(failedCase(), view(View.State.READY)));
+    RestoreTarget plain = cluster(View.State.READY);
+    var besideABuild = new ArrayList<Object>();
+    RestoreTarget slow =
+        Reflection.newProxy(
+            RestoreTarget.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("createView")) {
+                if (readsWhileBuilding > 0) {
+                  besideABuild.add(arguments[0]);
+                }
+                readsWhileBuilding = 1;
+              }
+              return method.invoke(plain, arguments);
+            });
+    var point =
+        new Backup(0, 0, List.of(), List.of(), Map.of(), List.of(), Map.of(), Map.of(), "", null);
+
+    new SettingsRestore(slow, "monday", point, true, notes::add)
+        .afterLinks(views, new WatchRestore(List.of(), List.of(), _ -> null, false));
+
+    assertThat(written).hasSize(2);
+    KnownBug.showsIn(() -> assertThat(besideABuild).isEmpty());
   }
 
   @Test
@@ -110,6 +138,11 @@ class SettingsRestoreTest {
     return new HoldRestore(
             cluster(View.State.READY), new RestoreHistory(List.of(), 0), false, notes::add, _ -> {})
         .run("monday", point);
+  }
+
+  private View failedCase() {
+    return Json.MAPPER.convertValue(
+        Json.MAPPER.<ObjectNode>valueToTree(view(View.State.FAILED)).put("id", "case"), View.class);
   }
 
   private View view(View.State state) {

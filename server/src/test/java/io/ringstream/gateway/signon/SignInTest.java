@@ -19,13 +19,16 @@ import io.ringstream.api.Json;
 import io.ringstream.api.Secrets;
 import io.ringstream.api.SignOn;
 import io.ringstream.gateway.FakeProvider;
+import io.ringstream.gateway.RawHttpClient;
 import io.ringstream.gateway.RawHttpClient.Response;
 import io.ringstream.gateway.admission.GatewayFixture;
 import io.ringstream.service.Author;
 import io.ringstream.service.SignOnApi.ProviderToken;
 import io.ringstream.service.SignOnApi.Registration;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -269,6 +272,25 @@ class SignInTest extends GatewayFixture {
     assertThat(connect().get("/v1/summary").status()).isEqualTo(200);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Nobody is known before signing in, so a flood shares the queue with everybody",
+      withExceptions = KnownBug.class)
+  void aFloodOfSignInsTakesNobodysPlace() throws Exception {
+    String start = "POST /sign-on/start?redirect_uri=" + provider.issuer();
+    cluster.gate = new CompletableFuture<>();
+    var flood = new ArrayList<RawHttpClient>();
+    for (int attempt = 0; attempt < 80; attempt++) {
+      flood.add(connect().bearing(Secrets.generate()).send(start, new byte[0]));
+    }
+    await("a full queue", () -> flood.stream().anyMatch(SignInTest::hasReply));
+
+    Response reply = connect().bearing(secret).call(start, "");
+    cluster.gate.cancel(false);
+
+    KnownBug.showsIn(() -> assertThat(reply.status()).isNotEqualTo(429));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -325,6 +347,14 @@ class SignInTest extends GatewayFixture {
   private static Map<String, String> refreshWith(String idToken) {
     return Map.of(
         "id_token", idToken, "access_token", "b", "token_type", "Bearer", "refresh_token", "r2");
+  }
+
+  private static boolean hasReply(RawHttpClient client) {
+    try {
+      return client.hasReplyWaiting();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   private void offerUserInfo(Map<String, Object> reply) {
