@@ -6,7 +6,8 @@
  *  - The next sync of a file whose path contains the target of the symbolic link "fail-sync" fails,
  *    and removes that link. A second try would succeed, as it does on Linux with the data gone.
  *  - While a file named "slow-sync" exists, every sync takes 450 ms longer.
- *  - While a file named "hold-reads" exists, every read of the stored links waits.
+ *  - While a file named "hold-reads" exists, and "../stop-at" does not, every read of the stored
+ *    links waits.
  *  - While a file named "HUNG_WRITES", "HUNG_READS" or "FAILING_READS" exists, that happens to all
  *    of the data folder. With "HUNG_CONTROLLER_LOG" only the syncs of that log's entries wait, and
  *    with "BLOCKED_LOG" the writes to standard error. These need SABOTEUR_SICKNESS to be set.
@@ -110,12 +111,15 @@ static int read_fails(int fd) {
   return 1;
 }
 
+static int holds_reads(void) {
+  struct stat link;
+  return node >= 0 && access("hold-reads", F_OK) == 0 && lstat("../stop-at", &link) != 0;
+}
+
 ssize_t pread64(int fd, void *bytes, size_t length, off64_t offset) {
   REAL(pread64);
   if (read_fails(fd)) return -1;
-  while (node >= 0 && access("hold-reads", F_OK) == 0 && matches("read */links/*", "read", fd)) {
-    usleep(HELD_READ_MICROS);
-  }
+  while (holds_reads() && matches("read */links/*", "read", fd)) usleep(HELD_READ_MICROS);
   return real(fd, bytes, length, offset);
 }
 

@@ -24,6 +24,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class ForestDurabilityIT {
   @RegisterExtension static final Clusters clusters = new Clusters();
 
+  /** A drill's steady load takes about two minutes to fill one. On slow nodes it ends sooner. */
+  private static final Duration WHOLE_ERA = Duration.ofMinutes(5);
+
   /** In the end no node has any file that it had at first. */
   @Test
   void itOutlastsTheLossOfEachDiskInTurnAndThenOfAllPower() {
@@ -110,17 +113,14 @@ class ForestDurabilityIT {
     }
   }
 
+  /** The builder dies before it has written its era out, so all of that era is fed again. */
   @Test
   void anEraThatTakesLongToReplayIsNotThrownAway() {
-    try (var drill = new Drill(clusters, ClusterSpec.ofNodes(3), Traffic.WEEKS.of(75, 3_000_000))) {
-      // These are too few for the era to end, so all are fed again.
-      drill.recorder.sendUpTo(0.06, Pace.of(50_000).withoutProbes());
-      drill.recorder.awaitSent(0.06);
+    try (var drill = Drill.underLoad(clusters, ClusterSpec.ofNodes(3))) {
       Status.Generation before = drill.serving();
-      int builder = before.stages().getLast().host();
       drill.nodes.all().forEach(node -> drill.nodes.holdReadsOfLinks(node, true));
-      drill.recorder.hireAnalysts(8);
-      drill.recorder.sendUpTo(1, Pace.of(15_000).withoutProbes());
+      drill.nodes.pauseNextAt("write *.export.tmp");
+      int builder = drill.nodes.awaitPaused(WHOLE_ERA);
 
       drill.nodes.kill(builder);
       drill.watch(
@@ -131,6 +131,7 @@ class ForestDurabilityIT {
                   .isFalse());
 
       drill.nodes.all().forEach(node -> drill.nodes.holdReadsOfLinks(node, false));
+      drill.awaitServiceWithout(builder);
       drill.recorder.audit(Freshness.FRESH);
       drill.bringBack(builder);
       assertThat(drill.serving().id()).isEqualTo(before.id());
