@@ -2,6 +2,7 @@ package io.ringstream.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.api.View;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Io;
 import io.ringstream.harness.cluster.LocalCluster;
@@ -49,6 +50,7 @@ class DeskUpgradeIT {
     LocalCluster cluster = restore("second");
 
     release.replay(cluster, "graph", Set.of("watermark", "group", "view_now"));
+    awaitTheCountsOfTheView(cluster);
     // A restore sets these anew, so a realm that was "claimed" is now "set".
     release.replay(
         cluster,
@@ -82,9 +84,18 @@ class DeskUpgradeIT {
 
   private void assertSameAnswers(LocalCluster cluster) {
     release.replay(cluster, "graph", Set.of("watermark"));
+    awaitTheCountsOfTheView(cluster);
     release.replay(cluster, "settings", Set.of("disk_bytes"));
     release.replay(cluster, "access", Set.of());
     release.replay(cluster, "history", Set.of());
+  }
+
+  /** The controller has them from the ring's reports, which may come after the ring's answers. */
+  private static void awaitTheCountsOfTheView(LocalCluster cluster) {
+    Await.until(
+        "the view to catch up",
+        () -> cluster.client().send(Request.get("/v1/views/logons")).as(View.class),
+        view -> view.state() == View.State.READY && view.lagLinks() == 0);
   }
 
   /** That takes the mapping, the realm, the asset, the view and the hunter's watch. */
