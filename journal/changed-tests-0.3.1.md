@@ -12,7 +12,7 @@
 | `SlowRingIT` | 1.8 million links, and the connection of 600 kB/s | With homes, that connection no longer saturates: the lag stayed under 23,000 links. At 20 kB/s it does, and the lag reached 1.16 million, against a limit of 400,000. That case is expected to fail. Fair refusals are checked only under a delay. |
 | `FailingDiskIT` | Failed syncs of `.run` and `.stage`, each with a cut | A journal is no longer synced. |
 | `DamageIT` | Both kinds of damage add up on one cluster | |
-| `ForestDurabilityIT` | Senders during the slow replay | It replays fewer links, and has no watches or jobs. No journal has copies, so the partition hides only the builder. |
+| `ForestDurabilityIT` | The slow replay runs under a drill's whole load, with its watches and jobs. The builder dies as it writes out an era, so all of that era is fed again. | On slow nodes an era ends early, so it can have fewer links than the stage of 0.2.1 had. No journal has copies, so the partition hides only the builder. |
 | `ScrubIT` | 126,000 links before the segments close, which had become 42,000. As many follow, for stages. | |
 | `Drill.underLoad` | The number of tagged links | They all lie in the first eighth of the opening, and so in the base. |
 
@@ -47,10 +47,30 @@ A mute also hides later links, so the same links are muted in all three. A secon
 | `StoreBackupIT` | Nearly | The backup that must upload under half of its bytes follows no new link. |
 | The benchmark's kill | Now | A kill that waited for its victim shortened that node's absence. The restart now counts from the kill. |
 
+## The later changes, read by someone who had not made them
+
+Each was compared with `643a8835` and `e3e2ad14`.
+
+| Test | As strict? | Why |
+|---|---|---|
+| `PartitionIT` | Yes | The fault and its assertions are the same, on nine nodes for seven. Only the set-up moves the ring in another way. As before, nothing proves that the ring stays put between the status and the split. |
+| `Drill.underLoad` | Nearly | It asserts more links, tagged links and stages than 0.2.1 was sure of. The tagged links all lie in the base, and no link is tagged while senders run. |
+| `ScrubIT` | Stricter | As many links lie in closed segments, and as many again in stages. It strikes more kinds of file, and checks that every file is of a known kind. A journal has no second copy to strike. |
+| `SilentMissesIT` | Yes, but for one case | Against `e3e2ad14` it only gained. `ba8d9ba3` took out its case of `--except-tag A` beside a stored `a`: that cut is no longer refused, and with `--yes` it goes ahead after a warning. |
+| `ConsoleListsIT` | Stricter | No earlier case is gone. A user in a realm that comes later was covered for a while, and is now expected to fail, with the right result asked for. |
+| `OlderDisksIT` | Stricter | It gained a test, and the others are unchanged. |
+| `RevisionsIT` | Yes | Both new tests ask for the right result, and are expected to fail. The late policy now drops nothing, since it stays in force. Each stops at its first wrong reply, so its later steps show nothing yet. |
+| The oracle's short pages | Stricter | It accepts only 1,000 members, after 3.9 s. The node's own 4 s begin after the client's clock does, so load cannot make that fail. |
+| [The refusal as a log's last line](bugs/refusal-was-not-the-last-line.md) | Yes | The tests are unchanged. One thread writes the log, and drops all that follows the refusal. A refusal at start-up takes the same path. |
+
 ## Tests that failed now and then, or in silence
 
 - `PartitionIT`'s set-up no longer depends on which node the controller prefers. It took the head and the builder from two statuses, between which either could move. It now takes one.
-- `aa25b331` ran the slow replay under a drill's whole load, but its wait for the era could take 105 s of 120. A second wait, for a million links, then outlasted the builder's pause by 70 s. So the era was fed again before any read was held, and the test failed. Both changes are taken back. The stricter test needs one longer wait that ends at the pause.
+- `aa25b331` ran the slow replay under a drill's whole load, but its wait for the era could take 105 s of 120. A second wait, for a million links, then outlasted the builder's pause by 70 s. So the era was fed again before any read was held, and the test failed. Both changes were taken back.
+- That test now has one wait of five minutes, which ends at the pause. The hold on reads is set first, and does nothing while a pause is pending. So one rename in the builder both pauses it and begins the hold, however late the test notices. It passed six runs of six: three on overloaded cores, and one alone. One had no analysts. In the last, a patched node never ended an era by time, as on a very fast machine, and the wait took 104 s.
+- `DeskUpgradeIT` read a view's counts once, just after a fresh answer. The controller has them from the ring's reports, which may come later. It now waits until the view has no lag, and compares the same fields. We found that by reading, and never saw it fail.
+- `TwoFaultsTest` copied a running member's folder just after it had stopped another, while an election could rename files there. It now copies first. That too was found by reading.
+- The other new tests of real processes with a likely race ran two to six times each, four or five at once on six cores, and never failed. `OlderDisksIT` still gives a witness 3 s to write a file that it writes every second.
 - The script of a damaged log kills each start after 8 s, which [an overloaded machine outlasts](bugs/killed-restart-leaves-a-node-that-nothing-finds.md). It still does, but passed once on four overloaded cores.
 - The batch of 2.5 million links was refused again, with 503, on four overloaded cores. Its likely cause is still open, and `ParseTimerTest` shows it.
 - `SlowRingIT` keeps its small margin, since only a higher limit or a lighter load would widen it. We did not measure it again.
