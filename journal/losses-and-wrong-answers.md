@@ -21,7 +21,7 @@ Today's tests were not run at that commit, so a test with another name shows onl
 | D5 | A copy of a running node brings links back. | `ReplicaMigrationTest.aCopyThatMissedAnOldPurgeBringsNoLinkBack` and `norDoesACopyOfAClusterOfOne`. A doubtful link on a single node is a **true limit**: `aDamagedRecordOfPurgesRepeatsNoCut` shows that it is kept. | **No test was marked, and none was run.** Only the README says that it failed. |
 | D6 | Aging takes a flood for history. | `AgingPlannerTest.aFloodCostsAQuietTokenNothingHoweverItIsDated`. A flood on the same token is a **true limit**: `withinOneTokenAFloodAndRealGrowthBothDisplaceItsOldestLinks`. | Marked and run: `MinimumAgeTest.norDoesOneThatComesOnTheDayOfThatImport`, `norDoesOneThatDwarfsThatImport` and `aSlowFloodCostsNoneOfTheHistory`. All use one token, which is the limit's case. [Another entry](aging-by-sender.md) reports a run with two. |
 | D7 | Wrong clocks make a cut drop young links. | `TimeGuardTest.aConfirmationOutlastsShortStopsButNotALongOne`, and `TimeConfirmationIT`†. Clocks that are all wrong alike are a **true limit**: `aCutIsBelievedIfItsClientStatesNoTimeOrTheSameWrongOne`. **Believing a cut that states no time is a choice,** since the cluster knows when its time is unconfirmed. | Marked and run: `ClockVoteTest.clocksThatAreWrongAlikeFromTheFirstStartAreNotBelieved` and `LastTimeFileTest.aSmallerJumpAtARestartIsNoticedToo`. |
-| D8 | A lost sector in an old log passes for a torn write. | `LogRecoveryTest.withoutAMarkOrAWitnessAnIncompleteLastEntryNeedsTheOperatorsWord`. An entry that vanished whole is a **true limit**: `withoutAMarkALastEntryThatLeftNoTraceIsForgotten`. | Marked and run: `withoutAMarkALostSectorInTheLastEntryIsDamageToASoleMember`. |
+| D8 | A lost sector in an old log passes for a torn write. | `LogRecoveryTest.withoutAMarkOrAWitnessAnIncompleteLastEntryNeedsTheOperatorsWord`. An entry that vanished whole was taken for a true limit, and [has since been fixed](bugs/lost-sector-with-the-last-entry-of-an-old-log.md). | Marked and run: `withoutAMarkALostSectorInTheLastEntryIsDamageToASoleMember`. |
 | D9 | `send --follow` misses rotations with other names. | `LostPlaceTest.rotationsWithOtherNamesAreSentOnceTheyAreNamed`. After a start on an empty log, this check found only a warning. [A later fix](#fixes-after-this-check) stops the command: `rotationWithAnExtensionAfterAnEmptyStartIsSentOnceItIsNamed`. | Marked and run: `missedFileIsSentWhateverItsName`, `rotationWithAnExtensionAfterAnEmptyStartIsSentOrReported` and `firstFileThatAgedOutBeforeItsFirstRecordWasSeenIsReported`. |
 | D10 | It skips files that begin alike. | `AlikeFilesTest.missedDumpIsSentThoughOnlyItsMiddleDiffers` and `dumpThatComesAndGoesIsSentThoughNoOtherIsKept`. | Marked and run under the same names. |
 | D11 | It opens a later file under a listed name. | `MissedFilesTest.missedFileIsSentThoughAnotherTakesItsNameAndInodeAsItIsOpened`. | Marked and run under the same name. |

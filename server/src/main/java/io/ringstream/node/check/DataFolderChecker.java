@@ -315,7 +315,7 @@ public final class DataFolderChecker {
         && recovery.mayHaveLostItsLastEntry()) {
       damage.add(
           new CheckReport.Damage(
-              "The last entry of the log in " + folder + " is incomplete.",
+              "The last entry of the log in " + folder + " is incomplete or may be missing.",
               LogRecovery.LAST_ENTRY_REMEDY));
     }
     for (CorruptFileException minor : recovery.repairable()) {

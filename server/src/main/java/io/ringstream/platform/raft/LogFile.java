@@ -129,6 +129,14 @@ record LogFile(
     return !isOpen() && next < promisedEndOf(path);
   }
 
+  /** Whether a sector of zeros may have replaced its last entries, and left the others whole. */
+  boolean mayEndAtALostSector() throws IOException {
+    ByteBuffer bytes = bytesOf(path, soundBytes + 1);
+    return isOpen()
+        && bytes.limit() > soundBytes
+        && isZero(bytes, soundBytes - soundBytes % SECTOR_BYTES, soundBytes);
+  }
+
   /** The name that it has once it is closed after its last sound entry. */
   Path closedPath() {
     return path.resolveSibling("log_" + first + "-" + (next - 1));

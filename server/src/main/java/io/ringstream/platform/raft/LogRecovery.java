@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 public final class LogRecovery {
   /** What to do about {@link #mayHaveLostItsLastEntry}, if no other node or log can tell. */
   public static final String LAST_ENTRY_REMEDY =
-      "If the node crashed or lost power, that write was never acknowledged. Otherwise the disk has lost the last change, so check the holds, watches, tokens and jobs afterwards. To go on without that entry, start the node once with trust-disk.";
+      "If the node crashed or lost power, that write was never acknowledged. Otherwise the disk may have lost the last change, so check the holds, watches, tokens and jobs afterwards. To go on without that entry, start the node once with trust-disk.";
 
   private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
   private static final String REWRITTEN = "rewritten";
@@ -54,6 +54,7 @@ public final class LogRecovery {
   private final List<CorruptFileException> repairable = new ArrayList<>();
   private VoteFile.@Nullable Stored vote;
   private boolean membersAreDamaged;
+  private boolean mayEndAtALostSector;
 
   private LogRecovery(Path folder) throws IOException {
     this.folder = folder;
@@ -92,11 +93,13 @@ public final class LogRecovery {
   }
 
   /**
-   * Whether the last entry is incomplete in a log without a mark. A write that was interrupted and
-   * a sector that was lost after the entry had been acknowledged leave the same bytes.
+   * Whether a log without a mark ends with an incomplete entry, or just where a sector of zeros
+   * begins. A sector that was lost after the entry had been acknowledged leaves those bytes, but so
+   * does a write that was interrupted, or one that happened to fill its sector.
    */
   public boolean mayHaveLostItsLastEntry() {
-    return mark.isEmpty() && !kept.isEmpty() && kept.getLast().tail() != LogFile.Tail.CLEAN;
+    return mayEndAtALostSector
+        || (mark.isEmpty() && !kept.isEmpty() && kept.getLast().tail() != LogFile.Tail.CLEAN);
   }
 
   /** The index of the last entry in the log or its snapshot, or -1 if there is none. */
@@ -155,8 +158,11 @@ public final class LogRecovery {
   }
 
   private void readEntries() throws IOException {
+    boolean isOfEarlierRelease = Files.notExists(folder.resolve(SyncMark.FILE));
     for (Path path : RaftLogVerifier.filesOfEntries(folder)) {
       LogFile file = LogFile.read(path);
+      // A log that has never had an entry is a new one, whose mark has yet to be made.
+      mayEndAtALostSector = isOfEarlierRelease && file.next() > 0 && file.mayEndAtALostSector();
       if (file.isEmpty() && file.isOpen() && file.tail() == LogFile.Tail.CLEAN) {
         needless.add(path);
       } else if (!kept.isEmpty() && isLeftByAnEarlierCopy(file, kept.getLast())) {

@@ -257,7 +257,7 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
         throw new StartupException(
             "The last entry of the log in "
                 + folder
-                + " is incomplete. "
+                + " is incomplete or may be missing. "
                 + LogRecovery.LAST_ENTRY_REMEDY);
       }
       if (!trustDisk

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.ringstream.KnownBug;
 import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.LoopRpc;
@@ -32,12 +31,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The files that crashes and damage leave, opened with Ratis itself. */
 @Timeout(120)
 class LogRecoveryTest {
   private static final int PAGE = 4096;
+  private static final int SECTOR = 512;
   private static final String FIRST = "a".repeat(1_000);
   private static final String LAST = "z".repeat(3 * PAGE);
   private static final List<Integer> ALONE = List.of(0);
@@ -181,13 +180,88 @@ class LogRecoveryTest {
   }
 
   @Test
-  void withoutAMarkALastEntryThatLeftNoTraceIsForgotten() throws Exception {
+  void withoutAMarkNoLostSectorGoesUnnoticed() throws Exception {
+    endWithASectorOfItsOwn();
+    Files.delete(own.resolve(SyncMark.FILE));
+    assertThat(isNoticed()).isFalse();
+
+    for (Path file : RaftLogVerifier.filesOfEntries(own)) {
+      byte[] sound = Files.readAllBytes(file);
+      int end = LogFile.read(file).soundBytes();
+      for (int from = 0; from < end; from += SECTOR) {
+        byte[] damaged = sound.clone();
+        Arrays.fill(damaged, from, Math.min(from + SECTOR, sound.length), (byte) 0);
+        Files.write(file, damaged);
+        assertThat(isNoticed()).as("%s at %d", file.getFileName(), from).isTrue();
+      }
+      Files.write(file, sound);
+    }
+  }
+
+  @Test
+  void withoutAMarkALostSectorThatHeldAWholeFileNeedsTheOperatorsWord() throws Exception {
+    textAfterARestart();
+    append("hold");
+    log.close();
+    Files.delete(own.resolve(SyncMark.FILE));
+    Path newest = RaftLogVerifier.filesOfEntries(own).getLast();
+    assertThat(LogFile.read(newest).soundBytes()).isLessThan(SECTOR);
+    Files.write(newest, new byte[16 * PAGE]);
+
+    assertThatThrownBy(() -> openWithoutAWitness(false)).hasMessageContaining("trust-disk");
+
+    openWithoutAWitness(true);
+    assertThat(append("")).isEqualTo(FIRST + LAST);
+  }
+
+  @Test
+  void aLogThatEndsWithASectorIsSoundIfItHasAMarkOrItsFileEndsThere() throws Exception {
+    fillASector();
+    log.close();
+    Path newest = RaftLogVerifier.filesOfEntries(own).getLast();
+    change(newest, bytes -> Arrays.copyOf(bytes, 16 * PAGE));
+    assertThat(isNoticed()).isFalse();
+
+    Files.delete(own.resolve(SyncMark.FILE));
+    change(newest, bytes -> Arrays.copyOf(bytes, 2 * SECTOR));
+    assertThat(isNoticed()).isFalse();
+  }
+
+  /** No lost sector leaves these bytes, since it would have taken a part of the first entry too. */
+  @Test
+  void withoutAMarkALogThatEndsWithinASectorOpens() throws Exception {
     Files.delete(own.resolve(SyncMark.FILE));
     change(open, bytes -> Arrays.copyOf(Arrays.copyOf(bytes, startOfLast), bytes.length));
 
     openWithoutAWitness(false);
 
     assertThat(append("")).isEqualTo(FIRST);
+  }
+
+  private void endWithASectorOfItsOwn() throws Exception {
+    fillASector();
+    append("hold");
+    log.close();
+    change(RaftLogVerifier.filesOfEntries(own).getLast(), bytes -> Arrays.copyOf(bytes, 16 * PAGE));
+  }
+
+  /** Begins a new file, and ends its second sector with an entry. */
+  private void fillASector() throws Exception {
+    textAfterARestart();
+    Path newest = RaftLogVerifier.filesOfEntries(own).getLast();
+    int before = LogFile.read(newest).soundBytes();
+    append("b".repeat(130));
+    int after = LogFile.read(newest).soundBytes();
+    append("c".repeat(2 * SECTOR - after - (after - before - 130)));
+    assertThat(LogFile.read(newest).soundBytes()).isEqualTo(2 * SECTOR);
+  }
+
+  private boolean isNoticed() throws IOException {
+    try {
+      return LogRecovery.plan(own, true).mayHaveLostItsLastEntry();
+    } catch (CorruptFileException _) {
+      return true;
+    }
   }
 
   private void openWithoutAWitness(boolean trustDisk) {
@@ -406,18 +480,6 @@ class LogRecoveryTest {
       Thread.sleep(10);
     }
     return log.append(entry.getBytes(UTF_8)).join();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a log of 0.1 or 0.2.0 can lose exactly its last entry unnoticed",
-      withExceptions = KnownBug.class)
-  void withoutAMarkTheLossOfTheWholeLastEntryIsSuspected() throws IOException {
-    Files.delete(own.resolve(SyncMark.FILE));
-    change(open, bytes -> Arrays.copyOf(Arrays.copyOf(bytes, startOfLast), bytes.length));
-    LogRecovery recovery = LogRecovery.plan(own, true);
-
-    KnownBug.showsIn(() -> assertThat(recovery.mayHaveLostItsLastEntry()).isTrue());
   }
 
   private static byte[] withoutSecondSector(byte[] bytes) {
