@@ -22,6 +22,7 @@ final class OlderDisksWarning {
   private final LoopRpc endpoint;
   private final Set<Integer> asking = new HashSet<>();
   private final Map<Integer, List<Integer>> witnessesByMember = new TreeMap<>();
+  private final Set<Integer> silent = new HashSet<>();
   private volatile Optional<String> sentence = Optional.empty();
 
   OlderDisksWarning(LoopRpc endpoint) {
@@ -36,6 +37,7 @@ final class OlderDisksWarning {
   /** A controller has answered. */
   void clear() {
     witnessesByMember.clear();
+    silent.clear();
     sentence = Optional.empty();
   }
 
@@ -55,8 +57,14 @@ final class OlderDisksWarning {
             .loop()
             .when(
                 endpoint.call(member, new AskWhoKnowsMore(), ASK_MILLIS),
-                ahead -> heard(members, member, ahead.nodes()),
-                _ -> heard(members, member, List.of()));
+                ahead -> {
+                  silent.remove(member);
+                  heard(members, member, ahead.nodes());
+                },
+                _ -> {
+                  silent.add(member);
+                  heard(members, member, List.of());
+                });
       }
     }
   }
@@ -74,7 +82,24 @@ final class OlderDisksWarning {
       return;
     }
     raise(
-        "The controller elects no leader, because its logs on nodes %s lack changes that nodes %s have seen. Some of those disks are older ones: start all of nodes %s, each with its latest disk. If those are gone for good, restore a backup, or see the setting trust-disk = despite-loss, which gives up those changes."
-            .formatted(witnessesByMember.keySet(), aheadOfAll, members.stream().sorted().toList()));
+        "The controller elects no leader, because its logs on nodes %s lack changes that nodes %s have seen. Some of those disks are older ones: start all of nodes %s, each with its latest disk. %s"
+            .formatted(
+                witnessesByMember.keySet(),
+                aheadOfAll,
+                members.stream().sorted().toList(),
+                lastResort(members)));
+  }
+
+  /** With despite-loss, the short logs could outvote a running member that has everything. */
+  private String lastResort(List<Integer> members) {
+    List<Integer> mayHaveAll =
+        members.stream()
+            .filter(member -> !witnessesByMember.containsKey(member) && !silent.contains(member))
+            .sorted()
+            .toList();
+    return mayHaveAll.isEmpty()
+        ? "If those are gone for good, restore a backup, or see the setting trust-disk = despite-loss, which gives up those changes."
+        : "Do not give up those changes. Nodes %s may have them, so keep their disks."
+            .formatted(mayHaveAll);
   }
 }
