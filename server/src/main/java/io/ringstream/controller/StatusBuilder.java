@@ -19,7 +19,6 @@ import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.HomeAssignment;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.StageAssignment;
-import io.ringstream.metadata.StoredRestore;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.config.SecurityConfig;
 import java.util.ArrayList;
@@ -220,7 +219,16 @@ record StatusBuilder(
   private Optional<String> restoreWarning() {
     return Optional.ofNullable(state.metadata().restore())
         .filter(restore -> restore.state() != Restore.State.DONE)
-        .map(StoredRestore::warning);
+        .map(restore -> restore.warning() + (restore.lacksLinks() ? lackOfRoom() : ""));
+  }
+
+  private String lackOfRoom() {
+    return Optional.ofNullable(state.metadata().building())
+        .flatMap(new PausedForests(liveness)::blockingNode)
+        .map(
+            " Its forest waits for room on node %d, and no cut can make any before the restore has ended: give the disks more room, or restore into a larger cluster."
+                ::formatted)
+        .orElse("");
   }
 
   private List<String> ringWarnings(Status.Generation ring, RecoveryWarnings recovery) {

@@ -1,8 +1,10 @@
 package io.ringstream.controller;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Policy;
+import io.ringstream.api.Restore;
 import io.ringstream.api.Status;
 import io.ringstream.controller.protocol.ControllerMessages;
 import io.ringstream.controller.protocol.NodeReport;
@@ -21,6 +23,7 @@ import io.ringstream.metadata.RingAssignment;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.StageAssignment;
 import io.ringstream.metadata.StoredPolicy;
+import io.ringstream.metadata.StoredRestore;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.config.SecurityConfig;
 import io.ringstream.watch.WatchState;
@@ -188,6 +191,34 @@ class StatusBuilderTest {
 
     assertThat(status.waitingPolicies()).containsExactly("safety");
     assertThat(status.warnings()).anyMatch(text -> text.contains("policy aging safety"));
+  }
+
+  @Test
+  void aRestoreWhoseForestDoesNotFitSaysWhatItWaitsFor() {
+    var request =
+        new StoredRestore.Request(
+            new StoredRestore.Source("manifests/c/1", "monday", 1, 9),
+            new Restore.Options("s3://bucket", null, false, false, false),
+            "ann",
+            0);
+    ClusterMetadata begun = founded().withDiscardedForest().building(0);
+    ForestGeneration forest = requireNonNull(begun.building()).with(founded().serving().ring());
+    ClusterMetadata restoring =
+        begun
+            .with(forest)
+            .withRestore(
+                new StoredRestore(request, StoredRestore.Progress.NONE.at(Restore.Step.FOREST)));
+    beat(1, 0);
+    assertThat(describe(restoring).warnings()).noneMatch(text -> text.contains("waits for room"));
+
+    var paused = List.of(new NodeReport.JournalStatus(forest.ringEpochId(), 0, true));
+    var disk = new NodeReport.Disk(1, true);
+    liveness.heard(
+        0,
+        new NodeReport(1, 1, disk, CAPACITY, 0, List.of(), paused, List.of(), Status.Delays.NONE));
+
+    assertThat(describe(restoring).warnings())
+        .anyMatch(text -> text.contains("monday. Its forest waits for room on node 0"));
   }
 
   private static JobRecord cut(int number, boolean purged) {
