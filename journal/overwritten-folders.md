@@ -33,4 +33,4 @@ To wait for C would break the promise about restarts. To need four members for a
 
 A client can know more, and [is then refused](clients-as-witnesses.md). But it need not call before the cut does.
 
-`VoteCounterTest.twoOldDisksAndTwoThatLagElectNobodyWithoutTheFifth` asks for the safe result, and is expected to fail.
+`TwoFaultsTest.twoOldDisksAndTwoThatLagElectNobodyWithoutTheFifth` asks for the safe result, and is expected to fail.

@@ -3,7 +3,7 @@
 - **Decision:** no rule for voting is relaxed. In each case below the cluster waits.
 - **Stands:** yes.
 - **Evidence:** reasoned. Each marked test shows its wait.
-- **Repeat it:** `SecondMemberTest`, `TwoFaultsTest`, `VoteCounterTest`, `CatchUpRoomTest`, `ReplicaMaintenanceTest` and `MetadataCacheTest`.
+- **Repeat it:** `SecondMemberTest`, `TwoFaultsTest`, `CatchUpRoomTest`, `ReplicaMaintenanceTest` and `MetadataCacheTest`.
 
 ## Where waiting is the only safe course
 
@@ -19,7 +19,8 @@ Each of the first four has a twin, in which the running nodes have the same file
 | A follower has no room for what it missed, and the third replica is down | A new link must be on two disks, and the second has no room even for the earlier ones. |
 
 The last row explains only why that shard takes no links. It does not show that the shard must lose its leader, and so serve no reads.
-The marked tests of the third and the last row ask the group to go on, which these arguments show to be unsafe. They record the wait, and must not be made to pass by relaxing a rule.
+So the marked tests of the third and the last row ask only for what is safe: a leader once the operator vouches for the complete disk, and a leader that serves reads but acknowledges nothing.
+[The losses that stay](losses-that-stay.md) have a page of their own.
 
 ## Where a fix is possible, and was not built
 

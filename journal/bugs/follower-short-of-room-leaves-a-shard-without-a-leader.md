@@ -9,4 +9,4 @@
 **Fix.** Only the advice is mended: if one of the shard's running nodes has a full disk, the status says to free some space there, and names `trust-disk` only once none has. The follower's log names the cause too.
 The leader could take a snapshot and trim its log without an entry. But Ratis trims only closed segments, which an erasure closes with an entry, and the shard would then take links while one disk alone has those that the follower missed.
 
-**Test.** `CatchUpRoomTest.aFollowerWithoutRoomWaitsForSomeWhileTheThirdIsDown` shows the wait. `RecoveryWarningsTest.aShardWhoseSurvivorHasAFullDiskNeedsRoomAndNoTrust` tests the advice.
+**Test.** `CatchUpRoomTest.aFollowerWithoutRoomWaitsForSomeWhileTheThirdIsDown` shows the wait, and `theGroupHasALeaderForReadsMeanwhile` is expected to fail. `RecoveryWarningsTest.aShardWhoseSurvivorHasAFullDiskNeedsRoomAndNoTrust` tests the advice.

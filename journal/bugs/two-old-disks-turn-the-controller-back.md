@@ -22,6 +22,6 @@ Only larger quorums would help. If all five had to elect, one lost node and a po
 
 Copies could also [follow a suspended leader](old-copies-follow-a-suspended-leader.md) with no election, which is fixed.
 
-**Test.** `LostDisksTest.withoutAWitnessTwoOldCopiesAndThoseThatLagElectNobody`, `RejoinGuardTest` and `VoteCounterTest`, whose `twoOldDisksAndTwoThatLagElectNobodyWithoutTheFifth` is expected to fail.
+**Test.** `LostDisksTest.withoutAWitnessTwoOldCopiesAndThoseThatLagElectNobody`, `RejoinGuardTest` and `VoteCounterTest`. `TwoFaultsTest.twoOldDisksAndTwoThatLagElectNobodyWithoutTheFifth` is expected to fail.
 
 **Cost.** Up-to-date copies need `trust-disk` too, if most but not all members get them at once, or two do while another is away. The file `synced` grows by 20 bytes, which earlier builds ignore. Opening a log takes one more sync.

@@ -105,11 +105,11 @@ final class OldShard implements AutoCloseable {
   }
 
   void enter(Migration.Phase phase) {
+    long end = metadata.endedJobs() == 0 ? 0 : sent.size();
     metadata =
         metadata
             .withVersion(metadata.version() + 1)
-            .withMigration(
-                new Migration(metadata.endedJobs(), List.of((long) sent.size()), Map.of(), phase));
+            .withMigration(new Migration(metadata.endedJobs(), List.of(end), Map.of(), phase));
     running.values().forEach(replica -> replica.cache.adopt(MetadataUpdate.of(metadata, 0)));
   }
 

@@ -4,6 +4,7 @@ import static io.ringstream.migration.OldShard.ADDED;
 import static io.ringstream.migration.OldShard.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.KnownBug;
 import io.ringstream.api.Link;
 import io.ringstream.metadata.Migration;
 import io.ringstream.shard.store.SegmentFile;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplicaMigrationTest {
   private static final List<Integer> ALL = List.of(0, 1, 2);
@@ -135,6 +137,22 @@ class ReplicaMigrationTest {
 
     assertThat(shard.isMigrated(0)).isTrue();
     assertThat(shard.links(0)).containsExactly(RESTORED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The upgrade compares only the links that an old job could touch",
+      withExceptions = KnownBug.class)
+  void aDeposedLeadersLinkThatVersion01HandedOnIsFoundOut() {
+    List<Link> acknowledged = List.of(link("a", "saved"));
+    shard = new OldShard(folder, 3, acknowledged);
+    shard.store(0, 0, List.of(link("a", "deposed")));
+    shard.store(1, 0, acknowledged);
+    shard.store(2, 0, acknowledged);
+    shard.upgrade(0, 1, 2);
+    shard.run();
+
+    KnownBug.showsIn(() -> assertAllHave("a[saved]"));
   }
 
   @Test

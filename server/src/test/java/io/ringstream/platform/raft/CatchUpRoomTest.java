@@ -90,17 +90,20 @@ class CatchUpRoomTest {
       value =
           "A shard has no leader if one node has no room for what it missed and another is down",
       withExceptions = KnownBug.class)
-  void theGroupKeepsALeaderMeanwhile(@TempDir Path folder) throws Exception {
+  void theGroupHasALeaderForReadsMeanwhile(@TempDir Path folder) throws Exception {
     try (var group = new InProcessGroup(folder, 0)) {
       group.found();
-      int leader = group.leaderAmong(FOUNDERS);
-      missEntries(group, (leader + 1) % 3);
-      int down = (leader + 2) % 3;
+      int full = (group.leaderAmong(FOUNDERS) + 1) % 3;
+      missEntries(group, full);
+      int down = group.leaderAmong(FOUNDERS.stream().filter(node -> node != full).toList());
       group.network = (from, to, _) -> from != down && to != down;
+      ReplicatedLog<String> complete = group.log(3 - full - down);
+      Thread.sleep(4_000);
 
-      var next = group.log(leader).append(new byte[] {'!'});
-
-      KnownBug.showsIn(() -> assertThat(next).succeedsWithin(Duration.ofSeconds(4)));
+      // No second disk has room for a new entry, so none may be acknowledged.
+      assertThat(complete.append(new byte[] {'!'})).failsWithin(Duration.ofSeconds(1));
+      KnownBug.showsIn(
+          () -> assertThat(complete.confirmLeadership()).succeedsWithin(Duration.ofSeconds(1)));
     }
   }
 

@@ -3,7 +3,6 @@ package io.ringstream.platform.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
-import io.ringstream.KnownBug;
 import io.ringstream.platform.raft.VoteCounter.Memory;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,7 +14,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VoteCounterTest {
   @ParameterizedTest(name = "{1} of {0}")
@@ -104,27 +102,6 @@ class VoteCounterTest {
   @Test
   void fourRestartedMembersElectWithoutTheFifthWhateverTheirDisksHaveForgotten() {
     assertThat(VoteCounter.elects(first(5), votes(Set.of(0, 1, 3, 4), Memory.UNPROVEN))).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "two snapshots pass for a power cut while every witness is away",
-      withExceptions = KnownBug.class)
-  void twoOldDisksAndTwoThatLagElectNobodyWithoutTheFifth() {
-    // Members 0, 1 and 2 committed an entry. The first two are back on snapshots of their volumes.
-    boolean elects = VoteCounter.elects(first(5), votes(Set.of(0, 1, 3, 4), Memory.UNPROVEN));
-
-    KnownBug.showsIn(() -> assertThat(elects).isFalse());
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a majority of empty disks stops the controller, though another has everything",
-      withExceptions = KnownBug.class)
-  void theOneDiskWithEverythingLeadsTwoEmptyOnes() {
-    Map<Integer, Memory> votes = Map.of(0, Memory.SOUND, 1, Memory.EMPTY, 2, Memory.EMPTY);
-
-    KnownBug.showsIn(() -> assertThat(VoteCounter.elects(first(3), votes)).isTrue());
   }
 
   private static Set<Integer> first(int members) {
