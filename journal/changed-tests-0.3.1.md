@@ -70,7 +70,7 @@ Each was compared with `643a8835` and `e3e2ad14`.
 - That test now has one wait of five minutes, which ends at the pause. The hold on reads is set first, and does nothing while a pause is pending. So one rename in the builder both pauses it and begins the hold, however late the test notices. It passed six runs of six: three on overloaded cores, and one alone. One had no analysts. In the last, a patched node never ended an era by time, as on a very fast machine, and the wait took 104 s.
 - `DeskUpgradeIT` read a view's counts once, just after a fresh answer. The controller has them from the ring's reports, which may come later. It now waits until the view has no lag, and compares the same fields. We found that by reading, and never saw it fail.
 - `TwoFaultsTest` copied a running member's folder just after it had stopped another, while an election could rename files there. It now copies first. That too was found by reading.
-- The other new tests of real processes with a likely race ran two to six times each, four or five at once on six cores, and never failed. `OlderDisksIT` still gives a witness 3 s to write a file that it writes every second.
+- The other new tests of real processes with a likely race ran one to eight times each, mostly several at once on six cores, and never failed. So few runs do not rule out a rare race. `OlderDisksIT` still gives a witness 3 s to write a file that it writes every second.
 - The script of a damaged log kills each start after 8 s, which [an overloaded machine outlasts](bugs/killed-restart-leaves-a-node-that-nothing-finds.md). It still does, but passed once on four overloaded cores.
 - The batch of 2.5 million links was refused again, with 503, on four overloaded cores. Its likely cause is still open, and `ParseTimerTest` shows it.
 - `SlowRingIT` keeps its small margin, since only a higher limit or a lighter load would widen it. We did not measure it again.
