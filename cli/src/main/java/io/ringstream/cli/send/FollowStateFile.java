@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Keeps a {@link FollowState} as JSON. It is locked, so two commands never send one log twice. */
 final class FollowStateFile implements AutoCloseable {
@@ -52,6 +53,17 @@ final class FollowStateFile implements AutoCloseable {
 
   Path folder() {
     return path.resolveSibling(".");
+  }
+
+  /** Whether that is the state, or one of the files that serve it. */
+  boolean owns(Path file) {
+    try {
+      return Stream.of(path, beside(".new"), beside(".lock"))
+              .anyMatch(it -> it.endsWith(file.getFileName()))
+          && Files.isSameFile(folder(), file.resolveSibling("."));
+    } catch (IOException noFolder) {
+      return false;
+    }
   }
 
   Optional<FollowState> read() throws IOException {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,9 @@ final class FollowedLog implements AutoCloseable {
 
   private long listedNanos = System.nanoTime();
   private Status status = new Status.Unmatched();
+
+  /** When the last poll began that found the files matched. */
+  private long matchedNanos = System.nanoTime();
 
   /** Where to go on while no file is open. */
   private List<Place> saved = List.of();
@@ -93,6 +97,11 @@ final class FollowedLog implements AutoCloseable {
     goOnFrom(List.of(Place.atStart(Math.max(newestMillis + 1, unclaimedMillis))), point);
   }
 
+  /** These files are never taken for missed rotations, though they may be named after the log. */
+  void ignore(Predicate<Path> ownFiles) {
+    rotations.ignore(ownFiles);
+  }
+
   /** Takes what an earlier run stored of {@link #known}, before {@link #resume}. */
   void recall(@Nullable KnownFiles stored) {
     known = stored;
@@ -133,6 +142,7 @@ final class FollowedLog implements AutoCloseable {
 
   /** Notes growth, truncations and rotations. */
   void poll() throws IOException {
+    long beganNanos = System.nanoTime();
     if (!(status instanceof Status.Lost) && !isMatched()) {
       match();
     }
@@ -149,6 +159,9 @@ final class FollowedLog implements AutoCloseable {
         status = new Status.Unmatched();
       }
       noteKnownFiles();
+    }
+    if (status instanceof Status.Matched) {
+      matchedNanos = beganNanos;
     }
   }
 
@@ -179,14 +192,18 @@ final class FollowedLog implements AutoCloseable {
         .toList();
   }
 
-  /** If the log was rotated during a stop, any file that came meanwhile may have had its name. */
-  private void requireNoNewFiles(KnownFiles before, List<LogFile> found) throws LostPlace {
+  /** If the log was rotated unwatched, any file that came meanwhile may have had its name. */
+  private void requireNoNewFiles(FileMatcher matcher) throws LostPlace {
+    List<LogFile> found = matcher.files();
+    if (known == null || anchorOf(found).isEmpty() || matcher.isAnchorTheLog()) {
+      return;
+    }
     List<Path> dated =
-        unclaimed.withOtherLines(before.newAmong(rotations, listing.rotations()), found);
+        unclaimed.withOtherLines(known.newAmong(rotations, listing.rotations()), found);
     if (!dated.isEmpty()) {
       throw LostPlace.unknownAge(dated, anchorOf(found).orElseThrow().path());
     }
-    List<Path> others = unclaimed.withOtherLines(before.newNeighbours(rotations), found);
+    List<Path> others = unclaimed.withOtherLines(known.newNeighbours(rotations), found);
     if (!others.isEmpty()) {
       throw LostPlace.unknownNames(others);
     }
@@ -331,13 +348,14 @@ final class FollowedLog implements AutoCloseable {
           }
         }
         matcher.update(held);
+        if (System.nanoTime() - matchedNanos >= patienceNanos) {
+          requireNoNewFiles(matcher); // A command that was frozen saw no more than a stopped one.
+        }
       } else if (resumePoint != null) {
         matcher.restartAt(resumePoint, saved);
       } else {
         matcher.restart(saved);
-        if (known != null && anchorOf(matcher.files()).isPresent() && !matcher.isAnchorTheLog()) {
-          requireNoNewFiles(known, matcher.files());
-        }
+        requireNoNewFiles(matcher);
       }
       List<Path> unknown =
           resumePoint != null || matcher.isAnchorTheLog()

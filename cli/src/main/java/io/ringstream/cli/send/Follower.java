@@ -82,10 +82,12 @@ final class Follower {
    * @param resumeAt the value of {@code --resume-at}, or empty
    */
   void run(String resumeAt) throws IOException, InterruptedException {
+    log.ignore(stateFile::owns);
     FollowState state = begin(resumeAt);
     while (state.open() == null || deliver(state, state.open())) {
       log.poll();
-      LogReader.Batch batch = stopNanos == null ? reader.next().orElse(null) : null;
+      boolean isStopped = stopNanos != null;
+      LogReader.Batch batch = isStopped ? null : reader.next().orElse(null);
       if (batch != null) {
         state =
             FollowState.at(batch.places(), resumeAt)
@@ -95,15 +97,15 @@ final class Follower {
       } else if (state.open() != null) {
         state = state.with(null);
         stateFile.write(state);
+      } else if (isStopped) {
+        break; // The log's places may lie past batches that were read ahead.
       } else if (log.places().getLast().hasSentAny()
           && !(log.idlePlaces().equals(state.places())
               && Objects.equals(log.known(), state.known()))) {
         state = FollowState.at(log.idlePlaces(), resumeAt).knowing(log.known());
         stateFile.write(state);
-      } else if (stopNanos == null) {
-        idle();
       } else {
-        break;
+        idle();
       }
     }
     terminal.endProgress();

@@ -37,6 +37,7 @@ class Rotations {
   private final @Nullable Path glob;
   private final Numbering numbering;
   private Path realLog;
+  private Predicate<Path> isIgnored = _ -> false;
 
   /** An archive can be too large to list at every poll, so a listing lasts until these change. */
   private final Map<Path, Long> folderMillis = new HashMap<>();
@@ -63,6 +64,11 @@ class Rotations {
     if (glob != null) {
       requirePattern(glob);
     }
+  }
+
+  /** Leaves these files out of the {@link #neighbours}. */
+  void ignore(Predicate<Path> files) {
+    isIgnored = files;
   }
 
   Numbering numbering() {
@@ -239,7 +245,8 @@ class Rotations {
             usual.or(name -> form.matcher(name.toString()).matches()),
             0)
         .stream()
-        .filter(it -> !isRotation.test(it.path()) && !isLog(it.path()))
+        .filter(
+            it -> !isRotation.test(it.path()) && !isLog(it.path()) && !isIgnored.test(it.path()))
         .toList();
   }
 

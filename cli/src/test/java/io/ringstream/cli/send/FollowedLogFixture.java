@@ -33,6 +33,7 @@ abstract class FollowedLogFixture {
   Path glob;
   Numbering numbering = Numbering.UNSTATED;
   BodyFormat format = BodyFormat.EDGES;
+  Duration patience = Duration.ZERO;
   FollowedLog log;
   LogReader reader;
   List<Place> places;
@@ -70,7 +71,7 @@ abstract class FollowedLogFixture {
             return super.open(file);
           }
         };
-    log = new FollowedLog(rotations, Duration.ZERO, losses::add);
+    log = new FollowedLog(rotations, patience, losses::add);
     reader = new LogReader(log, format, Columns.UNSTATED, false, losses::add);
   }
 

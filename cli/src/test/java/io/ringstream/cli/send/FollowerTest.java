@@ -32,6 +32,8 @@ class FollowerTest {
 
   private final List<OpenBatch> sent = new CopyOnWriteArrayList<>();
 
+  private String state = "state/place";
+  private Duration patience = Duration.ZERO;
   private String token = "token";
   private String resumeAt = "";
   private boolean resends;
@@ -93,6 +95,37 @@ class FollowerTest {
   }
 
   @Test
+  void aStopKeepsThePlaceBeforeWhatWasReadAhead() throws Exception {
+    Path log = Files.writeString(dir.resolve("log"), "a b\n");
+    followForOneBatch(log, true);
+    Files.writeString(log, "c d\n", APPEND);
+    Files.move(log, dir.resolve("log-20260101"));
+    Files.writeString(log, "e f\n");
+    followForOneBatch(log, true);
+    Files.writeString(log, "g h\n", APPEND);
+
+    followForOneBatch(log, true);
+
+    assertThat(sent)
+        .extracting(batch -> new String(batch.excerpt().body(), UTF_8))
+        .containsExactly("a b\n", "c d\n", "e f\ng h\n");
+  }
+
+  @Test
+  void aStateBesideTheLogIsNoRotation() throws Exception {
+    state = "log.state";
+    patience = Duration.ofSeconds(3);
+    Path log = Files.writeString(dir.resolve("log"), "a b\n");
+    followForOneBatch(log, true);
+    Files.move(log, dir.resolve("log-20260101"));
+    Files.writeString(log, "c d\n");
+
+    followForOneBatch(log, true);
+
+    assertThat(sent.getLast().excerpt().body()).asString(UTF_8).isEqualTo("c d\n");
+  }
+
+  @Test
   void resumeAtCannotBeLeftOn() throws Exception {
     Path log = Files.writeString(dir.resolve("log"), "a b\nc d\n");
     resumeAt = log + ":2";
@@ -117,8 +150,8 @@ class FollowerTest {
             false,
             token,
             resends);
-    try (var stateFile = new FollowStateFile(dir.resolve("state/place"));
-        var log = new FollowedLog(new Rotations(path, null), Duration.ZERO, _ -> {})) {
+    try (var stateFile = new FollowStateFile(dir.resolve(state));
+        var log = new FollowedLog(new Rotations(path, null), patience, _ -> {})) {
       follower.set(
           new Follower(
               new Input(path, true),

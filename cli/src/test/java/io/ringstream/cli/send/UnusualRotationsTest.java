@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -282,6 +283,51 @@ class UnusualRotationsTest extends FollowedLogFixture {
   }
 
   @Test
+  void aFrozenCommandAsksAboutANewFileThatIsNamedAfterTheLog() throws IOException {
+    rotateTwiceUnseen("log.old");
+
+    assertThatThrownBy(this::read).hasMessageContainingAll("log.old", "--rotated");
+  }
+
+  @Test
+  void aFrozenCommandAsksAboutANewRotationWithAnEarlierDateAndTime() throws IOException {
+    write("a 1\n");
+    read();
+    rename("log-20260109");
+    clockMillis -= 86_400_000;
+    write("b 2\n");
+    rename("log-20260108");
+    write("c 3\n");
+
+    assertThatThrownBy(this::read).hasMessageContaining("log-20260108");
+    restartAt("log-20260109");
+    assertThat(read()).containsExactly("c 3");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A rotation to an unrelated name is missed while the command is frozen",
+      withExceptions = AssertionError.class)
+  void aFrozenCommandAsksAboutARotationToAnyName() throws IOException {
+    rotateTwiceUnseen("kept");
+
+    assertThatThrownBy(this::read).hasMessageContaining("kept");
+  }
+
+  @Test
+  void aCommandThatKeepsLookingIgnoresANewFileThatIsNamedAfterTheLog() throws IOException {
+    patience = Duration.ofHours(1);
+    follow("log");
+    write("a 1\n");
+    read();
+    rename("log-20260101");
+    append("log.err", "x 1\n");
+    write("b 2\n");
+
+    assertThat(read()).containsExactly("b 2");
+  }
+
+  @Test
   void aRestartIgnoresACopyOfTheLogAndTheRotationsOfAnotherLog() throws IOException {
     write("a 1\n");
     append("log.err", "x 1\n");
@@ -343,13 +389,17 @@ class UnusualRotationsTest extends FollowedLogFixture {
   }
 
   private void missRotationTo(String name) throws IOException {
+    rotateTwiceUnseen(name);
+    restart();
+  }
+
+  private void rotateTwiceUnseen(String name) throws IOException {
     write("a 1\n");
     read();
     rename("log-20260101");
     write("b 2\n");
     rename(name);
     write("c 3\n");
-    restart();
   }
 
   private void stopBesideAnotherLiveLog() throws IOException {
