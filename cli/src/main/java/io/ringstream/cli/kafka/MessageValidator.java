@@ -127,7 +127,7 @@ final class MessageValidator {
     boolean namesAll = receipt.skipped().getOrDefault(NoLinks.UNREADABLE, 0L) <= named.size();
     var dead = new ArrayList<DeadLetter>();
     int nextLine = 1;
-    for (Message message : sent) {
+    for (Message message : sent.subList(firstWithLines(sent), sent.size())) {
       int first = nextLine;
       nextLine += linesOf(message);
       int last = nextLine - 1;
@@ -153,7 +153,7 @@ final class MessageValidator {
   /** The same messages, but the one that has this line of their batch is a dead letter. */
   Optional<Sorted> withoutLine(List<Message> sent, int line, String reason) {
     int last = 0;
-    for (int at = 0; at < sent.size(); at++) {
+    for (int at = firstWithLines(sent); at < sent.size(); at++) {
       last += linesOf(sent.get(at));
       if (line <= last) {
         var rest = new ArrayList<>(sent);
@@ -162,6 +162,11 @@ final class MessageValidator {
       }
     }
     return Optional.empty();
+  }
+
+  /** The empty messages at the start of a batch have no line in its body. */
+  private static int firstWithLines(List<Message> messages) {
+    return (int) messages.stream().takeWhile(it -> it.value().length == 0).count();
   }
 
   private int linesOf(Message message) {

@@ -42,6 +42,20 @@ class MessageValidatorTest {
   }
 
   @Test
+  void emptyMessagesAtTheStartDoNotShiftTheBlame() {
+    var validator =
+        new MessageValidator(
+            new ParseOptions(BodyFormat.EDGES, false, "", null, List.of(), Set.of(), 0));
+    List<Message> sent = messages(Stream.of("", "", "a b", "", "c d", "e f"));
+    int line =
+        new String(validator.sortAll(sent).body(), UTF_8).lines().toList().indexOf("c d") + 1;
+
+    Sorted rest = validator.withoutLine(sent, line, "refused").orElseThrow();
+
+    assertThat(rest.deadLetters()).map(it -> it.message()).containsExactly(sent.get(4));
+  }
+
+  @Test
   void aFlowLogsHeaderDescribesOnlyItsOwnMessage() {
     String row = "2 1 eni-1 10.0.0.1 10.0.0.2 5000 22 6 9 9 1767225600 1767225660 ACCEPT OK";
     String header = "version a b dstaddr srcaddr c d e f g start end action log-status\n";
