@@ -2,6 +2,8 @@ package io.ringstream.ingest.format;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.hash.Hashing;
 import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.logs.EcsFormat;
 import io.ringstream.ingest.format.logs.LogFieldValues;
@@ -9,6 +11,8 @@ import io.ringstream.ingest.format.logs.LogSchema;
 import io.ringstream.ingest.format.logs.LogSchema.Field;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
 
 /**
  * A JSON object from a shipper. It is either a record, or a wrapper that has a log's line in one
@@ -52,6 +56,9 @@ final class ShipperWrapper {
           "user.email");
   private static final Field CATEGORY =
       SCHEMA.field("event.kind", "event.category", "event.type", "event.action", "event.code");
+  private static final Field CATEGORIES = SCHEMA.field("event.category");
+  private static final Field TYPES = SCHEMA.field("event.type");
+  private static final Field ACCOUNT = EcsFormat.account(SCHEMA);
   private static final Field SRC = SCHEMA.field("src");
   private static final Field OF_ZEEK = SCHEMA.field("_path", "uid", "id.orig_h", "id_orig_h");
   private static final Field AGENT = SCHEMA.field("agent.type");
@@ -127,16 +134,20 @@ final class ShipperWrapper {
     if (format == null || format.isText()) {
       isWrapper = true;
     } else if (format == BodyFormat.ECS) {
-      boolean isParsed = fields.has(CLIENT) && fields.has(OTHER_END) && !isUnfinished;
+      boolean isParsed =
+          fields.has(CLIENT) && (fields.has(OTHER_END) || isLogon()) && !isUnfinished;
       isWrapper =
           (!isParsed && FormatDetector.ofEvent(line).isPresent())
               || (own.isEmpty() && line.startsWith("{"));
     } else if (!BodyFormat.builtIn().contains(format)) {
       LogSchema wanted = format.mapping().orElseThrow().schema();
+      int surplus = valuesOf(wanted, text).fieldCount() - valuesOf(wanted, line).fieldCount();
       isWrapper =
           format.recordKeys().stream().anyMatch(key -> line.startsWith("{\"" + key + "\""))
-              || (fields.has(AGENT, "filebeat") && line.startsWith("{"))
-              || valuesOf(wanted, line).fieldCount() > valuesOf(wanted, text).fieldCount();
+              || (fields.has(AGENT, "filebeat")
+                  && line.startsWith("{")
+                  && !(surplus > 0 && hasDecoded(line)))
+              || surplus < 0;
     } else if (own.equals(Optional.of(format))) {
       // Zeek's records are known only by ts, which a wrapper may have too.
       isWrapper =
@@ -148,6 +159,40 @@ final class ShipperWrapper {
           format == BodyFormat.ZEEK || (line.stripLeading().startsWith("{") && !isLink(format));
     }
     return isWrapper ? Optional.of(line) : Optional.empty();
+  }
+
+  private boolean isLogon() {
+    return fields.has(ACCOUNT)
+        && (fields.has(CATEGORIES, "authentication") || fields.has(TYPES, "authentication"));
+  }
+
+  /** Filebeat can decode a line into a field of its document, and then keeps the line too. */
+  private boolean hasDecoded(String line) {
+    try (JsonParser ofLine = JSON.createParser(line);
+        JsonParser document = JSON.createParser(text)) {
+      ofLine.nextToken();
+      document.nextToken();
+      long wanted = hashOfKeys(ofLine, _ -> {});
+      var isFound = new AtomicBoolean();
+      hashOfKeys(document, inner -> isFound.compareAndSet(false, inner == wanted));
+      return isFound.get();
+    } catch (IOException broken) {
+      return false;
+    }
+  }
+
+  /** Hashes an object's keys in any order, and gives the hashes of the objects inside it too. */
+  private static long hashOfKeys(JsonParser json, LongConsumer onInner) throws IOException {
+    long hash = 0;
+    for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
+      hash += Hashing.farmHashFingerprint64().hashUnencodedChars(key).asLong();
+      if (json.nextToken() == JsonToken.START_OBJECT) {
+        onInner.accept(hashOfKeys(json, onInner));
+      } else {
+        json.skipChildren();
+      }
+    }
+    return hash;
   }
 
   private boolean isLink(BodyFormat format) {

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ringstream.api.Json;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -169,6 +170,41 @@ class AgentEventsTest {
 
     assertThat(pairs(read(new BulkBody(BodyFormat::find, "", "geoip-info"), body.getBytes(UTF_8))))
         .containsExactly(PAIR, "10.0.0.3 10.0.0.4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"user.target.name", "source.user.name", "client.user.email", "user.id"})
+  void aWholeLogonIsNotReplacedByItsOriginal(String field) {
+    var logon =
+        new HashMap<>(
+            Map.of(
+                "@timestamp",
+                TIME,
+                "event.category",
+                "authentication",
+                "event.outcome",
+                "success",
+                "source.ip",
+                "203.0.113.1",
+                field,
+                "ann"));
+    List<String> links = pairs(bulk("vpn", text(logon)));
+    logon.put("event.original", json("{'ts':1767225600,'who':'ann'}"));
+
+    assertThat(pairs(bulk("vpn", text(logon)))).hasSize(1).isEqualTo(links);
+  }
+
+  @Test
+  void aMappingReadsWhatFilebeatHasDecodedIntoATarget() {
+    var mapping =
+        BodyFormat.mapped("vpn", () -> "{rules: [{links: [{src: r.vpn.a, dst: r.vpn.b}]}]}");
+    Map<String, String> line = Map.of("a", "x", "b", "y");
+    String document = text(Map.of("agent.type", "filebeat", "message", text(line), "vpn", line));
+    byte[] body = ("{\"index\":{}}\n" + document + "\n").getBytes(UTF_8);
+
+    assertThat(pairs(read(new BulkBody(_ -> Optional.of(mapping), "vpn", ""), body)))
+        .containsExactly("x y");
+    assertThat(pairs(bulk("own", document))).containsExactly("x y");
   }
 
   @Test

@@ -87,16 +87,17 @@ public final class EcsFormat implements LogFormat {
   private static final WindowsEvents WINDOWS = new WindowsEvents(SCHEMA);
 
   /** The places of the account that logs on, the surest first. */
+  private static final List<String> USER_PREFIXES =
+      List.of(
+          "user.target.",
+          "user.",
+          "source.user.",
+          "client.user.",
+          "destination.user.",
+          "server.user.");
+
   private static final List<UserFields> USERS =
-      Stream.of(
-              "user.target.",
-              "user.",
-              "source.user.",
-              "client.user.",
-              "destination.user.",
-              "server.user.")
-          .map(EcsFormat::user)
-          .toList();
+      USER_PREFIXES.stream().map(EcsFormat::user).toList();
 
   private record Side(Field ip, Field address, Field port) {
     static Side of(String name) {
@@ -128,6 +129,14 @@ public final class EcsFormat implements LogFormat {
   /** Declares the field in which shippers put the line that they have read. */
   public static Field wrappedLine(LogSchema schema) {
     return schema.field("message", "log", "MESSAGE");
+  }
+
+  /** Declares the fields that may name the account of a logon. */
+  public static Field account(LogSchema schema) {
+    return schema.field(
+        USER_PREFIXES.stream()
+            .flatMap(prefix -> Stream.of(prefix + "name", prefix + "email", prefix + "id"))
+            .toArray(String[]::new));
   }
 
   private static UserFields user(String prefix) {
