@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Comparators;
 import com.google.common.net.InetAddresses;
@@ -20,7 +21,6 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -116,7 +116,8 @@ final class Feed {
 
   /** Adds an address, a network, a domain or a domain's suffix. */
   void add(String value, Instant expiry) {
-    String written = value.strip().replace("[.]", ".").toLowerCase(Locale.ROOT);
+    // UTS 46 folds the other letters. Unlike the lower case, it never makes ς of Σ.
+    String written = Ascii.toLowerCase(value.strip().replace("[.]", "."));
     Optional<String> name = nameOf(written);
     if (name.isEmpty()) {
       skip("neither an address nor a domain");

@@ -126,6 +126,16 @@ class FeedTest {
             "domain:ab--c.xn--b-eha.example");
   }
 
+  /** UTS 46 maps Σ to σ everywhere, while the lower case of a word ends in ς. */
+  @Test
+  void aDomainInCapitalsIsTheOneThatABrowserWouldVisit() {
+    feed.read("WWW.example.ΟΔΟΣ\n2001:DB8::/32", Feed.Format.PLAIN);
+
+    assertThat(feed.expiries())
+        .containsOnlyKeys(
+            "domain:www.example.οδοσ", "domain:www.example.xn--pxavbq", "2001:db8::/32");
+  }
+
   @Test
   void anInternationalDomainIsAlsoWatchedAsALogMayWriteIt() {
     feed.read("bücher.example", Feed.Format.PLAIN);
