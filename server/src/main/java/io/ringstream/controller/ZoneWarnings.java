@@ -50,7 +50,7 @@ record ZoneWarnings(ClusterMetadata metadata, NodeLiveness liveness) {
     var warnings = new ArrayList<String>();
     if (!zones.isSpread(metadata.memberIds())) {
       warnings.add(
-          "One zone has half of the nodes or more, and the others could not agree on the time without it: add nodes in the other zones.");
+          "One zone has half of the nodes or more, so without it the others could not outvote a wrong clock: add nodes in the other zones.");
     }
     List<String> crowded = notSpread();
     if (!crowded.isEmpty()) {
