@@ -16,3 +16,7 @@
 Writing to Kafka or to a file, and sending from there with `kafka` or `send --follow`, counts the cluster's retries once.
 
 **Test:** `SyslogNgIT.aBatchWhoseReplyIsLostCountsOnce` is expected to fail.
+
+**After a week,** a retry with a producer and a sequence counts twice too. A producer's name carries no time, so a forgotten one looks like a new one, which must be accepted.
+Remembering all would take [0.84 GB on each of four nodes for every week](../producers-on-disk.md), and no cut could free it. `send --follow` and `kafka` refuse to repeat so old a batch.
+`ProducerDedupTableTest.aRetryAfterAMonthIsNotSavedAgain` is expected to fail.

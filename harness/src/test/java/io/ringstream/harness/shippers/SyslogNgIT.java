@@ -104,16 +104,28 @@ class SyslogNgIT {
 
   @Test
   void aBatchWhoseReplyIsLostCountsAgainButChangesNoGroup() throws IOException {
+    loseTheReplyToOneRecord();
+
+    assertThat(cluster.client().summary().links()).isGreaterThan(1);
+    assertThat(cluster.client().summary().entities()).isEqualTo(2);
+    assertThat(cluster.client().group("host:10.0.0.1").size()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(value = "A shipper's retry has no id", withExceptions = AssertionError.class)
+  void aBatchWhoseReplyIsLostCountsOnce() throws IOException {
+    loseTheReplyToOneRecord();
+
+    assertThat(cluster.client().summary().links()).isEqualTo(1);
+  }
+
+  private void loseTheReplyToOneRecord() throws IOException {
     try (var doorman = new Doorman(cluster.endpoint(0).url(), Mood.LOSING_REPLIES);
         var _ = ship(_ -> doorman.url())) {
       write(1, "");
       Await.until("a lost reply", doorman::savedUnheard, count -> count > 0);
       doorman.turn(Mood.OPEN);
       Await.until("the retry", doorman::passed, count -> count > 0);
-
-      assertThat(cluster.client().summary().links()).isGreaterThan(1);
-      assertThat(cluster.client().summary().entities()).isEqualTo(2);
-      assertThat(cluster.client().group("host:10.0.0.1").size()).isEqualTo(2);
     }
   }
 

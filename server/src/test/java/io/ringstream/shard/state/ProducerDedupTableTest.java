@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.github.luben.zstd.ZstdOutputStream;
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
+import io.ringstream.KnownBug;
 import io.ringstream.api.Code;
 import io.ringstream.controller.protocol.WatermarkRange;
 import io.ringstream.model.Batch;
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drives a replica as its leader would. Each batch is empty, and so takes one position. */
 class ProducerDedupTableTest {
@@ -112,6 +114,18 @@ class ProducerDedupTableTest {
     stamp(7);
     pass(Duration.ofDays(10));
     assertThat(arrive(origin(0))).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(value = "A retry after a week counts twice", withExceptions = KnownBug.class)
+  void aRetryAfterAMonthIsNotSavedAgain() {
+    save(origin(0));
+    stamp(7);
+    pass(Duration.ofDays(30));
+
+    AppendResult retry = save(origin(0));
+
+    KnownBug.showsIn(() -> assertThat(retry).isNotInstanceOf(AppendResult.Stored.class));
   }
 
   @Test
