@@ -1,6 +1,7 @@
 package io.ringstream.harness.shippers;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,8 +21,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -41,6 +45,7 @@ class RsyslogIT {
   private static final Duration USUAL_STOP = Duration.ofSeconds(4);
 
   private static final int RECORDS = 2000;
+  private static final int RECORDS_A_FILE = 20;
   private static final String QUESTION =
       """
       {"timestamp":"2026-01-01T00:00:00Z","event_type":"dns","src_ip":"10.0.0.1",\
@@ -106,11 +111,70 @@ class RsyslogIT {
     }
   }
 
+  @Test
+  void losesNothingThatIsRotatedThreeTimesDuringAStop(@TempDir Path folder) throws Exception {
+    assertThat(sentAcrossRotations(folder, false)).hasSize(4 * RECORDS_A_FILE);
+  }
+
+  @Test
+  @ExpectedToFail(value = "rsyslog reads no compressed file", withExceptions = AssertionError.class)
+  void losesNothingThatIsCompressedDuringAStop(@TempDir Path folder) throws Exception {
+    assertThat(sentAcrossRotations(folder, true)).hasSize(4 * RECORDS_A_FILE);
+  }
+
+  /** The distinct records that reach a stand-in for a node. */
+  private static Set<String> sentAcrossRotations(Path folder, boolean compresses) throws Exception {
+    Set<String> sent = ConcurrentHashMap.newKeySet();
+    var node = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    node.createContext(
+        "/",
+        exchange -> {
+          String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+          byte[] reply = "{\"errors\":false,\"items\":[]}".getBytes(UTF_8);
+          exchange.sendResponseHeaders(200, reply.length);
+          exchange.getResponseBody().write(reply);
+          exchange.close();
+          body.lines().filter(it -> it.contains("rrname")).forEach(sent::add);
+        });
+    node.start();
+    URI url = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
+    List<String> words = command(folder, url, RECORDS_A_FILE);
+    try {
+      try (var first = new Background(words, Map.of("RINGSTREAM_TOKEN", "any"), folder)) {
+        Await.until("the first file", sent::size, it -> it == RECORDS_A_FILE);
+        first.signal("TERM");
+        first.awaitExit();
+      }
+      for (int file = 1; file <= 3; file++) {
+        Files.move(folder.resolve("eve.json"), folder.resolve("eve.json." + (4 - file)));
+        writeLog(folder, file * RECORDS_A_FILE, RECORDS_A_FILE);
+      }
+      if (compresses) {
+        try (var out =
+            new GZIPOutputStream(Files.newOutputStream(folder.resolve("eve.json.2.gz")))) {
+          Files.copy(folder.resolve("eve.json.2"), out);
+        }
+        Files.delete(folder.resolve("eve.json.2"));
+      }
+      try (var _ = new Background(words, Map.of("RINGSTREAM_TOKEN", "any"), folder)) {
+        int readable = (compresses ? 3 : 4) * RECORDS_A_FILE;
+        Await.until("the plain files", sent::size, it -> it >= readable);
+        Thread.sleep(compresses ? USUAL_STOP : Duration.ZERO);
+      }
+      return sent;
+    } finally {
+      node.stop(0);
+    }
+  }
+
+  private static Path writeLog(Path folder, int first, int records) throws IOException {
+    return Files.write(
+        folder.resolve("eve.json"),
+        IntStream.range(first, first + records).mapToObj(QUESTION::formatted).toList());
+  }
+
   private static List<String> command(Path folder, URI url, int records) throws IOException {
-    Path log =
-        Files.write(
-            folder.resolve("eve.json"),
-            IntStream.range(0, records).mapToObj(QUESTION::formatted).toList());
+    Path log = writeLog(folder, 0, records);
     Path page = Path.of(System.getProperty("ringstream.home"), "docs", "agents.md");
     String documented = Files.readString(page).split("```rsyslog")[1].split("```")[0];
     Path file =
