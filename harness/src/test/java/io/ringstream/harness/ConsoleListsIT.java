@@ -31,6 +31,8 @@ class ConsoleListsIT extends ConsoleFixture {
             + line("account:mary ann@depot", "account:Kim.Lee@Depot")
             + line("host:oslo/10.0.0.5", "host:203.0.113.9")
             + line("host:McAfee-srv", "host:printer")
+            + line("account:john.net@depot", "account:jane.org@branch")
+            + line("domain:example.xn--pxavbq", "host:printer")
             + line("domain:bad.example", "account:bob@evil.example"));
   }
 
@@ -117,6 +119,36 @@ class ConsoleListsIT extends ConsoleFixture {
   }
 
   @Test
+  void aUserWhoIsNamedLikeADomainIsFoundInAKnownRealm() {
+    assertThat(entitiesIn("john.net\nother.test")).containsOnly("account:john.net@depot");
+  }
+
+  @Test
+  @ExpectedToFail(value = "Only known realms are tried", withExceptions = AssertionError.class)
+  void aUserWhoIsNamedLikeADomainIsFoundInAnyRealm() {
+    assertThat(entitiesIn("jane.org\nother.test")).containsOnly("account:jane.org@branch");
+  }
+
+  @Test
+  void aDomainInCapitalsIsTheOneThatABrowserWouldVisit() {
+    assertThat(entitiesIn("EXAMPLE.ΟΔΟΣ\nother.test")).containsOnly("domain:example.xn--pxavbq");
+  }
+
+  @Test
+  void aTagThatLooksLikeSeveralIsOfferedOnlyIfALinkHasIt() {
+    client.save("{\"src\":\"t:a\",\"dst\":\"t:b\",\"tags\":[\"Doe, Jo\"]}\n");
+    open("#/orders?kind=tagging&where=true");
+
+    browser.type("[name=tag]", "case-7,keep", ENTER);
+
+    browser.await("form.order .result", "looks like several");
+    assertThat(browser.texts("#give")).isEmpty();
+    open("#/orders?kind=tagging&where=true&tag=Doe,%20Jo");
+    browser.click("#preview");
+    browser.await("#give", "Tag ");
+  }
+
+  @Test
   void aListCanBeWatchedWithTargets() {
     entitiesIn("10.0.0.88\nnobody");
     browser.click("#watch-these");
@@ -149,6 +181,21 @@ class ConsoleListsIT extends ConsoleFixture {
     watchAndThenSee("later", "visitor", "account:visitor@branch");
 
     assertThat(watchesThatAlerted()).contains("later");
+  }
+
+  @Test
+  @ExpectedToFail(value = "Targets need whole names", withExceptions = AssertionError.class)
+  void aWatchWithTargetsAlertsForAnAddressThatComesWithASite() {
+    entitiesIn("10.0.0.99\nother.test");
+    browser.click("#watch-these");
+    browser.type("form.order [name=b]", "host:safe");
+    browser.type("form.order [name=id]", "sited", ENTER);
+    browser.await("form.order .result", "sited watches");
+
+    client.save(line("host:bergen/10.0.0.99", "host:safe"));
+    client.send(Request.delete("/v1/watches/sited"));
+
+    assertThat(watchesThatAlerted()).contains("sited");
   }
 
   @Test
@@ -191,6 +238,30 @@ class ConsoleListsIT extends ConsoleFixture {
     openTheNewestAlert();
 
     browser.await("h2", "Connected by 1 link");
+  }
+
+  @Test
+  @ExpectedToFail(value = "Names wrap at any letter", withExceptions = AssertionError.class)
+  void aNameWrapsOnlyBetweenItsWords() {
+    client.save(line("host:fileserver01.headquarters.example", "host:warehouse"));
+    lookAt("host:warehouse");
+    browser.await("[aria-label=Links] .name", "fileserver01");
+
+    assertThat(
+            browser.runForList(
+                """
+        const name = [...document.querySelectorAll("[aria-label=Links] .name")]
+          .find((it) => it.textContent.includes("fileserver01"));
+        name.style.width = "15ch";
+        const texts = [...name.childNodes].filter((it) => it instanceof Text);
+        return texts.flatMap((text) => [...text.data.matchAll(/\\w+/g)].filter((word) => {
+          const range = new Range();
+          range.setStart(text, word.index);
+          range.setEnd(text, word.index + word[0].length);
+          return range.getClientRects().length > 1;
+        }).map((word) => word[0]));
+        """))
+        .isEmpty();
   }
 
   @Test

@@ -1,7 +1,7 @@
 // A name may be stored with a part that an indicator lacks: a host's site, or a user's realm.
 import { realmNames } from "./realms.js";
 import { atAnySite, atSites, mayHaveSite } from "./sites.js";
-import { inRealms, mayHaveRealm } from "./users.js";
+import { hasFormOfUser, inRealms, mayHaveRealm } from "./users.js";
 
 /** Each private address, and each user without a realm, takes a search of its own. */
 const MOST_SEARCHES = 50;
@@ -12,6 +12,7 @@ const MOST_ACCOUNTS = 10_000;
 /**
  * Searches for the fuller names of the first 50 addresses and the first 50 users among `names`.
  * Every other name that may lack a part is `unsure`, as is one whose search did not finish.
+ * A user who is named like a domain takes no search, and gets its accounts in the known realms.
  * @param {string[]} names
  * @param {object} freshness
  * @returns {Promise<{found: Map<string, string[]>, unsure: Set<string>}>}
@@ -19,7 +20,7 @@ const MOST_ACCOUNTS = 10_000;
 export async function findFullerNames(names, freshness) {
   const unsure = new Set(names.filter((it) => mayHaveSite(it) || mayHaveRealm(it)));
   /** @type {Map<string, string[]>} */
-  const found = new Map();
+  const found = accountsOf(names.filter((it) => hasFormOfUser(it) && !mayHaveRealm(it)));
   /** @param {string} name */
   const search = async (name) => {
     const answer = await (mayHaveSite(name) ? atSites : inRealms)(name, freshness);
@@ -46,11 +47,21 @@ function firstOf(names) {
  * @returns {string[]}
  */
 export function inKnownRealms(names) {
+  return [...accountsOf(names.filter(mayHaveRealm)).values()].flat();
+}
+
+/**
+ * @param {string[]} names
+ * @returns {Map<string, string[]>}
+ */
+function accountsOf(names) {
   const realms = realmNames();
-  const users = new Set(names.filter(mayHaveRealm).map((it) => it.toLowerCase()));
-  return [...users]
-    .slice(0, MOST_ACCOUNTS / realms.length)
-    .flatMap((user) => realms.map((realm) => `${user}@${realm}`));
+  const users = [...new Set(names.map((it) => it.toLowerCase()))];
+  return new Map(
+    users
+      .slice(0, MOST_ACCOUNTS / realms.length)
+      .map((user) => [user, realms.map((realm) => `${user}@${realm}`)]),
+  );
 }
 
 /**

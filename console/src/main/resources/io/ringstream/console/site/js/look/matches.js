@@ -16,6 +16,7 @@ import {
   cellsIn,
   inAscii,
   inCapitals,
+  inLowerCase,
   indicatorsIn,
   isDomain,
   isPattern,
@@ -27,7 +28,7 @@ import {
   refang,
   wholeNamesIn,
 } from "./spellings.js";
-import { mayHaveRealm } from "./users.js";
+import { hasFormOfUser, mayHaveRealm } from "./users.js";
 
 const MOST_MATCHES = 1000;
 const OUT_OF_TIME = "The search ran out of time, so entities may match all the same. Try again.";
@@ -45,7 +46,8 @@ export function matches(q, freshness) {
  */
 export async function search(q, terms, signal) {
   const plain = isPattern(q) ? patternSpellings(q)[1] : refang(q).toLowerCase();
-  const logged = plain.replace(/^((?:domain:)?(?:\*\.)?)(.*)/s, (_, start, rest) => start + inAscii(rest));
+  const folded = isPattern(q) ? plain : inLowerCase(refang(q));
+  const logged = folded.replace(/^((?:domain:)?(?:\*\.)?)(.*)/s, (_, start, rest) => start + inAscii(rest));
   let found;
   for (const text of new Set([q, plain, logged, isDomain(plain) ? `*.${logged}` : logged, inCapitals(plain)])) {
     found = await investigate("search", { q: text, ...terms }, signal);
@@ -99,7 +101,7 @@ export function indicators(text, freshness) {
     const pieces = surely.flatMap(allPiecesOf);
     const cells = cellsIn(text);
     const readings = [...otherReadingsOf(text), ...cells];
-    await readRealms(text, surely.flatMap(namesToWatch).some(mayHaveRealm));
+    await readRealms(text, surely.flatMap(namesToLookUp).some(hasFormOfUser));
     const names = [...surely, ...pieces, ...cells, ...readings].flatMap(namesToLookUp);
     const { found, unsure } = await findFullerNames(names, freshness);
     const withFuller = (it) => [it, ...(found.get(it) ?? [])];

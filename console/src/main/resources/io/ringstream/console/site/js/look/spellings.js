@@ -57,6 +57,15 @@ export function refang(text) {
     .replace(/[[(]s[\])](?=:\/\/)/gi, "s");
 }
 
+/**
+ * The lower case of a word ends in ς, but in a domain Σ stands for σ everywhere.
+ * @param {string} text
+ * @returns {string}
+ */
+export function inLowerCase(text) {
+  return text.replaceAll("Σ", "σ").toLowerCase();
+}
+
 /** A domain as DNS and TLS carry it, with its other letters in Punycode. */
 export function inAscii(domain) {
   const url = `http://${domain}`;
@@ -228,7 +237,7 @@ export function spellings(indicator) {
   if (kind) {
     const logged = {
       host: () => asLoggedHost(hostIn(rest) ?? rest),
-      domain: () => `domain:${inAscii(hostIn(rest) ?? rest)}`,
+      domain: () => `domain:${inAscii(hostIn(text.slice(kind.length + 1)) ?? rest)}`,
       account: () => asLoggedAccount(rest),
     }[kind]();
     names = [logged, text, lower];
@@ -276,7 +285,7 @@ function withCapitalInitials(name) {
  * @returns {string[]}
  */
 export function patternSpellings(pattern) {
-  const plain = refang(pattern).toLowerCase().replace(/\.$/, "");
+  const plain = inLowerCase(refang(pattern)).replace(/\.$/, "");
   return [plain.replace(/(?<=\*\.).*/s, inAscii), plain];
 }
 
@@ -292,7 +301,7 @@ export function inCapitals(name) {
 /** The indicator, or the address or domain in it, in the letter case in which it was pasted. */
 function inPastedCase(indicator) {
   const [text, host] = [refang(indicator), hostIn(indicator)];
-  const at = host ? text.toLowerCase().indexOf(host) : -1;
+  const at = host ? inLowerCase(text).indexOf(host) : -1;
   return at < 0 ? text : text.slice(at, at + host.length);
 }
 
@@ -345,9 +354,7 @@ function asLoggedAccount(name) {
 /** The address or domain without its scheme, port, path and final dot, or null if there is none. */
 function hostIn(indicator) {
   if (isPattern(indicator)) return null;
-  const text = refang(indicator)
-    .toLowerCase()
-    .replace(/^([\da-f:]*:[\da-f]*)%\w+$/, "$1");
+  const text = inLowerCase(refang(indicator)).replace(/^([\da-f:]*:[\da-f]*)%\w+$/, "$1");
   if (ADDRESS.test(text) && !/^\d\d:\d\d:[\d.]+$/.test(text)) return text;
   const [, authority] = text.match(AUTHORITY) ?? [];
   const [, name, bracketed] = (authority ?? text).match(HOST) ?? [];

@@ -165,6 +165,12 @@ function fields(terms) {
 
 /** `form` has the element `result`, and the functions `renewId` and `showPreview`. */
 async function preview(order, form) {
+  if (order.kind === "tagging" && (await isListOfTags(order.tag, form.result.firstChild)))
+    return el(
+      "p.warning",
+      {},
+      "No stored link has this tag, and it looks like several. Give each tag by itself.",
+    );
   const asked = new Date().toISOString();
   const [run, revision] = await Promise.all([
     countExactly({ drop: order.where }, form.result.firstChild),
@@ -208,6 +214,18 @@ async function preview(order, form) {
           }),
         ),
   );
+}
+
+/**
+ * A tag may hold a comma, so only a stored link can show that "a,b" is one tag.
+ * @param {string} tag
+ * @param {Element} hint
+ * @returns {Promise<boolean>}
+ */
+async function isListOfTags(tag, hint) {
+  if (!/[,;|]/.test(tag.slice(tagPrefix().length))) return false;
+  const run = await countExactly({ drop: `${JSON.stringify(tag)} in tags` }, hint);
+  return run.would_drop + run.held === 0;
 }
 
 async function placeCut(order, form) {
