@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -78,25 +79,45 @@ public final class WatchCommand implements Callable<Integer> {
   private Watch.Saved set(
       Ringstream cluster, String id, Watch.Definition watch, WatchOptions options) {
     try {
-      return options.isVerbatim()
-          ? cluster.watches().setVerbatim(id, watch)
-          : cluster.watches().set(id, watch);
+      return put(cluster, id, watch, options);
     } catch (Refusal refusal) {
-      Watch.Definition smaller = options.withoutSites(watch);
-      boolean lacksRoom =
-          refusal.code() == Code.CONFLICT
-              && String.valueOf(refusal.getMessage()).contains("Remove or shorten");
-      if (!lacksRoom || smaller.equals(watch)) {
+      if (!lacksRoom(refusal) || options.withoutSites(watch, Set.of()).equals(watch)) {
         throw refusal;
       }
-      Watch.Saved saved = set(cluster, id, smaller, options);
+      Watch.Saved saved = setWithoutSites(cluster, id, watch, options);
       remote
           .terminal()
           .note(
-              "Warning: the feed's private addresses match only without a site. "
+              "Warning: some or all of the feed's private addresses match only without a site. "
                   + refusal.getMessage());
       return saved;
     }
+  }
+
+  /** The networks that the watch has stay if they can, as another spelling would alert again. */
+  private static Watch.Saved setWithoutSites(
+      Ringstream cluster, String id, Watch.Definition watch, WatchOptions options) {
+    try {
+      Set<String> present = Set.copyOf(cluster.watches().names(id).a());
+      return put(cluster, id, options.withoutSites(watch, present), options);
+    } catch (Refusal refusal) {
+      if (!lacksRoom(refusal) && refusal.code() != Code.NOT_FOUND) {
+        throw refusal;
+      }
+      return put(cluster, id, options.withoutSites(watch, Set.of()), options);
+    }
+  }
+
+  private static Watch.Saved put(
+      Ringstream cluster, String id, Watch.Definition watch, WatchOptions options) {
+    return options.isVerbatim()
+        ? cluster.watches().setVerbatim(id, watch)
+        : cluster.watches().set(id, watch);
+  }
+
+  private static boolean lacksRoom(Refusal refusal) {
+    return refusal.code() == Code.CONFLICT
+        && String.valueOf(refusal.getMessage()).contains("Remove or shorten");
   }
 
   @Command(description = "Print a watch's names, each after the letter of its list.")

@@ -17,6 +17,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -205,15 +207,20 @@ final class WatchOptions {
         null);
   }
 
-  /** The same watch with the feed's private addresses as whole names, which take less room. */
-  Watch.Definition withoutSites(Watch.Definition watch) {
+  /**
+   * The same watch with the feed's private addresses as whole names, which take less room.
+   *
+   * @param kept the names that stay as they are
+   */
+  Watch.Definition withoutSites(Watch.Definition watch, Set<String> kept) {
+    UnaryOperator<String> narrow = name -> kept.contains(name) ? name : feed.withoutSites(name);
     var expiries = new HashMap<String, Instant>();
     for (String name : watch.a()) {
       Instant expiry = watch.expires().getOrDefault(name, Instant.MAX);
-      expiries.merge(feed.withoutSites(name), expiry, Comparators::max);
+      expiries.merge(narrow.apply(name), expiry, Comparators::max);
     }
     expiries.values().removeIf(Instant.MAX::equals);
-    List<String> a = watch.a().stream().map(feed::withoutSites).toList();
+    List<String> a = watch.a().stream().map(narrow).toList();
     return definitionOf(a, watch.b(), expiries).ownedBy(watch.owner());
   }
 
