@@ -65,7 +65,7 @@ class WatchCommandTest {
             if (names.stream().filter(it -> it.endsWith("/32")).count() > maxNetworks) {
               status = 409;
               reply =
-                  "{\"status\":409,\"title\":\"Conflict\",\"code\":\"conflict\",\"detail\":\"Remove or shorten a watch.\"}";
+                  "{\"status\":409,\"type\":\"about:blank\",\"code\":\"conflict\",\"detail\":\"Remove or shorten a watch.\"}";
             } else {
               saved.addAll(names);
             }
