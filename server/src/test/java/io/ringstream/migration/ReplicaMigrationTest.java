@@ -183,6 +183,22 @@ class ReplicaMigrationTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A single node's upgrade keeps a link that an old cut may have dropped",
+      withExceptions = KnownBug.class)
+  void norDoesOneWhoseCutDependedOnAZone() {
+    shard = new OldShard(folder, 1, List.of(link("secret")));
+    shard.cut(AT_ONE_IN_PARIS, true);
+    shard.store(0, 1, List.of(link("secret")));
+    shard.upgrade(0);
+    shard.run();
+
+    List<String> links = shard.links(0);
+
+    KnownBug.showsIn(() -> assertThat(links).isEmpty());
+  }
+
+  @Test
   void norDoesACopyThatWasMadeDuringTheMigration() throws IOException {
     shard = new OldShard(folder, 1, List.of(link("secret")));
     shard.cut("true", false);
