@@ -191,3 +191,4 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [Nineteen places where two documents disagreed](disagreeing-documents.md) | Yes | Tests and reading |
 | [Why a group waits when it cannot tell](waits-that-stay.md) | Yes | Tests and reading |
 | [How the upgrade to 0.3.1 was tried](release-0.3.1.md) | Yes | Tests and reading |
+| [Four losses that stay, and the attempts to end them](losses-that-stay.md) | Yes | Tests and reading |

@@ -774,3 +774,24 @@ The README lists [those that are still open](../../README.md#known-issues). [The
 - [Aging deleted half of the links as an absent member returned](aging-cuts-as-an-absent-member-returns.md)
 - [A long feed of private addresses was refused](long-feed-of-private-addresses-is-refused.md)
 - [A backup policy deleted nothing until the upgrade was finalized](policy-deletes-nothing-until-the-finalize.md)
+- [The console breaks names in the middle of a word](console-breaks-names-inside-words.md)
+- [The console missed a user who is named like a domain](console-misses-a-user-who-is-named-like-a-domain.md)
+- [The console took a list of tags for one tag](console-takes-a-list-of-tags-for-one.md)
+- [A copy through the command kept a cut's links while a backup to a store ran](copy-beside-a-stored-backup-keeps-a-cuts-links.md)
+- [A crash hid which routes a token had tried](crash-hides-which-routes-a-token-tried.md)
+- [A Greek domain in capitals was watched and sought as another domain](domain-in-capitals-is-watched-as-another.md)
+- [A feed that outgrew the room for networks repeated its alerts](feed-that-crosses-the-limit-on-networks-repeats-its-alerts.md)
+- [`send --follow` lost whole rotations when a signal stopped it](follow-loses-whole-rotations-at-sigterm.md)
+- [`send --follow` took its own state for a missed rotation](follow-takes-its-own-state-for-a-rotation.md)
+- [A frozen `send --follow` missed a rotation in silence](frozen-follow-misses-a-rotation.md)
+- [`kafka` made dead letters of good messages after a tombstone](kafka-makes-good-messages-dead-letters-after-a-tombstone.md)
+- [A lost sector that held exactly an old log's last entries went unnoticed](lost-sector-with-the-last-entry-of-an-old-log.md)
+- [A mapping got no link from the fields that Filebeat had decoded](own-mapping-loses-filebeats-decoded-documents.md)
+- [A whole logon of ECS was replaced by its `event.original`](parsed-logon-is-replaced-by-its-original-line.md)
+- [A node's reason for stopping was not always its last line](refusal-was-not-the-last-line.md)
+- [A restore whose forest did not fit waited without saying why](restore-that-does-not-fit-waits-without-a-reason.md)
+- [rsyslog lost the rotations that it fell behind](rsyslog-loses-the-rotations-that-it-falls-behind.md)
+- [A session kept the role of a group that the person had left](session-keeps-the-role-of-a-group-that-was-left.md)
+- [A signal left half a backup's folder](signal-leaves-half-a-backups-folder.md)
+- [The status offered `despite-loss` while a running member had everything](status-offers-despite-loss-while-a-member-has-everything.md)
+- [Taggings swelled a shared page beyond what a restore can save](taggings-swell-a-shared-page-beyond-what-a-restore-takes.md)
