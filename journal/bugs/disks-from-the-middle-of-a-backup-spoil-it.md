@@ -10,4 +10,4 @@
 
 **Test:** Four cases in `BackupRunTest`.
 
-**Cost:** If the controller changes while the store is down, and the backup then fails, its files stay until a deletion a week later.
+**Cost:** If the controller changes while the store is down, and the backup then fails, its files stayed until a deletion a week later. [That is now so only before the finalize](failed-backups-files-stay-in-the-store.md).

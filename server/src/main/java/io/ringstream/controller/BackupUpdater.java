@@ -176,7 +176,8 @@ final class BackupUpdater {
       ClusterMetadata metadata, BackupCatalog catalog, BackupRecord backup) {
     boolean isEmpty = backup.state() instanceof BackupRecord.Failed failed && !failed.hasFiles();
     boolean hadFiles = backup.hasFiles() && metadata.featureLevel() >= FeatureLevels.SECOND;
-    return catalog.with(backup, isEmpty ? null : new BackupRecord.Deleting(null, hadFiles));
+    return catalog.with(
+        backup, isEmpty ? null : new BackupRecord.Deleting(null, hadFiles, backup.mayBeFinished()));
   }
 
   private static void requireThatOneMayStart(ClusterMetadata metadata) {

@@ -66,11 +66,34 @@ public record BackupRecord(
       @Since(FeatureLevels.SECOND) List<Integer> dataFolders)
       implements State {}
 
-  public record Failed(long endedMillis, String reason, boolean hasFiles) implements State {}
-
-  /** With {@code hadFiles}, a store without a trace of it is not the one that it was written to. */
-  public record Deleting(@Nullable String problem, @Since(FeatureLevels.SECOND) boolean hadFiles)
+  /**
+   * With {@code mayBeFinished}, it could not see its store, in which the cluster may have finished
+   * it before its disks went back.
+   */
+  public record Failed(
+      long endedMillis,
+      String reason,
+      boolean hasFiles,
+      @Since(FeatureLevels.SECOND) boolean mayBeFinished)
       implements State {}
+
+  /**
+   * Its files are being deleted.
+   *
+   * @param hadFiles a store without a trace of it is then not the one that it was written to
+   * @param mayBeFinished as in {@link Failed}. Its files stay if the store has its manifest
+   */
+  public record Deleting(
+      @Nullable String problem,
+      @Since(FeatureLevels.SECOND) boolean hadFiles,
+      @Since(FeatureLevels.SECOND) boolean mayBeFinished)
+      implements State {}
+
+  /** Whether it has failed, and only its store can tell if it was finished all the same. */
+  public boolean mayBeFinished() {
+    return (state instanceof Failed failed && failed.mayBeFinished())
+        || (state instanceof Deleting deleting && deleting.mayBeFinished());
+  }
 
   /** Whether it is known to have written to its store. */
   public boolean hasFiles() {

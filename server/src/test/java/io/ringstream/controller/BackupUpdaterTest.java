@@ -18,6 +18,7 @@ import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.MetadataChanges;
 import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.metadata.TestMetadata;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.service.Author;
 import java.time.Duration;
 import java.time.Instant;
@@ -65,7 +66,7 @@ class BackupUpdaterTest {
     end(DONE);
     for (int day = 0; day < 3; day++) {
       tick(NOON + day * 24 * HOUR);
-      end(day < 2 ? DONE : new BackupRecord.Failed(0, "No.", false));
+      end(day < 2 ? DONE : new BackupRecord.Failed(0, "No.", false, false));
     }
     assertThat(states()).isEqualTo("[DONE, DONE, DONE, FAILED]");
 
@@ -148,7 +149,7 @@ class BackupUpdaterTest {
   @Test
   void aFailureIsShownAndTriedAgainUntilThePolicyIsOverdue() {
     tick(NOON);
-    end(new BackupRecord.Failed(NOON, "The store is gone.", true));
+    end(new BackupRecord.Failed(NOON, "The store is gone.", true, false));
 
     assertThat(new BackupHealth(metadata, NOON).warnings())
         .singleElement()
@@ -161,6 +162,20 @@ class BackupUpdaterTest {
     assertThat(tick(NOON + 2 * HOUR)).isTrue();
     end(DONE);
     assertThat(new BackupHealth(metadata, NOON + 37 * HOUR).warnings()).isEmpty();
+  }
+
+  @Test
+  void aFailureThatMayBeFinishedStaysSoWhileItIsDeleted() {
+    metadata = metadata.withFeatureLevel(FeatureLevels.SECOND);
+    start("a");
+    end(new BackupRecord.Failed(NOON, "The key is wrong.", true, true));
+
+    commit(BackupUpdater.delete(metadata, new DeleteBackup("a", false, ANN)));
+    commit(BackupUpdater.delete(metadata, new DeleteBackup("a", false, ANN)));
+
+    assertThat(metadata.backups().all())
+        .extracting(BackupRecord::state)
+        .containsExactly(new BackupRecord.Deleting(null, true, true));
   }
 
   @Test

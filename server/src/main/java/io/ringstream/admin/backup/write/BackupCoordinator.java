@@ -139,7 +139,9 @@ public final class BackupCoordinator {
               backups.forEach(
                   it ->
                       context.advance(
-                          it, new BackupRecord.Deleting(problem.sentence(), it.hasFiles())));
+                          it,
+                          new BackupRecord.Deleting(
+                              problem.sentence(), it.hasFiles(), it.mayBeFinished())));
             }
           }
         });

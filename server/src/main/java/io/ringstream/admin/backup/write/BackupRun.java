@@ -55,6 +55,9 @@ final class BackupRun {
   /** Until the store shows otherwise, the cluster may have finished it and then gone back. */
   private boolean mayBeFinished = true;
 
+  /** It is known to have begun on this cluster's folders, but its store has yet to answer. */
+  private boolean awaitsItsStore;
+
   private long advancedMillis;
   private long reportedMillis;
   private @Nullable BackupProblem problem;
@@ -121,13 +124,16 @@ final class BackupRun {
   private Optional<BackupRecord.State> endOfEarlierAttempt(
       BackupCatalog catalog, BackupRecord backup, BackupRecord.Running state) {
     if (wasBegunElsewhere(state)) {
+      awaitsItsStore = false;
       return Optional.of(failure(state, BEGUN_ELSEWHERE));
     }
     String settings = state.settings();
+    awaitsItsStore = !state.dataFolders().isEmpty();
     try (BackupRepository files = context.open(backup.to())) {
       String key = BackupRepository.manifestKey(context.cluster(), startedMillis);
       Backup point = settings == null ? null : readPoint(files, settings);
       mayBeFinished = files.store().get(key).isPresent();
+      awaitsItsStore = false;
       BackupManifest manifest =
           mayBeFinished ? files.readIfSound(key, BackupManifest.class).orElse(null) : null;
       if (manifest != null && !manifest.settings().equals(settings)) {
@@ -312,8 +318,8 @@ final class BackupRun {
   }
 
   BackupRecord.Failed failure(BackupRecord.Running state, String reason) {
-    return new BackupRecord.Failed(
-        context.calendar().millis(), reason, state.settings() != null && !mayBeFinished);
+    boolean hasFiles = state.settings() != null && (!mayBeFinished || awaitsItsStore);
+    return new BackupRecord.Failed(context.calendar().millis(), reason, hasFiles, awaitsItsStore);
   }
 
   boolean hasProblem() {

@@ -54,10 +54,17 @@ record SweepPlan(
         kept.put(file.startedMillis(), Optional.ofNullable(file.content()));
       }
     }
-    listed(BackupRecord.Done.class)
+    List<BackupRecord> finishedAfterAll =
+        listed(BackupRecord.Deleting.class)
+            .filter(BackupRecord::mayBeFinished)
+            .filter(it -> files.store().get(manifestKey(it.startedMillis())).isPresent())
+            .toList();
+    Stream.concat(listed(BackupRecord.Done.class), finishedAfterAll.stream())
         .forEach(it -> kept.computeIfAbsent(it.startedMillis(), this::manifest));
     doomed.removeAll(kept.keySet());
-    listed(BackupRecord.Deleting.class).forEach(it -> doomed.add(it.startedMillis()));
+    listed(BackupRecord.Deleting.class)
+        .filter(it -> !finishedAfterAll.contains(it))
+        .forEach(it -> doomed.add(it.startedMillis()));
     listed(BackupRecord.Deleting.class)
         .map(BackupRecord::startedMillis)
         .filter(start -> !kept.containsKey(start))

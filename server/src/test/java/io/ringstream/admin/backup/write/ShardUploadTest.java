@@ -452,6 +452,23 @@ class ShardUploadTest {
   }
 
   @Test
+  void aFailedBackupThatMayBeFinishedLeavesNoFileUnlessItWas() {
+    save(0, 1_000);
+    BackupManifest finished = finish(begin());
+    List<Link> then = List.copyOf(model);
+    List<String> ofTheFinished = keys("");
+    deleteTheLastUnlessFinished();
+    assertThat(files.manifests()).extracting(ManifestFile::content).containsExactly(finished);
+
+    save(1, 1_000);
+    complete(upload(begin()));
+    deleteTheLastUnlessFinished();
+
+    assertThat(keys("")).isEqualTo(ofTheFinished);
+    assertThat(restored(finished)).isEqualTo(then);
+  }
+
+  @Test
   void aFolderThatIsNotSharedIsRefused() {
     ShardTask.UploadShard order = begin();
     files.store().delete(List.of(order.settings()));
@@ -599,9 +616,18 @@ class ShardUploadTest {
     complete(new ShardSweep(planSweep(backup), files));
   }
 
+  private void deleteTheLastUnlessFinished() {
+    catalog.add(catalog.removeLast().in(new BackupRecord.Deleting(null, true, true)));
+    hearCatalog();
+    catalog.removeLast();
+    var plan = new SweepPlan(files, CLUSTER, cache.metadata().backups(), STORE, featureLevel);
+    complete(new ShardSweep(plan.begin(1).getFirst(), files));
+  }
+
   private ShardTask.SweepShard planSweep(BackupManifest backup) {
     Predicate<BackupRecord> isDoomed = it -> it.startedMillis() == backup.startedMillis();
-    catalog.replaceAll(it -> isDoomed.test(it) ? it.in(new BackupRecord.Deleting(null, true)) : it);
+    catalog.replaceAll(
+        it -> isDoomed.test(it) ? it.in(new BackupRecord.Deleting(null, true, false)) : it);
     hearCatalog();
     catalog.removeIf(isDoomed);
     return new SweepPlan(files, CLUSTER, cache.metadata().backups(), STORE, featureLevel)
