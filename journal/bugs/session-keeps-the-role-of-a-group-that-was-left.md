@@ -10,6 +10,6 @@
 
 **Test:** `SignInTest.aSessionEndsWhenItsAccountLeavesTheGroup`, `aSessionEndsWhenUserInfoNoLongerNamesItsGroup` and `groupsThatCannotBeReadCostNeitherTheSessionNorItsNewToken`. `SignOnIT.aSessionEndsWhenItsAccountLeavesTheGroup` uses `oidc-provider` with both kinds of token.
 
-**Cost:** One more request to UserInfo for each check whose ID token has no groups. A person who has moved to another group with a role signs in again. If a provider spells groups differently in UserInfo than in the first ID token, and a check gets no ID token, that check ends the session.
+**Cost:** One more request to UserInfo for each check whose ID token has no groups. A person who has moved to another group with a role signs in again. [UserInfo may spell groups otherwise](userinfo-with-other-groups-ends-sound-sessions.md).
 
 **What remains:** [A missing claim ends no session](../guards-that-stay.md#a-provider-leaves-the-groups-out).

@@ -34,8 +34,12 @@ public interface SignOnApi {
    */
   record VerifiedPerson(String name, String account, List<String> groups) {}
 
-  /** Asks the provider about a session's account: a refresh token, or else an access token. */
-  record ProviderToken(String value, boolean refreshes) {
+  /**
+   * Asks the provider about a session's account: a refresh token, or else an access token.
+   *
+   * @param userInfoDiffers at the sign-in, UserInfo listed groups without one that the ID token had
+   */
+  record ProviderToken(String value, boolean refreshes, boolean userInfoDiffers) {
     /** The token stays out of logs. */
     @Override
     public String toString() {

@@ -42,8 +42,8 @@ class SignOnUpdaterTest {
 
   @Test
   void aRefusalOfATokenThatHasBeenReplacedEndsNoSession() {
-    var first = new ProviderToken("first", true);
-    var second = new ProviderToken("second", true);
+    var first = new ProviderToken("first", true, false);
+    var second = new ProviderToken("second", true, false);
     var ann = new VerifiedPerson("user:ann", "7", List.of("soc"));
     SignOnUpdater.open(state, new OpenSession("s", ann, SETTINGS, Instant.EPOCH, first));
 
@@ -57,7 +57,7 @@ class SignOnUpdaterTest {
   @Test
   void theTokenOfAnExpiredSessionIsNoLongerUsed() {
     var ann = new VerifiedPerson("user:ann", "7", List.of("soc"));
-    var token = new ProviderToken("first", true);
+    var token = new ProviderToken("first", true, false);
     SignOnUpdater.open(state, new OpenSession("s", ann, SETTINGS, Instant.EPOCH, token));
     Instant expiry = Instant.ofEpochSecond(SETTINGS.sessionSeconds());
 
@@ -71,7 +71,7 @@ class SignOnUpdaterTest {
       withExceptions = KnownBug.class)
   void aSessionFromBeforeTheFinalizeCanBeChecked() {
     var ann = new VerifiedPerson("user:ann", "7", List.of("soc"));
-    var token = new ProviderToken("first", true);
+    var token = new ProviderToken("first", true, false);
     state.revise(state.metadata().withFeatureLevel(FeatureLevels.FIRST));
     assertThat(SignOnUpdater.open(state, new OpenSession("s", ann, SETTINGS, Instant.EPOCH, token)))
         .isTrue();

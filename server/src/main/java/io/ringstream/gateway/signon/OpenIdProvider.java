@@ -114,15 +114,18 @@ final class OpenIdProvider {
       OIDCTokens tokens = redeem(attempt, code);
       IDTokenClaimsSet verified = verify(tokens.getIDToken(), attempt);
       var claims = new HashMap<String, Object>(verified.toJSONObject());
-      ProviderToken token = keepable(tokens.getRefreshToken());
+      ProviderToken token = keepable(tokens.getRefreshToken(), false);
       if (metadata.getUserInfoEndpointURI() != null
           && (token == null
               || PersonClaims.areNamedByAddress(settings)
               || claims.get(settings.nameClaim()) == null
               || claims.get(settings.groupsClaim()) == null)) {
         Map<String, Object> more = userInfo(tokens, verified);
-        if (token == null && !more.isEmpty()) {
-          token = keepable(tokens.getAccessToken());
+        if (!more.isEmpty()) {
+          token =
+              keepable(
+                  token == null ? tokens.getAccessToken() : tokens.getRefreshToken(),
+                  PersonClaims.lacksAGroupOf(more, claims, settings));
         }
         more.forEach(claims::putIfAbsent);
         if (PersonClaims.hasUnverifiedAddress(more)) {
@@ -142,7 +145,7 @@ final class OpenIdProvider {
       HTTPResponse info = askUserInfo(new BearerAccessToken(token.value()));
       return info.getStatusCode() == 401
           ? Optional.empty()
-          : Optional.of(new Checked(token, () -> groupsIn(info)));
+          : Optional.of(new Checked(token, () -> token.userInfoDiffers() ? null : groupsIn(info)));
     }
     var grant = new RefreshTokenGrant(new RefreshToken(token.value()));
     TokenResponse reply;
@@ -154,8 +157,9 @@ final class OpenIdProvider {
     if (reply.indicatesSuccess()) {
       AccessTokenResponse refresh = reply.toSuccessResponse();
       ProviderToken next =
-          requireNonNullElse(keepable(refresh.getTokens().getRefreshToken()), token);
-      return Optional.of(new Checked(next, () -> groupsAfter(refresh)));
+          requireNonNullElse(
+              keepable(refresh.getTokens().getRefreshToken(), token.userInfoDiffers()), token);
+      return Optional.of(new Checked(next, () -> groupsAfter(refresh, token.userInfoDiffers())));
     }
     String error = quote(reply.toErrorResponse().getErrorObject().getCode());
     if (!error.equals("invalid_grant")) {
@@ -168,7 +172,7 @@ final class OpenIdProvider {
    * As at a sign-in, the ID token counts before UserInfo. Its signature is not checked, since it
    * comes straight from the provider and can only end a session.
    */
-  private @Nullable Object groupsAfter(AccessTokenResponse refresh) {
+  private @Nullable Object groupsAfter(AccessTokenResponse refresh, boolean userInfoDiffers) {
     Object groups = null;
     if (refresh.getCustomParameters().get("id_token") instanceof String idToken) {
       try {
@@ -177,7 +181,7 @@ final class OpenIdProvider {
         throw refused("The ID token of the provider's refresh cannot be read.");
       }
     }
-    return groups != null || metadata.getUserInfoEndpointURI() == null
+    return groups != null || userInfoDiffers || metadata.getUserInfoEndpointURI() == null
         ? groups
         : groupsIn(askUserInfo(refresh.getTokens().getAccessToken()));
   }
@@ -197,10 +201,10 @@ final class OpenIdProvider {
         new UserInfoRequest(metadata.getUserInfoEndpointURI(), token).toHTTPRequest());
   }
 
-  private static @Nullable ProviderToken keepable(@Nullable Token token) {
+  private static @Nullable ProviderToken keepable(@Nullable Token token, boolean userInfoDiffers) {
     return token == null || token.getValue().length() > MAX_TOKEN_CHARS
         ? null
-        : new ProviderToken(token.getValue(), token instanceof RefreshToken);
+        : new ProviderToken(token.getValue(), token instanceof RefreshToken, userInfoDiffers);
   }
 
   static OIDCProviderMetadata discover(ProviderConnection connection, String issuer) {

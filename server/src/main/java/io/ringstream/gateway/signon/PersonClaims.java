@@ -89,6 +89,14 @@ final class PersonClaims {
     };
   }
 
+  /** Whether UserInfo lists groups, and lacks one that gives the ID token's holder a role. */
+  static boolean lacksAGroupOf(
+      Map<String, Object> userInfo, Map<String, Object> idToken, SignOn.Settings settings) {
+    return groupsIn(userInfo.get(settings.groupsClaim()))
+        .filter(listed -> !listed.containsAll(groups(idToken, settings)))
+        .isPresent();
+  }
+
   /** A person may have thousands. These are the ones with a role, or else a few to quote. */
   private static List<String> groups(Map<String, Object> claims, SignOn.Settings settings) {
     List<String> all = groupsIn(claims.get(settings.groupsClaim())).orElse(List.of());

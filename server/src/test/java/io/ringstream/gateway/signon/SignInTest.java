@@ -72,7 +72,7 @@ class SignInTest extends GatewayFixture {
     checkSessionsWith(Map.of("error", "invalid_client"));
     checkSessionsWith(Map.of());
     assertThat(cluster.signOn().knownProviderTokens().values())
-        .containsExactly(new ProviderToken("r2", true));
+        .containsExactly(new ProviderToken("r2", true, false));
 
     checkSessionsWith(Map.of("error", "invalid_grant"));
     assertThat(people()).isEmpty();
@@ -123,6 +123,52 @@ class SignInTest extends GatewayFixture {
     assertThat(people()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void userInfoThatLackedTheGroupAtTheSignInEndsNoSession(boolean refreshes) throws Exception {
+    offerUserInfo(Map.of("sub", "7", "groups", List.of("/soc")));
+    if (refreshes) {
+      signInWithARefreshToken();
+    } else {
+      assertThat(finishWith(signedBy(key)).status()).isEqualTo(200);
+    }
+    claims.remove("groups");
+
+    checkSessionsWith(refreshWith(signedBy(key)));
+    checkSessionsWith(refreshWith(signedBy(key)));
+    assertThat(people()).hasSize(1);
+
+    claims.put("groups", "canteen");
+    checkSessionsWith(refreshWith(signedBy(key)));
+    assertThat(people()).as("only a refresh has an ID token").hasSize(refreshes ? 0 : 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A sign-in that needs nothing from UserInfo does not learn how it spells groups",
+      withExceptions = KnownBug.class)
+  void userInfoThatTheSignInDidNotReadMaySpellGroupsOtherwise() throws Exception {
+    SignOn.Settings usual = provider.settings();
+    var bySubject =
+        new SignOn.Settings(
+            usual.issuer(),
+            usual.clientId(),
+            usual.groups(),
+            usual.scopes(),
+            "sub",
+            usual.groupsClaim(),
+            usual.sessionSeconds(),
+            null);
+    cluster.signOn().set(bySubject, "hush", Author.cluster("test")).join();
+    offerUserInfo(Map.of("sub", "7", "groups", List.of("/soc")));
+    signInWithARefreshToken();
+    claims.remove("groups");
+
+    checkSessionsWith(refreshWith(signedBy(key)));
+
+    KnownBug.showsIn(() -> assertThat(people()).hasSize(1));
+  }
+
   @Test
   void groupsThatCannotBeReadCostNeitherTheSessionNorItsNewToken() throws Exception {
     signInWithARefreshToken();
@@ -131,7 +177,7 @@ class SignInTest extends GatewayFixture {
 
     checkSessionsWith(refreshWith("no token"));
     assertThat(cluster.signOn().knownProviderTokens().values())
-        .containsExactly(new ProviderToken("r2", true));
+        .containsExactly(new ProviderToken("r2", true, false));
 
     checkSessionsWith(refreshWith(signedBy(key)));
     offerUserInfo(Map.of("sub", "7"));
