@@ -13,4 +13,4 @@ Keeping views below aging's threshold was the alternative. But a disk under agin
 
 **Cost:** Views must fit above the threshold, or the largest fails. The heartbeat has two new fields, so the fix takes effect when an upgrade has been finalized.
 
-**A second way:** A batch that was too large for the free room counted as a full disk, whatever had taken that room. It now counts only if its forest would not fit without the views either. Otherwise it stays refused, and the status says that deleting a view may be enough. The controller does not know such a batch's bytes, so in doubt it deletes nothing. No view is failed for it, since one sensor could then end every view. `ViewJobsTest.aBatchThatOnlyViewsLeaveNoRoomForIsNoReasonForAging` tests it.
+**A second way:** A batch that was too large for the free room counted as a full disk, whatever had taken that room. It now counts only if it [would not fit](small-view-keeps-aging-from-making-room-for-a-batch.md) without the views either. Otherwise it stays refused, and the status says that deleting a view may be enough. No view is failed for it, since one sensor could then end every view. `ViewJobsTest.aBatchThatOnlyViewsLeaveNoRoomForIsNoReasonForAging` tests it.

@@ -29,6 +29,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Four nodes, each with three shards of 1,000 MB and a margin of 100 MB. */
 class DiskRoomTest {
@@ -40,6 +42,7 @@ class DiskRoomTest {
   private final HeadReportTracker ring = new HeadReportTracker(() -> nowMillis);
   private ClusterMetadata metadata = TestMetadata.founding(4);
   private long savedLinks;
+  private long viewBytes;
   private long shardBytes = 1_000 * MB;
 
   @Test
@@ -160,7 +163,7 @@ class DiskRoomTest {
         metadata.with(
             metadata.serving().with(new DirectoryAssignment(List.of(List.of(0, 1, 2)), 0, 0)));
     beat(200 * MB, 0, 1, 2, 3);
-    var demand = new DiskDemand(MB, 300_000, 0);
+    var demand = new DiskDemand(MB, 300_000, 0, 0);
     LargeBatches large = liveness.largeBatches();
     assertThat(room().greatestCredit(0).covers(MB, 300_000)).isTrue();
 
@@ -169,8 +172,32 @@ class DiskRoomTest {
     large.credit(room(), 0, 1, DiskDemand.NONE);
     assertThat(large.credit(room(), 1, 0, demand).covers(MB, 300_000)).isTrue();
 
-    large.credit(room(), 2, 0, new DiskDemand(0, 0, 900_000));
+    large.credit(room(), 2, 0, new DiskDemand(0, 0, 900_000, 0));
     assertThat(warnings()).anyMatch(it -> it.startsWith("A batch of 900000 links is refused"));
+  }
+
+  /** Each disk has room for 75 MB of batches, or for the forest of 333,333 links. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, 80, 1000, true",
+    "1, 40, 200000, true",
+    "1, 1, 900000, true",
+    "20, 80, 1000, false",
+    "100, 40, 200000, false",
+    "400, 1, 900000, false"
+  })
+  void aRefusedBatchNeedsACutUnlessItsBytesAndItsForestFitWithoutTheViews(
+      long viewMb, long batchMb, long links, boolean needsACut) {
+    metadata =
+        metadata.with(
+            metadata.serving().with(new DirectoryAssignment(List.of(List.of(0, 1, 2)), 0, 0)));
+    viewBytes = viewMb * MB;
+    beat(200 * MB, 0, 1, 2, 3);
+    assertThat(room().greatestCredit(0).covers(batchMb * MB, links)).isFalse();
+
+    liveness.largeBatches().credit(room(), 0, 0, new DiskDemand(0, 0, links, batchMb * MB));
+
+    assertThat(liveness.largeBatches().hasRefusedSince(-1)).isEqualTo(needsACut);
   }
 
   @Test
@@ -239,7 +266,9 @@ class DiskRoomTest {
           shards.stream()
               .map(it -> new NodeReport.ReplicaStatus(it, true, true, Set.of(), null))
               .toList();
-      var disk = new NodeReport.Disk(0.5, false, freeBytes, 100 * MB, sizes);
+      var disk =
+          new NodeReport.Disk(
+              0.5, false, freeBytes, 100 * MB, freeBytes, 0, sizes, viewBytes, 0, 0, 0);
       liveness.heard(
           node,
           new NodeReport(node, 1, disk, 1, 0, replicas, List.of(), List.of(), Status.Delays.NONE));

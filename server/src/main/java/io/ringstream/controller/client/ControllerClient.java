@@ -99,6 +99,12 @@ public final class ControllerClient {
     return controllerReachable;
   }
 
+  /** The cluster's, as far as this node knows, or 0. Any thread may call. */
+  public int featureLevel() {
+    ClusterMetadata metadata = metadataCache.latest();
+    return metadata == null ? 0 : metadata.featureLevel();
+  }
+
   /**
    * Whether this node knows that it has been removed. That is final, so it copies no later
    * metadata. Any thread may call.

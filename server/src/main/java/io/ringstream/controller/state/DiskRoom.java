@@ -46,10 +46,13 @@ public final class DiskRoom {
   private enum Extent {
     SHARE,
     WHOLE,
-    GREATEST
+    GREATEST,
+    /** The greatest, if views and the new files of other programs were gone. */
+    REGAINED
   }
 
   private static final class Account {
+    final int node;
     final NodeReport.Disk disk;
     long promisedBytes;
 
@@ -59,7 +62,8 @@ public final class DiskRoom {
     int shards;
     double forestShare;
 
-    Account(NodeReport.Disk disk) {
+    Account(int node, NodeReport.Disk disk) {
+      this.node = node;
       this.disk = disk;
       this.promisedBytes = disk.reservedBytes();
     }
@@ -71,7 +75,9 @@ public final class DiskRoom {
     this.metadata = metadata;
     this.shardSizes = new ShardSize[metadata.shards().size()];
     for (int node : metadata.memberIds()) {
-      liveness.nodeReport(node).ifPresent(report -> accounts.put(node, new Account(report.disk())));
+      liveness
+          .nodeReport(node)
+          .ifPresent(report -> accounts.put(node, new Account(node, report.disk())));
     }
     for (int shard = 0; shard < shardSizes.length; shard++) {
       countShard(shard);
@@ -167,18 +173,22 @@ public final class DiskRoom {
   }
 
   /** Whether a refused batch might fit without views and the new files of other programs. */
-  boolean mightFitWithoutACut(long links) {
-    var foreign = new ForeignFiles(liveness, metadata);
-    boolean gainsRoom = false;
-    for (var entry : accounts.entrySet()) {
-      Account it = entry.getValue();
-      long gained = it.disk.viewBytes() + foreign.bytesOn(entry.getKey());
-      if (!it.runsOutOfRoom && it.disk.freeBytes() + gained < it.forestShare * links * LINK_BYTES) {
-        return false;
-      }
-      gainsRoom |= gained > 0;
-    }
-    return gainsRoom;
+  boolean mightFitWithoutACut(int shard, long bytes, long links) {
+    return accounts.values().stream().anyMatch(account -> regainableBytes(account) > 0)
+        && credit(shard, Extent.REGAINED, DiskCredit.NONE).covers(bytes, links);
+  }
+
+  private long regainableBytes(Account account) {
+    return account.disk.viewBytes() + new ForeignFiles(liveness, metadata).bytesOn(account.node);
+  }
+
+  /** What that extent of credit adds to the node's free room, or takes from it. */
+  private long adjustment(Account account, Extent extent) {
+    return switch (extent) {
+      case SHARE, WHOLE -> -account.promisedBytes;
+      case GREATEST -> 0;
+      case REGAINED -> regainableBytes(account);
+    };
   }
 
   /** Whether the node could take a replica of that shard, and then still take links. */
@@ -241,16 +251,15 @@ public final class DiskRoom {
   }
 
   private DiskCredit credit(int shard, Extent extent, DiskCredit reserved) {
-    boolean lessPromised = extent != Extent.GREATEST;
     boolean shared = extent == Extent.SHARE;
     List<Account> holders = accountsOf(shard);
     if (holders.isEmpty()) {
       // A new active controller has yet to hear of these disks.
-      return lessPromised ? DiskCredit.SMALL : DiskCredit.UNLIMITED;
+      return shared || extent == Extent.WHOLE ? DiskCredit.SMALL : DiskCredit.UNLIMITED;
     }
     long bytes = Long.MAX_VALUE;
     for (Account account : holders) {
-      long room = account.disk.usableBytes() - (lessPromised ? account.promisedBytes : 0);
+      long room = account.disk.usableBytes() + adjustment(account, extent);
       // Each byte is written to the log and to a segment.
       bytes =
           Math.min(
@@ -270,7 +279,7 @@ public final class DiskRoom {
     for (Account account : accounts.values()) {
       // Stages retire without a replica that is out of room, and its own shards take no links.
       if (account.forestShare > 0 && !account.runsOutOfRoom) {
-        long room = account.disk.freeBytes() - (lessPromised ? account.promisedBytes : 0);
+        long room = account.disk.freeBytes() + adjustment(account, extent);
         long all = (long) (room / (LINK_BYTES * account.forestShare));
         links =
             Math.min(

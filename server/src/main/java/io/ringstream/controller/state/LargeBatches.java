@@ -38,7 +38,7 @@ public final class LargeBatches {
     if (demand.refusedLinks() > 0) {
       refusedLinks = demand.refusedLinks();
       refusedMillis = now;
-      if (!room.mightFitWithoutACut(refusedLinks)) {
+      if (!room.mightFitWithoutACut(shard, demand.refusedBytes(), refusedLinks)) {
         neededACutMillis = now;
       }
     }

@@ -2,6 +2,7 @@ package io.ringstream.shard.write;
 
 import io.ringstream.controller.protocol.DiskCredit;
 import io.ringstream.controller.protocol.DiskDemand;
+import io.ringstream.platform.codec.FeatureLevels;
 
 /**
  * Counts a leader's batches against its {@link DiskCredit}, from when they are taken for the log
@@ -14,7 +15,7 @@ final class DiskAllowance {
   private Total stored = Total.NONE;
   private Total reported = Total.NONE;
   private Total largestWaiting = Total.NONE;
-  private long refusedLinks;
+  private Total refused = Total.NONE;
 
   /** A running total, since this leader began. */
   record Total(long bytes, long links) {
@@ -59,18 +60,19 @@ final class DiskAllowance {
    */
   boolean refuses(PendingBatch batch, DiskCredit greatest) {
     boolean refuses = !greatest.covers(batch.bytes(), batch.chargedLinks());
-    refusedLinks = refuses ? Math.max(1, batch.links()) : refusedLinks;
+    refused = refuses ? new Total(batch.bytes(), Math.max(1, batch.links())) : refused;
     return refuses;
   }
 
   /** What the next progress report asks for. */
-  DiskDemand takeDemand() {
+  DiskDemand takeDemand(int featureLevel) {
     var demand =
         new DiskDemand(
             taken.bytes() - stored.bytes() + largestWaiting.bytes(),
             taken.links() - stored.links() + largestWaiting.links(),
-            refusedLinks);
-    refusedLinks = 0;
+            refused.links(),
+            featureLevel >= FeatureLevels.SECOND ? refused.bytes() : 0);
+    refused = Total.NONE;
     return demand;
   }
 

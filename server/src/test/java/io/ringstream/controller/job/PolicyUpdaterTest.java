@@ -145,7 +145,7 @@ class PolicyUpdaterTest extends JobQueueFixture {
     assertThat(scheduler.usage(state()).diskFull()).isFalse();
 
     var room = new DiskRoom(liveness, state().metadata());
-    liveness.largeBatches().credit(room, 0, 0, new DiskDemand(0, 0, 900_000));
+    liveness.largeBatches().credit(room, 0, 0, new DiskDemand(0, 0, 900_000, 0));
     assertThat(scheduler.usage(state()).diskFull()).isTrue();
 
     nowMillis += 60_000;

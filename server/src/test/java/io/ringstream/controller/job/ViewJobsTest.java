@@ -189,7 +189,7 @@ class ViewJobsTest extends JobQueueFixture {
 
     liveness
         .largeBatches()
-        .credit(new DiskRoom(liveness, state().metadata()), 0, 0, new DiskDemand(0, 0, 900_000));
+        .credit(new DiskRoom(liveness, state().metadata()), 0, 0, new DiskDemand(0, 0, 900_000, 0));
 
     assertThat(scheduler.usage(state()).diskFull()).isFalse();
   }

@@ -10,11 +10,14 @@ import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ControllerMessages.ReportShardProgress;
 import io.ringstream.controller.protocol.ControllerMessages.ShardProgressResponse;
 import io.ringstream.controller.protocol.DiskCredit;
+import io.ringstream.controller.protocol.DiskDemand;
 import io.ringstream.controller.protocol.WatermarkRange;
+import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.model.Batch;
 import io.ringstream.model.Chunks;
 import io.ringstream.model.PackedChunk;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.config.Configs;
 import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.platform.loop.LoopRpc;
@@ -43,6 +46,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard's leader with a real state machine. The test plays its log and the controller. */
 class ShardLeaderTest {
@@ -72,12 +77,16 @@ class ShardLeaderTest {
     machine = new ShardStateMachine(data.resolve("shard"), 1);
     machine.open(null);
     log = new ManualLog<>(machine);
+    knowOf(TestMetadata.founding(1), data);
+    beginTerm();
+  }
+
+  private void knowOf(ClusterMetadata metadata, Path data) {
     controller =
         new ControllerClient(
             Configs.of("c", 0, TestMetadata.members(1), data, Duration.ZERO, Duration.ZERO),
             endpoint,
-            TestMetadata.metadataCache(data, TestMetadata.founding(1)));
-    beginTerm();
+            TestMetadata.metadataCache(data, metadata));
   }
 
   @AfterEach
@@ -262,6 +271,28 @@ class ShardLeaderTest {
 
     assertRefused(large, Code.DISK_FULL);
     assertThat(machine.store().end()).isEqualTo(LARGE / 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevels.SECOND - 1, FeatureLevels.SECOND})
+  void theBytesOfARefusedBatchAreReportedOnceAllNodesKnowThatField(int level, @TempDir Path data) {
+    room = new DiskCredit(1, LARGE);
+    greatestRoom = room;
+    grantCredit(AMPLE_CREDIT);
+    leader.end();
+    knowOf(TestMetadata.founding(1).withFeatureLevel(level), data);
+    beginTerm();
+    grantCredit(AMPLE_CREDIT);
+    var large = save("a", LARGE);
+    grantCredit(AMPLE_CREDIT);
+    assertRefused(large, Code.DISK_FULL);
+
+    save("a", LARGE);
+    tickAfter(PACE_MILLIS);
+
+    DiskDemand demand = peers.waiting(ReportShardProgress.class).getFirst().demand();
+    assertThat(demand.refusedLinks()).isEqualTo(LARGE);
+    assertThat(demand.refusedBytes() > 0).isEqualTo(level == FeatureLevels.SECOND);
   }
 
   @Test
