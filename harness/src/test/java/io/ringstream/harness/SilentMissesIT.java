@@ -11,12 +11,14 @@ import io.ringstream.harness.http.Request;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A command that protects, watches or finds nothing says so. */
 class SilentMissesIT {
@@ -132,6 +134,21 @@ class SilentMissesIT {
 
     assertThat(cut.output()).containsSubsequence("no stored link", "legal-hold", "1 link dropped");
     assertThat(cut.exitCode()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A misspelled tag looks like one that is yet to come",
+      withExceptions = AssertionError.class)
+  void aHoldWithAMisspelledTagIsRefusedOrSparesTheLinksThatWereMeant() {
+    LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(1));
+    cluster.client().save(line("x", "y", Instant.EPOCH, "tap", "incident-7"));
+
+    if (run(cluster, "hold", "set", "case", "--tag=incident-8").exitCode() == 0) {
+      run(cluster, "cut", "--entity=x", "--yes");
+    }
+
+    assertThat(cluster.client().summary().links()).isOne();
   }
 
   @Test
