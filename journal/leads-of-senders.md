@@ -45,7 +45,7 @@ CEF's "Connection denied", Splunk's `index`, Logstash's default index, and Windo
 - An export to a full disk exits with 130. `path --where` does not say that other links may connect the two. Questions take `‹U+202E›` literally.
 - `CET` in summer is read as the region. A device may mean either.
 - An asset's short name holds at every site, as a host's name does.
-- An `Idempotency-Key` that is used again with another body passes `If-Match` while its first change is the subject's latest. The second body takes effect, and nobody else's change is undone. Hashing the body would give 412 to a true retry that goes from a node of 0.3.0 to a newer one, so it must wait for a feature level. `ChangeGateTest` has a test that is expected to fail.
+- An `Idempotency-Key` that was used again with another body passed for a retry. That [is fixed](bugs/key-with-another-body-passes-for-a-retry.md).
 - A realm's reservation stays if its gateway dies. A realm that arrives meanwhile stays whole, with a warning. `realm remove` or `realm set` ends both.
 - Logstash with a rollover alias stops before it sends. That was only read.
 - The leads about Slack and about S3's listings concern no sender, and were not tried here.

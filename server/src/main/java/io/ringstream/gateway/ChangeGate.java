@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.ringstream.api.Refusal;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.service.FencingToken;
 import java.util.Arrays;
@@ -64,6 +65,11 @@ final class ChangeGate {
               }
               return token;
             });
+  }
+
+  /** A retry may reach a node of 0.3.0, which knows a change by its key whatever its body. */
+  boolean comparesContents() {
+    return cluster.featureLevel() >= FeatureLevels.SECOND;
   }
 
   static Refusal notAwaited() {

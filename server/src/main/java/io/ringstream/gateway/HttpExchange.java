@@ -324,6 +324,9 @@ final class HttpExchange {
       CompletableFuture<?> checked =
           CompletableFuture.allOf(call.reauthenticate(authenticator), seen.admit());
       if (call.route().isChange()) {
+        if (changes.comparesContents()) {
+          call.hashContents();
+        }
         checked =
             CompletableFuture.allOf(
                 checked,

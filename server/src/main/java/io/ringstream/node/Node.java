@@ -454,6 +454,11 @@ public final class Node implements ClusterApi {
   }
 
   @Override
+  public int featureLevel() {
+    return controller.featureLevel();
+  }
+
+  @Override
   public boolean isReady() {
     return controller.isControllerReachable() && readiness.hasCaughtUp();
   }

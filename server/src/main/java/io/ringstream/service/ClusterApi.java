@@ -80,6 +80,9 @@ public interface ClusterApi extends GraphQueries {
   /** The time of day by most members' clocks. Throws a refusal until this node has heard it. */
   long nowMillis();
 
+  /** The cluster's, as far as this node knows, or 0. */
+  int featureLevel();
+
   /** Asks the controller for the token that goes with a change of {@code subject}. */
   CompletableFuture<FencingToken> fence(String subject);
 

@@ -27,6 +27,7 @@ import io.ringstream.controller.protocol.ControllerMessages.Jobs;
 import io.ringstream.controller.protocol.WatchMessages.Watches;
 import io.ringstream.ingest.RefusedBatchTable;
 import io.ringstream.model.Batch;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
@@ -91,6 +92,7 @@ public final class FakeCluster
   volatile IngestFiles ingestFiles = new FakeIngestFiles(() -> answer(true, "ingestFiles"));
   public volatile boolean slow;
   public volatile long clockAheadMillis;
+  volatile int featureLevel = FeatureLevels.SECOND;
   public volatile long watchBytes;
   public volatile CompletableFuture<Void> definitionGate = completedFuture(null);
   public volatile boolean removed;
@@ -424,6 +426,7 @@ public final class FakeCluster
 
   @Override
   public CompletableFuture<Holds> setHold(String id, String keep, Author author) {
+    lastAuthor = author;
     return answer(
         new Holds(Map.of(id, new Holds.Hold(keep, author.name(), TIME)), List.of("c")),
         "setHold",
@@ -669,6 +672,11 @@ public final class FakeCluster
   @Override
   public boolean isSlow() {
     return slow;
+  }
+
+  @Override
+  public int featureLevel() {
+    return featureLevel;
   }
 
   @Override

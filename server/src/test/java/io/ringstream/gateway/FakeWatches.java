@@ -55,6 +55,7 @@ record FakeWatches(FakeCluster cluster) implements ClusterApi.Watches {
 
   @Override
   public CompletableFuture<List<Watch>> delete(String id, boolean abandonsAlerts, Author author) {
+    cluster.lastAuthor = author;
     return cluster.answer(List.of(), "delete", id, author.name());
   }
 

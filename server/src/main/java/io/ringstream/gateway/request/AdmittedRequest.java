@@ -18,6 +18,7 @@ import io.vertx.core.http.HttpServerRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
@@ -51,6 +52,7 @@ public final class AdmittedRequest {
   private boolean deferrable;
   private Map<String, List<String>> askedInBody = Map.of();
   private @Nullable FencingToken fence;
+  private String contentsHash = "";
   private volatile @Nullable Revision revision;
 
   /** Judges a request by its head alone, and throws the refusal if it can go no further. */
@@ -205,6 +207,18 @@ public final class AdmittedRequest {
     return path.endsWith("{id}")
         ? path.replace("{id}", Ascii.truncate(lastSegment(), MAX_SUBJECT_CHARS, ""))
         : path;
+  }
+
+  /** Makes the query and the body part of what a retry must repeat. The body must be unread. */
+  public void hashContents() {
+    if (header(Revision.KEY_HEADER) != null) {
+      contentsHash = body.sha256() + Objects.requireNonNullElse(request.query(), "");
+    }
+  }
+
+  /** Empty unless the contents were {@linkplain #hashContents hashed}. */
+  String contentsHash() {
+    return contentsHash;
   }
 
   public void fenced(FencingToken token) {

@@ -1,5 +1,8 @@
 package io.ringstream.gateway.request;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.vertx.core.buffer.Buffer;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -48,6 +51,13 @@ public final class RawBody extends InputStream {
 
   public int heldBytes() {
     return heldBytes;
+  }
+
+  /** Of the pieces that it still holds, which are all before the first read. */
+  HashCode sha256() {
+    Hasher hasher = Hashing.sha256().newHasher();
+    pieces.forEach(hasher::putBytes);
+    return hasher.hash();
   }
 
   @Override

@@ -41,7 +41,7 @@ public final class RevisionHeaders {
     return Optional.of(new Precondition(revision, changeId(call, revision)));
   }
 
-  /** A key that is used again for another kind of request does not make that a retry. */
+  /** A key that is used again for another request does not make that a retry. */
   private static long changeId(AdmittedRequest call, long revision) {
     String key = call.header(Revision.KEY_HEADER);
     if (key == null) {
@@ -51,6 +51,6 @@ public final class RevisionHeaders {
     Route route = call.route();
     String identity =
         String.join(" ", call.caller(), route.method().name(), route.path(), etag(revision), key);
-    return Hashing.sha256().hashString(identity, UTF_8).asLong();
+    return Hashing.sha256().hashString(call.contentsHash() + identity, UTF_8).asLong();
   }
 }
