@@ -21,7 +21,9 @@ info:
     a request which arrives late cannot undo a newer one. The change gets 412 if another change to
     that subject was accepted since, even one that changed nothing. Reads and refusals do not count.
     Cancelling an unknown job does count, though it gets 404, because its order may be on its way.
-    Lifting or changing a hold requires `If-Match`.
+    These get 409 without `If-Match`: lifting or changing a hold, letting in a person who is shut out, and replacing a policy
+    with one that may delete more. That is a schedule with another `drop` or a shorter period, a lower number or a missing tag in aging,
+    a backup policy that keeps fewer, and a schedule or aging in place of another kind.
     A token's revocation gets 412 only if the token was created since.
 
     A client can notice a cluster that has gone back to older disks. Send `Ringstream-Seen: 0` at first,
@@ -2727,6 +2729,7 @@ components:
       description: |
         A random value that all tries of one change share, beside `If-Match`. A retry then succeeds if
         the last accepted change to the subject is its own earlier try. Without the key it gets 412.
+        A retry must repeat the query and the body byte for byte, or it counts as another change.
       schema: {type: string, minLength: 1, maxLength: 128}
     Sent:
       name: Ringstream-Sent

@@ -177,7 +177,9 @@ class PoliciesIT {
   }
 
   private static void set(Client client, String id, Policy policy) {
-    assertThat(policies(client.send(Request.put("/v1/policies/" + id, policy))))
+    String path = "/v1/policies/" + id;
+    String etag = client.send(Request.get(path)).headers().get("etag");
+    assertThat(policies(client.send(Request.put(path, policy).header("If-Match", etag))))
         .containsExactly(id);
   }
 

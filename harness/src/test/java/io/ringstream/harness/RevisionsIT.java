@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -146,24 +147,61 @@ class RevisionsIT {
   }
 
   @Test
-  @ExpectedToFail(value = "Only holds require If-Match", withExceptions = AssertionError.class)
+  void aLateRequestWithoutARevisionLeavesANewerPolicy() {
+    String path = "/v1/policies/narrowed";
+    Request late = Request.put(path, new Policy.Schedule("sensor == 'nobody'", 86_400));
+    assertThat(client.send(late)).matches(Reply::isSuccess);
+    assertThat(client.send(late)).as("a mere repeat").matches(Reply::isSuccess);
+    Request narrower = Request.put(path, new Policy.Schedule("false", 86_400));
+    assertThat(client.send(narrower.header("If-Match", etagOf(path)))).matches(Reply::isSuccess);
+
+    assertThat(client.send(late).status()).isEqualTo(409);
+    assertThat(client.send(Request.get(path)).body()).doesNotContain("nobody");
+  }
+
+  @Test
+  @ExpectedToFail(value = "A new policy needs no If-Match", withExceptions = AssertionError.class)
   void aLateRequestWithoutARevisionBringsNoPolicyBack() {
     String path = "/v1/policies/late";
     Request late = Request.put(path, new Policy.Schedule("sensor == 'nobody'", 86_400));
     assertThat(client.send(late)).matches(Reply::isSuccess);
-    assertThat(client.send(late)).as("a mere repeat").matches(Reply::isSuccess);
+    assertThat(client.send(Request.delete(path))).matches(Reply::isSuccess);
 
-    Request narrower = Request.put(path, new Policy.Schedule("false", 86_400));
-    for (Request newer : List.of(narrower.header("If-Match", etagOf(path)), Request.delete(path))) {
-      assertThat(client.send(newer)).matches(Reply::isSuccess);
-      assertThat(client.send(late).status()).isEqualTo(409);
-    }
+    assertThat(client.send(late).status()).isEqualTo(409);
     assertThat(client.send(Request.get(path)).status()).isEqualTo(404);
   }
 
   @Test
-  @ExpectedToFail(value = "Only holds require If-Match", withExceptions = AssertionError.class)
   void aLateRequestWithoutARevisionLetsNobodyIn() {
+    String person = "/v1/people/late@example.com";
+    assertThat(client.send(Request.put(person, Map.of("shut_out", false))))
+        .as("letting in somebody who is not shut out")
+        .matches(Reply::isSuccess);
+
+    assertUndoingNeedsARevision(
+        person, person, Map.of("shut_out", true), Map.of("shut_out", false));
+  }
+
+  @Test
+  void aKeyThatComesAgainWithAnotherBodyChangesNothing() {
+    String path = "/v1/holds/keyed";
+    String etag = etagOf(path);
+    Function<String, Request> keeping =
+        keep ->
+            Request.put(path, Map.of("keep", keep))
+                .header("If-Match", etag)
+                .header("Idempotency-Key", "k");
+    assertThat(client.send(keeping.apply("true"))).matches(Reply::isSuccess);
+
+    assertThat(client.send(keeping.apply("false")).status()).isEqualTo(412);
+    assertThat(client.send(Request.get(path)).json().path("keep").asText()).isEqualTo("true");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A token can be changed without If-Match",
+      withExceptions = AssertionError.class)
+  void aLateRequestWithoutARevisionWidensNoToken() {
     String token = "/v1/tokens/limited";
     client.send(Request.put(token, Map.of("role", "sensor", "sha256", "c".repeat(64))));
 
@@ -174,9 +212,6 @@ class RevisionsIT {
         "/v1/token-expiry/limited",
         Map.of("expires_at", "2098-01-01T00:00:00Z"),
         Map.of("expires_at", "2099-01-01T00:00:00Z"));
-    String person = "/v1/people/late@example.com";
-    assertUndoingNeedsARevision(
-        person, person, Map.of("shut_out", true), Map.of("shut_out", false));
   }
 
   private void assertUndoingNeedsARevision(String subject, String path, Object strict, Object lax) {

@@ -49,8 +49,7 @@ record SignOnUpdater(Supplier<ActiveController> controller) {
         ask ->
             commit(
                 ask.author(),
-                state ->
-                    ask.shutOut() ? state.shuttingOut(ask.name()) : state.lettingIn(ask.name()),
+                state -> ask.shutOut() ? state.shuttingOut(ask.name()) : letIn(state, ask),
                 ask.shutOut() ? "person.shut-out" : "person.let-in",
                 ask.name(),
                 ""));
@@ -59,6 +58,13 @@ record SignOnUpdater(Supplier<ActiveController> controller) {
         ReviewSession.class, ask -> controller.get().decide(GATEWAY, it -> review(it, ask)));
     endpoint.serve(
         CloseSession.class, ask -> controller.get().decide(GATEWAY, it -> close(it, ask)));
+  }
+
+  private static SignOnState letIn(SignOnState state, SetShutOut ask) {
+    if (state.shutOut().containsKey(ask.name())) {
+      ask.author().requireRevision("This person is shut out. To let them in", "/v1/people/{id}");
+    }
+    return state.lettingIn(ask.name());
   }
 
   private static SignOnState read(ClusterMetadata metadata, ReadSignOn ask) {

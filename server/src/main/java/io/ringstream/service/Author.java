@@ -65,6 +65,21 @@ public record Author(
     return Objects.requireNonNullElse(stated, owner);
   }
 
+  /**
+   * Throws the refusal if a client has stated no revision. Its request may have been held on its
+   * way, and would look like a new one.
+   *
+   * @param purpose begins the sentence, as in "To change it"
+   */
+  public void requireRevision(String purpose, String path) {
+    if (secretSha256 != null && precondition == null) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "%s, send the ETag of GET %s in the header If-Match, as the command and the libraries do since version 0.3.0."
+              .formatted(purpose, path));
+    }
+  }
+
   /** The hash stays out of logs. */
   @Override
   public String toString() {

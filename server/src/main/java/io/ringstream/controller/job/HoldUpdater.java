@@ -59,14 +59,8 @@ public final class HoldUpdater {
     }
   }
 
-  /** Without a revision, a client's request that was held on its way looks like a new one. */
   private static void requireRevision(String id, Author author) {
-    boolean isClient = author.secretSha256() != null;
-    if (isClient && author.precondition() == null) {
-      throw new Refusal(
-          Code.CONFLICT,
-          "The hold %1$s is in force. To lift or change it, send the ETag of GET /v1/holds/%1$s in the header If-Match, as the command and the libraries do since version 0.3.0."
-              .formatted(id));
-    }
+    author.requireRevision(
+        "The hold " + id + " is in force. To lift or change it", "/v1/holds/" + id);
   }
 }
