@@ -12,4 +12,4 @@
 
 **Cost:** Such disks may refuse links for six hours. A new active controller begins that time anew.
 
-**What remains:** After that time the replicas count, or a node that is lost for good would stop ingest. A new active controller does not know of an absence that has ended. A smaller node that is added can also be filled beyond the threshold, which `oneSmallDiskAmongEmptyOnesIsNoReasonForAging` shows.
+**What remains:** After that time the replicas count, or a node that is lost for good would stop ingest. A smaller node that is added can also be filled beyond the threshold, which `oneSmallDiskAmongEmptyOnesIsNoReasonForAging` shows.

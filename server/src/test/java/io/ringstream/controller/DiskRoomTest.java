@@ -2,6 +2,7 @@ package io.ringstream.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.api.Policy;
 import io.ringstream.api.Restore;
 import io.ringstream.api.Status;
 import io.ringstream.controller.protocol.ControllerMessages;
@@ -17,6 +18,7 @@ import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
+import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.metadata.StoredRestore;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.codec.FeatureLevels;
@@ -43,6 +45,7 @@ class DiskRoomTest {
   private ClusterMetadata metadata = TestMetadata.founding(4);
   private long savedLinks;
   private long viewBytes;
+  private int largestShard = -1;
   private long shardBytes = 1_000 * MB;
 
   @Test
@@ -200,6 +203,35 @@ class DiskRoomTest {
     assertThat(liveness.largeBatches().hasRefusedSince(-1)).isEqualTo(needsACut);
   }
 
+  /** The other disks are half full. A shard with its log takes 43% or 86% of the new one. */
+  @ParameterizedTest
+  @CsvSource({"2400, 0.8, 1", "1200, 0.8, 0", "1200, 0.9, 1", "2400, 0.1, 1"})
+  void noReplicaIsMovedForBalanceToWhereItSetsOffAging(long freeMb, double threshold, int moved) {
+    addNode4UnderAging(threshold);
+
+    for (int second = 0; second < 120; second++) {
+      nowMillis += 1_000;
+      beat(3_000 * MB, 0, 1, 2, 3);
+      beatOfEmptyNode4(freeMb);
+      reconcile(Duration.ofHours(1));
+    }
+
+    assertThat(shardsOf(4)).hasSize(moved);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.4, 3", "0.8, 0"})
+  void aNodeOverTheThresholdOfAgingGivesUpItsLargestReplica(double threshold, int moved) {
+    addNode4UnderAging(threshold);
+    largestShard = 3;
+
+    beat(9_000 * MB, 0, 1, 2, 3);
+    beatOfEmptyNode4(9_000);
+    reconcile(Duration.ofHours(1));
+
+    assertThat(shardsOf(4)).containsExactly(moved);
+  }
+
   @Test
   void aNodeThatIsUpIsNotReplacedHoweverShortTheSetting() {
     beat(9_000 * MB, 0, 1, 2, 3);
@@ -221,6 +253,19 @@ class DiskRoomTest {
       assertThat(room().credit(shard, DiskCredit.NONE).covers(MB, 1_000))
           .isEqualTo(!shardsOf(3).contains(shard));
     }
+  }
+
+  private void addNode4UnderAging(double threshold) {
+    var five = TestMetadata.founding(5);
+    var aging = new StoredPolicy(new Policy.Aging(threshold, 0.5, List.of(), 0L), "desk", 0, 0);
+    metadata =
+        metadata.withMembers(five.members(), five.draining()).withPolicies(Map.of("safety", aging));
+  }
+
+  private void beatOfEmptyNode4(long freeMb) {
+    var empty = new NodeReport.Disk(0, false, freeMb * MB, 100 * MB, List.of());
+    liveness.heard(
+        4, new NodeReport(4, 1, empty, 1, 0, List.of(), List.of(), List.of(), Status.Delays.NONE));
   }
 
   private void beginRestore(long backupBytes) {
@@ -260,7 +305,10 @@ class DiskRoomTest {
       List<Integer> shards = shardsOf(node);
       var sizes =
           shards.stream()
-              .map(it -> new NodeReport.ShardSize(it, POSITIONS, shardBytes, 0))
+              .map(
+                  it ->
+                      new NodeReport.ShardSize(
+                          it, POSITIONS, shardBytes + (it == largestShard ? MB : 0), 0))
               .toList();
       var replicas =
           shards.stream()

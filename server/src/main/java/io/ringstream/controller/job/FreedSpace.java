@@ -40,7 +40,7 @@ final class FreedSpace {
   private final Map<Integer, StandIn> standIns = new TreeMap<>();
   private long lastUnpurgedMillis;
   private List<Integer> absent = List.of();
-  private long standInsUntilMillis = Long.MIN_VALUE;
+  private long standInsUntilMillis;
 
   /** A node that was last seen then to hold more replicas than its own. */
   private record StandIn(double leastOwnShare, long seenMillis) {}
@@ -49,6 +49,8 @@ final class FreedSpace {
     this.liveness = liveness;
     this.nowMillis = nowMillis;
     this.lastUnpurgedMillis = nowMillis.getAsLong();
+    // A member may have returned just before this controller began.
+    this.standInsUntilMillis = lastUnpurgedMillis + RETURN_MILLIS;
   }
 
   static boolean makesRoom(JobRecord job) {
@@ -144,7 +146,7 @@ final class FreedSpace {
       return;
     }
     for (int node : metadata.memberIds()) {
-      double share = PlacedShare.of(metadata, node);
+      double share = PlacedShare.of(liveness, metadata, node);
       if (share < 1) {
         standIns.put(node, new StandIn(Math.min(share, ownShare(node)), now));
       }

@@ -224,20 +224,27 @@ public final class ReplicaReconciler {
 
   /**
    * Moves one replica from the fullest node to the emptiest that the zones allow, preferably one
-   * that the fullest also leads.
+   * that the fullest also leads. A node that aging would cut for gives up its largest instead.
    */
   private void balance(NextControllerState pendingState) {
     ClusterMetadata metadata = pendingState.metadata();
     Zones zones = metadata.zones();
+    Supplier<DiskRoom> room = Suppliers.memoize(() -> new DiskRoom(liveness, metadata));
     for (Zones.Move move : zones.balancingMoves(metadata.workers(), node -> load(metadata, node))) {
       Optional<Integer> chosen =
           IntStream.range(0, metadata.shards().size())
               .boxed()
               .filter(shard -> zones.allows(metadata.placement(shard).target(), move))
               .filter(shard -> joiners(metadata, shard, Stream.of(move.to())).findAny().isPresent())
+              .filter(shard -> !room.get().setsOffAging(shard, move.from(), move.to()))
               .min(
-                  Comparator.comparingInt(
-                      shard -> metadata.placement(shard).target().indexOf(move.from())));
+                  Comparator.<Integer>comparingLong(
+                          shard ->
+                              room.get().isOverAgingThreshold(move.from())
+                                  ? -room.get().shardBytes(shard)
+                                  : 0)
+                      .thenComparingInt(
+                          shard -> metadata.placement(shard).target().indexOf(move.from())));
       if (chosen.isPresent()) {
         ReplicaPlacement placement = metadata.placement(chosen.get());
         move(pendingState, chosen.get(), placement.towards(move.applyTo(placement.target())));

@@ -1,5 +1,6 @@
 package io.ringstream.controller.state;
 
+import io.ringstream.api.Policy;
 import io.ringstream.controller.protocol.DiskCredit;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.protocol.NodeReport.ShardSize;
@@ -24,7 +25,7 @@ public final class DiskRoom {
   /** One replica of an entity in the directory takes up to 100 bytes, and a cut twice that. */
   private static final long ENTITY_BYTES = 300;
 
-  private static final double FOREST_WITH_RESERVE = 3;
+  static final double FOREST_WITH_RESERVE = 3;
 
   /** Until the ring has seen a link, both of its entities may be new. */
   private static final long LINK_BYTES = 2 * ENTITY_BYTES;
@@ -66,6 +67,12 @@ public final class DiskRoom {
       this.node = node;
       this.disk = disk;
       this.promisedBytes = disk.reservedBytes();
+    }
+
+    /** Without views, as aging sees it, once it also has what is promised and that many bytes. */
+    double fillWith(long bytes) {
+      double partOfFree = (double) (promisedBytes + bytes) / Math.max(1, disk.freeBytes());
+      return disk.fill() - disk.viewFill() + (1 - disk.fill()) * partOfFree;
     }
   }
 
@@ -195,6 +202,30 @@ public final class DiskRoom {
   public boolean fitsShard(int node, int shard) {
     return metadata.placement(shard).holders().contains(node)
         || fits(node, withLog(shardSizes[shard].bytes()));
+  }
+
+  /**
+   * Whether moving that replica would take a disk to the threshold of aging, and make it fuller
+   * than the one that the replica leaves. Shards can differ in size, and so can disks.
+   */
+  public boolean setsOffAging(int shard, int from, int to) {
+    Account source = accounts.get(from);
+    Account target = accounts.get(to);
+    if (source == null || target == null) {
+      return false;
+    }
+    double fill = target.fillWith(withLog(shardBytes(shard)));
+    return fill > source.fillWith(0) && callsForAging(fill);
+  }
+
+  public boolean isOverAgingThreshold(int node) {
+    Account account = accounts.get(node);
+    return account != null && callsForAging(account.fillWith(0));
+  }
+
+  private boolean callsForAging(double fill) {
+    return metadata.policies().values().stream()
+        .anyMatch(it -> it.policy() instanceof Policy.Aging aging && fill >= aging.threshold());
   }
 
   /**

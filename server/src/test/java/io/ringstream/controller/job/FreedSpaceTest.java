@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.ringstream.KnownBug;
 import io.ringstream.api.Policy;
+import io.ringstream.api.Status;
+import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
@@ -16,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FreedSpaceTest extends JobQueueFixture {
@@ -61,6 +65,52 @@ class FreedSpaceTest extends JobQueueFixture {
     assertThat(scheduler.usage(state()).diskFull()).isFalse();
   }
 
+  /** The node holds twice its share of the partitions, which take three times their bytes. */
+  @ParameterizedTest
+  @CsvSource({"1, 0.97, true", "2500, 0.73, false"})
+  void thoseOfTheForestAreWeighedByTheirBytes(long bytes, double fill, boolean isFull) {
+    var six = TestMetadata.founding(6);
+    var directory = new DirectoryAssignment(Collections.nCopies(4, List.of(0, 1)), 0, 0);
+    commit(next -> next.revise(next.metadata().withMembers(six.members(), six.draining())));
+    commit(next -> next.revise(next.metadata().with(next.metadata().serving().with(directory))));
+    giveBackTheShards();
+    var disk =
+        new NodeReport.Disk(0.97, true, 3, 5, List.of(new NodeReport.ShardSize(0, 1, 7_500, 0)));
+    var partition = new NodeReport.Partition(state().metadata().serving().id(), 0, 1, bytes, false);
+
+    for (int second = 0; second < 300; second++) {
+      nowMillis += 1_000;
+      liveness.heard(
+          0,
+          new NodeReport(
+              1,
+              Long.MAX_VALUE,
+              disk,
+              4,
+              0,
+              List.of(),
+              List.of(),
+              List.of(partition),
+              Status.Delays.NONE));
+    }
+
+    assertThat(scheduler.usage(state()).diskFill()).isCloseTo(fill, within(0.01));
+    assertThat(scheduler.usage(state()).diskFull()).isEqualTo(isFull);
+  }
+
+  @Test
+  void theyDoNotCountThoughThisControllerHasSeenNobodyDown() {
+    var six = TestMetadata.founding(6);
+    commit(next -> next.revise(next.metadata().withMembers(six.members(), six.draining())));
+
+    for (int second = 0; second < 300; second++) {
+      nowMillis += 1_000;
+      IntStream.range(0, 6).forEach(node -> reportDisk(node, node < 2 ? 90 : 10, 0, 0));
+    }
+
+    assertThat(scheduler.usage(state()).diskFill()).isCloseTo(0.45, within(0.01));
+  }
+
   @Test
   void theStatusSaysWhyAgingLeavesSuchADiskFull() {
     var aging = new StoredPolicy(new Policy.Aging(0.8, 0.5, List.of(), 0L), "desk", 0, 0);
@@ -99,6 +149,7 @@ class FreedSpaceTest extends JobQueueFixture {
   void oneSmallDiskAmongEmptyOnesIsNoReasonForAging() {
     var six = TestMetadata.founding(6);
     commit(next -> next.revise(next.metadata().withMembers(six.members(), six.draining())));
+    giveBackTheShards();
     IntStream.range(0, 6).forEach(node -> reportDisk(node, node == 0 ? 90 : 10, 0, 0));
 
     KnownBug.showsIn(() -> assertThat(scheduler.usage(state()).diskFill()).isLessThan(0.85));
