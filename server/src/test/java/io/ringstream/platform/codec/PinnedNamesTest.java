@@ -33,7 +33,8 @@ class PinnedNamesTest {
   private static final boolean PIN = Boolean.getBoolean("ringstream.pin");
 
   /** By the newest release in the changelog, the feature level whose formats are then fixed. */
-  private static final Map<String, Integer> RELEASED_LEVELS = Map.of("0.2.1", 0, "0.3.0", 1);
+  private static final Map<String, Integer> RELEASED_LEVELS =
+      Map.of("0.2.1", 0, "0.3.0", 1, "0.3.1", 2);
 
   private static final JavaClasses PRODUCT =
       new ClassFileImporter()
