@@ -737,7 +737,7 @@ The README lists [those that are still open](../../README.md#known-issues). [The
 - [A further sensor without a site joined strangers at a desk that has sites](further-sensor-joins-unstated-sites.md)
 - [`kafka` lost a message if the reply that named it as unreadable was lost](kafka-loses-a-message-with-the-reply-that-names-it.md)
 - [A large page of members ended early on a slow network](large-page-ends-early-on-a-slow-network.md)
-- [A late request without a revision brings back a policy, or lets somebody in (open)](late-request-brings-back-a-policy-or-lets-somebody-in.md)
+- [A late request without a revision brings back a policy, or lets somebody in](late-request-brings-back-a-policy-or-lets-somebody-in.md)
 - [No warning named a node that could not read some of its files](no-warning-of-reads-that-keep-failing.md)
 - [A node that reached the controller only through a relay refused every change](node-behind-a-relay-refuses-every-change.md)
 - [A node that lost many packets was not marked as slow](node-that-loses-many-packets-is-not-marked-slow.md)
@@ -795,3 +795,11 @@ The README lists [those that are still open](../../README.md#known-issues). [The
 - [A signal left half a backup's folder](signal-leaves-half-a-backups-folder.md)
 - [The status offered `despite-loss` while a running member had everything](status-offers-despite-loss-while-a-member-has-everything.md)
 - [Taggings swelled a shared page beyond what a restore can save](taggings-swell-a-shared-page-beyond-what-a-restore-takes.md)
+- [Balancing uneven shards made aging delete half of the links](balancing-uneven-shards-makes-aging-delete-half-of-the-links.md)
+- [A failed backup's files stayed in the store](failed-backups-files-stay-in-the-store.md)
+- [A hold with a misspelled tag spares nothing (open)](hold-with-a-misspelled-tag-spares-nothing.md)
+- [A key that came again with another body passed for a retry](key-with-another-body-passes-for-a-retry.md)
+- [Empty partitions that had moved turned aging off](moved-partitions-turn-aging-off.md)
+- [A restart of all nodes after an outage made aging delete half of the links](restart-after-an-outage-makes-aging-delete-half-of-the-links.md)
+- [A small view kept aging from making room for a batch](small-view-keeps-aging-from-making-room-for-a-batch.md)
+- [UserInfo with other groups than the ID token ended sound sessions](userinfo-with-other-groups-ends-sound-sessions.md)
