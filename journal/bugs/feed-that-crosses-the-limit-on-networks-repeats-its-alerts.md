@@ -12,3 +12,5 @@
 
 **What remains:** An address that is a whole name alerts once more when it becomes a network. A feed's private addresses also take room that another watch's networks may need, which are then refused.
 Watching them as whole names again would end both, but would miss every alert at a site, in silence. We judged that worse.
+The cluster could carry an address's alert over to its network, but that would also silence the address's first alert at a site. It could leave single addresses out of the limit, but each takes as much memory as any network.
+`LinkWatchEvaluatorTest.anAddressThatHasAlertedDoesNotAlertAgainAsItsOwnNetwork` and `WatchRoomTest.singleAddressesLeaveRoomForTheNetworksOfAnotherWatch` are expected to fail.

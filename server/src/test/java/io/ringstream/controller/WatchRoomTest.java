@@ -3,6 +3,8 @@ package io.ringstream.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.KnownBug;
+import io.ringstream.api.Refusal;
 import io.ringstream.api.Restore;
 import io.ringstream.controller.protocol.WatchMessages.PutWatch;
 import io.ringstream.metadata.StoredRestore;
@@ -13,9 +15,11 @@ import io.ringstream.watch.PackedNameList;
 import io.ringstream.watch.WatchLists;
 import io.ringstream.watch.WatchState;
 import java.time.Instant;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WatchRoomTest {
   private static final String LONG_SUFFIX = "*." + "a".repeat(490);
@@ -56,8 +60,27 @@ class WatchRoomTest {
     assertThatThrownBy(() -> set("new", "domain:", 1, 1)).hasMessageContaining("memory");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A feed's private addresses count as networks",
+      withExceptions = KnownBug.class)
+  void singleAddressesLeaveRoomForTheNetworksOfAnotherWatch() {
+    List<String> networks = numbered("12.%d.%d.0/24", 6_000);
+    set("feed", numbered("host:10.0.%d.%d/32", 45_000), 1);
+
+    KnownBug.showsAs(Refusal.class, () -> set("networks", networks, 1));
+  }
+
+  private static List<String> numbered(String form, int names) {
+    return IntStream.range(0, names).mapToObj(i -> form.formatted(i / 256, i % 256)).toList();
+  }
+
   private void set(String id, String beginning, int names, long gibibytes) {
-    var a = PackedNameList.of(IntStream.range(0, names).mapToObj(i -> beginning + i).toList());
+    set(id, IntStream.range(0, names).mapToObj(i -> beginning + i).toList(), gibibytes);
+  }
+
+  private void set(String id, List<String> names, long gibibytes) {
+    var a = PackedNameList.of(names);
     var request =
         new PutWatch(
             id, new WatchLists(a, null), null, null, null, null, null, Author.cluster("ann"));

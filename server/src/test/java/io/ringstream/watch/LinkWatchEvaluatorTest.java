@@ -110,6 +110,23 @@ class LinkWatchEvaluatorTest implements WatchLog, LinkLookup {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A feed's address is a new name once it is spelled as a network",
+      withExceptions = KnownBug.class)
+  void anAddressThatHasAlertedDoesNotAlertAgainAsItsOwnNetwork() {
+    spellingAtShards = name -> name.replace("/32", "");
+    save(List.of("host:10.0.0.5"));
+    put("feed", List.of("host:10.0.0.5"));
+    loop.runFor(10_000);
+    assertThat(alertedNames()).containsExactly("host:10.0.0.5");
+
+    put("feed", List.of("host:10.0.0.5/32"));
+    loop.runFor(10_000);
+
+    KnownBug.showsIn(() -> assertThat(alertedNames()).containsExactly("host:10.0.0.5"));
+  }
+
+  @Test
   void changesThatAddNoNameDoNotHoldOffACut() {
     put("w", List.of("bad"));
     save(Collections.nCopies(500, "noise"));
