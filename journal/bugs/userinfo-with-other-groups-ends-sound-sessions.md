@@ -12,4 +12,4 @@
 
 **Cost:** One more stored field, within a record that waits for feature level 2. At such a provider, leaving a group ends a session only if a refresh's ID token shows it.
 
-**Still open:** A sign-in does not read UserInfo if it gets a refresh token, its ID token has both claims, and the name is not `email`. If the refreshes then lack the groups, the session still ends, and the person signs in again. Always reading UserInfo would stop or delay sign-ins where the nodes cannot reach it. Ignoring it would let a person keep a role. `userInfoThatTheSignInDidNotReadMaySpellGroupsOtherwise` is expected to fail.
+**Elsewhere:** A sign-in did not read UserInfo if it got a refresh token, its ID token had both claims, and the name was not `email`. It now does, but waits at most 2 s and ignores a failure, since some nodes cannot reach UserInfo. After such a failure UserInfo's groups count, because a needless sign-in is better than a role that is kept. The two tests `aSignInThatNeedsNothingFromUserInfo…` show this.

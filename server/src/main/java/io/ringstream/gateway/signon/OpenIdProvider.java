@@ -64,6 +64,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OpenIdProvider {
   private static final int MAX_QUOTED_CHARS = 200;
+  private static final int COMPARISON_SECONDS = 2;
 
   /** Every member keeps one for each session. */
   private static final int MAX_TOKEN_CHARS = 4_096;
@@ -125,17 +126,30 @@ final class OpenIdProvider {
           token =
               keepable(
                   token == null ? tokens.getAccessToken() : tokens.getRefreshToken(),
-                  PersonClaims.lacksAGroupOf(more, claims, settings));
+                  PersonClaims.lacksAGroupOf(more.get(settings.groupsClaim()), claims, settings));
         }
         more.forEach(claims::putIfAbsent);
         if (PersonClaims.hasUnverifiedAddress(more)) {
           claims.put(PersonClaims.EMAIL_VERIFIED, false);
         }
+      } else if (metadata.getUserInfoEndpointURI() != null) {
+        token = keepable(tokens.getRefreshToken(), userInfoDiffers(tokens, claims));
       }
       return new Vouched(claims, token);
     } catch (ParseException _) {
       // The parser's message could quote a token.
       throw refused("The provider's reply is not valid OpenID Connect.");
+    }
+  }
+
+  /** For a sign-in that needs nothing from UserInfo, and so must not fail for it. */
+  private boolean userInfoDiffers(OIDCTokens tokens, Map<String, Object> claims) {
+    var request = new UserInfoRequest(metadata.getUserInfoEndpointURI(), tokens.getAccessToken());
+    try {
+      Object groups = groupsIn(connection.send(request.toHTTPRequest(), COMPARISON_SECONDS));
+      return PersonClaims.lacksAGroupOf(groups, claims, settings);
+    } catch (Refusal _) {
+      return false;
     }
   }
 

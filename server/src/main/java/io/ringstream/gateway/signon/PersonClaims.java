@@ -91,8 +91,8 @@ final class PersonClaims {
 
   /** Whether UserInfo lists groups, and lacks one that gives the ID token's holder a role. */
   static boolean lacksAGroupOf(
-      Map<String, Object> userInfo, Map<String, Object> idToken, SignOn.Settings settings) {
-    return groupsIn(userInfo.get(settings.groupsClaim()))
+      @Nullable Object claimOfUserInfo, Map<String, Object> idToken, SignOn.Settings settings) {
+    return groupsIn(claimOfUserInfo)
         .filter(listed -> !listed.containsAll(groups(idToken, settings)))
         .isPresent();
   }

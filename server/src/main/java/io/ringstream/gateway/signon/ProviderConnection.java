@@ -69,6 +69,10 @@ final class ProviderConnection implements AutoCloseable {
   }
 
   HTTPResponse send(HTTPRequest request) {
+    return send(request, TIMEOUT_SECONDS);
+  }
+
+  HTTPResponse send(HTTPRequest request, int timeoutSeconds) {
     URI url = request.getURI();
     HttpRequest.Builder outgoing =
         HttpRequest.newBuilder(url)
@@ -81,7 +85,7 @@ final class ProviderConnection implements AutoCloseable {
       HttpResponse<String> incoming =
           http.sendAsync(
                   outgoing.build(), BodyHandlers.limiting(BodyHandlers.ofString(), MAX_REPLY_BYTES))
-              .get(TIMEOUT_SECONDS, SECONDS);
+              .get(timeoutSeconds, SECONDS);
       if (incoming.statusCode() >= 500 || incoming.statusCode() == 429) {
         throw failed(url, "it answered with the status " + incoming.statusCode());
       }
@@ -95,7 +99,7 @@ final class ProviderConnection implements AutoCloseable {
     } catch (ExecutionException failure) {
       throw failed(url, describe(failure));
     } catch (TimeoutException _) {
-      throw failed(url, "it did not answer within " + TIMEOUT_SECONDS + " s");
+      throw failed(url, "it did not answer within " + timeoutSeconds + " s");
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw Refusal.unavailable("This node is stopping.");

@@ -144,29 +144,28 @@ class SignInTest extends GatewayFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A sign-in that needs nothing from UserInfo does not learn how it spells groups",
-      withExceptions = KnownBug.class)
-  void userInfoThatTheSignInDidNotReadMaySpellGroupsOtherwise() throws Exception {
-    SignOn.Settings usual = provider.settings();
-    var bySubject =
-        new SignOn.Settings(
-            usual.issuer(),
-            usual.clientId(),
-            usual.groups(),
-            usual.scopes(),
-            "sub",
-            usual.groupsClaim(),
-            usual.sessionSeconds(),
-            null);
-    cluster.signOn().set(bySubject, "hush", Author.cluster("test")).join();
+  void aSignInThatNeedsNothingFromUserInfoStillComparesItsGroups() throws Exception {
+    namePeopleBySubject();
     offerUserInfo(Map.of("sub", "7", "groups", List.of("/soc")));
     signInWithARefreshToken();
     claims.remove("groups");
 
     checkSessionsWith(refreshWith(signedBy(key)));
 
-    KnownBug.showsIn(() -> assertThat(people()).hasSize(1));
+    assertThat(people()).hasSize(1);
+  }
+
+  @Test
+  void aSignInThatNeedsNothingFromUserInfoDoesNotWaitForIt() throws Exception {
+    namePeopleBySubject();
+    try (var silent = new FakeProvider()) {
+      silent.gate = new CompletableFuture<>();
+      provider.discovery.put("userinfo_endpoint", silent.issuer() + "/me");
+
+      signInWithARefreshToken();
+    }
+
+    assertThat(people()).hasSize(1);
   }
 
   @Test
@@ -401,6 +400,21 @@ class SignInTest extends GatewayFixture {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  private void namePeopleBySubject() {
+    SignOn.Settings usual = provider.settings();
+    var bySubject =
+        new SignOn.Settings(
+            usual.issuer(),
+            usual.clientId(),
+            usual.groups(),
+            usual.scopes(),
+            "sub",
+            usual.groupsClaim(),
+            usual.sessionSeconds(),
+            null);
+    cluster.signOn().set(bySubject, "hush", Author.cluster("test")).join();
   }
 
   private void offerUserInfo(Map<String, Object> reply) {
