@@ -63,6 +63,28 @@ Each was compared with `643a8835` and `e3e2ad14`.
 | The oracle's short pages | Stricter | It accepts only 1,000 members, after 3.9 s. The node's own 4 s begin after the client's clock does, so load cannot make that fail. |
 | [The refusal as a log's last line](bugs/refusal-was-not-the-last-line.md) | Yes | The tests are unchanged. One thread writes the log, and drops all that follows the refusal. A refusal at start-up takes the same path. |
 
+## The last changes, read by someone who had not made them
+
+Each was compared with its commit's parent, and with `643a8835` where it existed then. The marked tests of `TwoFaultsTest` and `CatchUpRoomTest` below ran 21 times each on four shared cores,
+and the one of five members 67 times. Every run failed at the assertion that is marked. What follows that assertion has never run.
+
+| Test | As strict? | Why |
+|---|---|---|
+| `ForestDurabilityIT`'s slow replay | Yes | It has the load and the last assertions of `643a8835` again. That asked for a load of over 21 s, and this for 25 s without a fresh answer. It adds an audit. |
+| `DeskUpgradeIT` | Yes | It compares the same fields. A view that never catches up still fails it, but one that lags for a moment no longer does. |
+| `StoreBackupIT` | Stricter | Each later backup must now have a new link, and the limit on its bytes is the same. One link says little about a large change. |
+| `TwoFaultsTest.theLastMemberServesWhatTheOtherTwoAcknowledged` | Looser, and right | It forbids the same loss, but a group that withholds its reply would now pass. `CatchUpRoomTest` forbids that if a member has stopped. |
+| `TwoFaultsTest.aTrustedDiskThatIsOlderLosesNothing` | Yes | It asked for an entry that no running disk had. It now asks for no leader, and for the entry once its disk is back. It copies a folder, so it does not cover a snapshot. |
+| `TwoFaultsTest.twoOldDisksAndTwoThatLagElectNobodyWithoutTheFifth` | Stricter | It asks for the same result of real members, and then for the entry. No fix can pass it while four of five go on after a power cut. |
+| `TwoFaultsTest.theOneDiskWithEverythingLeadsTwoEmptyOnesOnceItIsVouchedFor` | Looser, and right | It asks for a leader only after `trust-disk`, and for none before. The one disk could have been an older one. |
+| `CatchUpRoomTest.theGroupHasALeaderForReadsMeanwhile` | Looser, and right | It asked to acknowledge an entry that only one disk could take. It now asks only for reads. It always cuts off the leader, so no assertion says that a sitting leader goes on confirming reads. |
+| `ReplicaMigrationTest.aDeposedLeadersLinkThatVersion01HandedOnIsFoundOut` | New, and weak | Its one run failed for the right reason. But `OldShard` itself decides that nothing is compared, so a fix in `InheritedJobs` alone would not show. A refusal, or keeping both links, would not pass either. |
+| `OldShard` | Yes | It changed only for a shard without jobs, and every other test has one. |
+| `LogRecoveryTest.withoutAMarkNoLostSectorGoesUnnoticed` | For a sector of zeros | It tries every sector. The marked test that it replaces gave the last sector its earlier bytes. In a log without a mark, that still goes unnoticed, and no marked test shows it. |
+
+The new rule for old logs cannot make an upgrade's test fail by chance. It concerns only a cluster of one, and every recorded cluster without marks has three nodes and fixed bytes.
+The four tests of `LogRecoveryTest` that place an entry's end passed 17 runs of 17.
+
 ## Tests that failed now and then, or in silence
 
 - `PartitionIT`'s set-up no longer depends on which node the controller prefers. It took the head and the builder from two statuses, between which either could move. It now takes one.
