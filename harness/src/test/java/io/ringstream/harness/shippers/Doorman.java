@@ -37,7 +37,6 @@ final class Doorman implements AutoCloseable {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final Set<String> savedUnheard = ConcurrentHashMap.newKeySet();
   private final AtomicInteger pushedBack = new AtomicInteger();
-  private final AtomicInteger passed = new AtomicInteger();
   private final Set<String> acknowledgedLines = ConcurrentHashMap.newKeySet();
   private volatile Mood mood;
 
@@ -61,10 +60,6 @@ final class Doorman implements AutoCloseable {
   /** How many different batches were saved without their sender hearing of it. */
   int savedUnheard() {
     return savedUnheard.size();
-  }
-
-  int passed() {
-    return passed.get();
   }
 
   /** How many different lines the sender was told are saved. */
@@ -93,7 +88,6 @@ final class Doorman implements AutoCloseable {
       }
       HttpResponse<byte[]> reply = forward(exchange, body);
       if (now == Mood.OPEN) {
-        passed.incrementAndGet();
         if (reply.statusCode() == 200) {
           new String(body, UTF_8).lines().forEach(acknowledgedLines::add);
         }

@@ -125,7 +125,7 @@ class SyslogNgIT {
       write(1, "");
       Await.until("a lost reply", doorman::savedUnheard, count -> count > 0);
       doorman.turn(Mood.OPEN);
-      Await.until("the retry", doorman::passed, count -> count > 0);
+      Await.until("the saved retry", doorman::acknowledgedLines, count -> count > 0);
     }
   }
 
