@@ -108,3 +108,7 @@ So it no longer notices that an event has become rarer.
 `SlowNodeTest.nothingMovesIfEveryDiskIsSlow` saw an election. The simulated follower let its timeout of 500 to 1,000 ms run on while it waited 450 ms for its own disk.
 A follower of Ratis does not stand for election during an append (`FollowerState`), and now the simulated one does not either. The test itself is unchanged.
 An independent review confirmed that in Ratis 3.3.0. It also found the model a little kinder than real nodes, whose timeout runs during the network's delay and the sync of the log's folder.
+
+## A shipper's lost reply
+
+`SyslogNgIT` now waits for a retry that got 200, where any retry ended the wait before. A second reader found it as strict: its fault, load and assertions are unchanged, and only a refused retry no longer counts as the awaited one.

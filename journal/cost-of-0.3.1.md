@@ -1,6 +1,6 @@
 # What the fixes of 0.3.1 cost
 
-- **Decision:** Keep the fixes. Sending is 7 to 18% slower for plain links, and 8 to 10% for Zeek's JSON.
+- **Decision:** Keep the fixes. Sending is 6 to 18% slower for plain links, and 8 to 10% for Zeek's JSON.
 - **Stands:** Yes.
 - **Evidence:** Before and after: four alternating runs each of `1db0d386` and `64041188`, on an idle machine with 32 cores.
 - **Repeat it:** Start `bin/ringstream local start --nodes 5 --memory 2g`, and time `bin/ringstream send` of each file below.
@@ -42,9 +42,20 @@ At `4d184458`, three more alternating runs used new files with 900,000 entities,
 | Median reply to a summary from Python, ms | 10.3, 10.1, 10.2 | 10.4, 10.2, 10.1 |
 | CPU of the whole run, s | 279, 249, 238 | 289, 266, 257 |
 
+At `a9c197cb`, which has all the fixes on the path of a link, four more alternating runs used new files with 747,000 entities. The counts again agreed.
+The medians are 6% and 8% below those of 0.3.0, and for plain links the ranges overlap.
+
+| | 0.3.0 | With the fixes |
+|---|---|---|
+| `send` of plain links, 1,000 a second | 1,140, 1,233, 1,250, 1,301 | 1,276, 1,109, 1,161, 1,165 |
+| `send` of Zeek's JSON, 1,000 a second | 534, 572, 566, 581 | 538, 504, 502, 551 |
+| CPU of the whole run, s | 264, 254, 247, 236 | 240, 271, 256, 243 |
+
 ## Availability
 
 - Aging waits a day for room that other programs took, and six hours for an absent member. The disks may refuse links meanwhile.
+- Nodes that cannot be balanced may refuse links for six hours after the active controller changes.
+- About one sound cluster of one in 512 from 0.1 or 0.2.0 [needs `trust-disk` once](bugs/lost-sector-with-the-last-entry-of-an-old-log.md).
 - Aging [refuses after what may be a flood](floods-spare-others.md). A node that cannot write its question log answers no question.
 - The first backup after a scattered cut uploads everything again.
 - A backup [reads all its files back](verifying-backups.md) before it is done.

@@ -17,3 +17,4 @@ Clusters of three started whole, and sound logs of 0.2.1 and 0.3.0 needed no set
 
 **Cost.** About one sound cluster of one in 512 happens to end there. Its first start after 0.1 or 0.2.0 stops, and it must be started once with `trust-disk`.
 A disk that gives back a sector's earlier bytes is still not noticed. That is an older disk, and has the bytes of a sound log.
+So the only fix is to refuse every such cluster of one, whose folders must open. `withoutAMarkTheLossOfTheWholeLastEntryIsSuspected` stays marked for that case.

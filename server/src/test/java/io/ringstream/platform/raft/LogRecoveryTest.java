@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.ringstream.KnownBug;
 import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.LoopRpc;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The files that crashes and damage leave, opened with Ratis itself. */
 @Timeout(120)
@@ -236,6 +238,18 @@ class LogRecoveryTest {
     openWithoutAWitness(false);
 
     assertThat(append("")).isEqualTo(FIRST);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a log of 0.1 or 0.2.0 can lose its last entry if a sector's earlier bytes return",
+      withExceptions = KnownBug.class)
+  void withoutAMarkTheLossOfTheWholeLastEntryIsSuspected() throws IOException {
+    Files.delete(own.resolve(SyncMark.FILE));
+    change(open, bytes -> Arrays.copyOf(Arrays.copyOf(bytes, startOfLast), bytes.length));
+    LogRecovery recovery = LogRecovery.plan(own, true);
+
+    KnownBug.showsIn(() -> assertThat(recovery.mayHaveLostItsLastEntry()).isTrue());
   }
 
   private void endWithASectorOfItsOwn() throws Exception {
