@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
+import io.ringstream.KnownBug;
 import io.ringstream.gateway.admission.GatewayFixture;
 import io.ringstream.platform.codec.FeatureLevels;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change goes to the controller only if its client can still be waiting for it. */
 class ChangeGateTest extends GatewayFixture {
@@ -91,6 +93,20 @@ class ChangeGateTest extends GatewayFixture {
     connect().call("PUT /v1/" + canonical, "{}");
 
     assertThat(cluster.fencedSubjects).containsExactly("/v1/" + canonical, "/v1/" + canonical);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A retry between a node of 0.3.0 and a newer one can get 412",
+      withExceptions = KnownBug.class)
+  void duringAnUpgradeAPersonHasTheSubjectThatOlderNodesGiveThem() throws Exception {
+    start();
+    cluster.featureLevel = FeatureLevels.SECOND - 1;
+
+    connect().call("PUT /v1/people/ann@corp.example", "{}");
+
+    KnownBug.showsIn(
+        () -> assertThat(cluster.fencedSubjects).contains("/v1/people/ann@corp.example"));
   }
 
   @Test

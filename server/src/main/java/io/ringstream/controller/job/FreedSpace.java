@@ -109,7 +109,7 @@ final class FreedSpace {
                 .noneMatch(it -> it.policy() instanceof Policy.Aging)
         ? List.of()
         : List.of(
-            "The nodes %s hold replicas in place of a member that went down. For six hours, aging drops no link because of those: bring that member back, remove it, or order a cut by hand."
+            "The nodes %s hold replicas in place of a member that went down or has no room for them. For six hours, aging drops no link because of those: bring that member back, remove it, or order a cut by hand."
                 .formatted(full));
   }
 

@@ -112,6 +112,19 @@ class FreedSpaceTest extends JobQueueFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A member without room for replicas looks like one that is getting them back",
+      withExceptions = KnownBug.class)
+  void replicasThatStayAfterAllMembersHaveReturnedCount() {
+    standInForFourMembersAt(97);
+    reconcile();
+
+    boolean isFull = isFullAfterAllHaveReportedFor(3_600);
+
+    KnownBug.showsIn(() -> assertThat(isFull).isTrue());
+  }
+
+  @Test
   void theStatusSaysWhyAgingLeavesSuchADiskFull() {
     var aging = new StoredPolicy(new Policy.Aging(0.8, 0.5, List.of(), 0L), "desk", 0, 0);
     commit(next -> next.revise(next.metadata().withPolicies(Map.of("safety", aging))));
@@ -153,6 +166,16 @@ class FreedSpaceTest extends JobQueueFixture {
     IntStream.range(0, 6).forEach(node -> reportDisk(node, node == 0 ? 90 : 10, 0, 0));
 
     KnownBug.showsIn(() -> assertThat(scheduler.usage(state()).diskFill()).isLessThan(0.85));
+  }
+
+  private boolean isFullAfterAllHaveReportedFor(int seconds) {
+    boolean isFull = false;
+    for (int second = 0; second < seconds; second++) {
+      nowMillis += 1_000;
+      IntStream.range(0, 6).forEach(node -> reportDisk(node, node < 2 ? 97 : 10, 0, 0));
+      isFull = scheduler.usage(state()).diskFull();
+    }
+    return isFull;
   }
 
   private void giveBackTheShards() {
