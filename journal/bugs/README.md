@@ -803,3 +803,4 @@ The README lists [those that are still open](../../README.md#known-issues). [The
 - [A restart of all nodes after an outage made aging delete half of the links](restart-after-an-outage-makes-aging-delete-half-of-the-links.md)
 - [A small view kept aging from making room for a batch](small-view-keeps-aging-from-making-room-for-a-batch.md)
 - [UserInfo with other groups than the ID token ended sound sessions](userinfo-with-other-groups-ends-sound-sessions.md)
+- [A node without room for a replica turns aging off (open)](node-without-room-turns-aging-off.md)
