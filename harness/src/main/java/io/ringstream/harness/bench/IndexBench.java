@@ -2,7 +2,6 @@ package io.ringstream.harness.bench;
 
 import io.ringstream.harness.bench.BatchFeed.Ends;
 import io.ringstream.harness.cluster.Folders;
-import io.ringstream.harness.cluster.Kernel;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Client;
@@ -98,13 +97,14 @@ final class IndexBench implements Callable<Integer> {
 
   private void run(LocalCluster local, Supplier<ByteBuffer> feed) throws IOException {
     Client client = local.client();
+    var index = new IndexWork(local);
     long startNanos = System.nanoTime();
     inParallel(LOADERS, _ -> sendWhile(client, feed, 0, () -> saved.get() < links)).join();
     long loadNanos = System.nanoTime() - startNanos;
     var figures = new LinkedHashMap<String, Object>();
     figures.put("load_rate", saved.get() * 1_000_000_000 / loadNanos);
-    figures.put("index_percent_of_cores", percent(indexCpuNanos(local), loadNanos));
-    figures.put("lag_links", lag(client));
+    figures.put("index_percent_of_cores", percent(index.threadCpuNanos(), loadNanos));
+    figures.put("lag_links", index.lagLinks());
     Figures.print(figures);
 
     var going = new AtomicBoolean(true);
@@ -124,19 +124,20 @@ final class IndexBench implements Callable<Integer> {
   }
 
   private Map<String, Object> catchUp(LocalCluster local) {
+    var index = new IndexWork(local);
     long startNanos = System.nanoTime();
-    while (lag(local.client()) > CAUGHT_UP_LINKS) {
+    while (index.lagLinks() > CAUGHT_UP_LINKS) {
       Await.sleep(Duration.ofSeconds(1));
     }
     var figures = new LinkedHashMap<String, Object>();
     figures.put("caught_up_s", Duration.ofNanos(System.nanoTime() - startNanos).toSeconds());
     // The merges that follow are part of the cost, so wait until the thread is mostly idle.
-    for (long before = 0; percent(indexCpuNanos(local) - before, 3_000_000_000L) > 15; ) {
-      before = indexCpuNanos(local);
+    for (long before = 0; percent(index.threadCpuNanos() - before, 3_000_000_000L) > 15; ) {
+      before = index.threadCpuNanos();
       Await.sleep(Duration.ofSeconds(3));
     }
     figures.put("merged_s", Duration.ofNanos(System.nanoTime() - startNanos).toSeconds());
-    figures.put("index_ns_per_link", indexCpuNanos(local) / saved.get());
+    figures.put("index_ns_per_link", index.threadCpuNanos() / saved.get());
     figures.put("index_bytes_per_link", Figures.ratio(local.diskBytes(".index"), saved.get()));
     figures.put("runs", local.files(".index").size());
     return figures;
@@ -185,24 +186,8 @@ final class IndexBench implements Callable<Integer> {
     }
   }
 
-  /** Of the node that is furthest behind. */
-  private static long lag(Client client) {
-    return client.nodes().stream()
-        .flatMap(node -> node.send(Request.get("/metrics")).body().lines())
-        .filter(line -> line.startsWith("ringstream_index_lag_links "))
-        .mapToLong(line -> (long) Double.parseDouble(line.substring(line.indexOf(' ') + 1)))
-        .max()
-        .orElse(Long.MAX_VALUE);
-  }
-
   private double percent(long cpuNanos, long elapsedNanos) {
     return Figures.ratio(100 * cpuNanos, cluster.nodes * elapsedNanos);
-  }
-
-  private long indexCpuNanos(LocalCluster local) {
-    return IntStream.range(0, cluster.nodes)
-        .mapToLong(node -> Kernel.threadCpuNanos(local.pid(node), "index"))
-        .sum();
   }
 
   private static CompletableFuture<Void> inParallel(int threads, Consumer<Integer> work) {

@@ -125,6 +125,13 @@ final class LoadOptions {
   @Option(names = "--restart-after", description = "Seconds. By default the node stays away.")
   @Nullable Integer restartAfterSeconds;
 
+  @Option(
+      names = "--until-rest",
+      description =
+          "Waits afterwards until the index rests, and adds what it had left to the cost of a link."
+              + " All nodes must run until then.")
+  boolean untilRest;
+
   ClientBehavior habits(Share share) {
     boolean wary = !insist && jobPauseSeconds == null;
     return new ClientBehavior(kinds, Duration.ofSeconds(timeoutSeconds), wary, zstd, share);

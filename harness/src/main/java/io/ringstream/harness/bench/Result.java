@@ -32,7 +32,16 @@ final class Result {
       long startNanos,
       StatusSampler pulse,
       Flows flows,
-      Optional<Loss> loss) {}
+      Optional<Loss> loss,
+      Optional<IndexCost> indexCost) {}
+
+  /**
+   * The CPU over all nodes that the index took.
+   *
+   * @param threadNanos of its own threads, from the start until it rested
+   * @param leftNanos of all threads, for the work that was left when the measured time ended
+   */
+  record IndexCost(long threadNanos, long leftNanos) {}
 
   private final Run run;
   private final Offer offer;
@@ -172,6 +181,7 @@ final class Result {
     long links = links(whole.during(first.nanos(), last.nanos()));
     long cpuNanos = last.cpuNanos() - first.cpuNanos();
     figures.put("cpu_ns_per_link", Math.round(ratio(cpuNanos, links)));
+    run.indexCost().ifPresent(cost -> addIndexCost(cost, ratio(cpuNanos, links), figures));
     figures.put("cores_used", ratio(cpuNanos, last.nanos() - first.nanos()));
     figures.put("peak_memory_mib", meter(Moment.AFTER_AUDIT).peakResidentBytes() >> 20);
 
@@ -185,6 +195,14 @@ final class Result {
     long loopbackBytes = last.loopbackBytes() - first.loopbackBytes();
     figures.put("loopback_bytes_per_link", ratio(loopbackBytes, links));
     figures.put("request_bytes_per_link", requestBytesPerLink());
+  }
+
+  /** What was left is the backlog of all links, those of the history and the warm-up included. */
+  private void addIndexCost(IndexCost cost, double nanosPerLink, Map<String, Object> figures) {
+    long allLinks = load.historyLinks + links(whole);
+    figures.put(
+        "cpu_ns_per_link_until_rest", Math.round(nanosPerLink + ratio(cost.leftNanos(), allLinks)));
+    figures.put("index_ns_per_link", Math.round(ratio(cost.threadNanos(), allLinks)));
   }
 
   private double requestBytesPerLink() {

@@ -58,6 +58,8 @@ final class Trial {
   private CompletableFuture<List<Map<String, Object>>> cuts =
       CompletableFuture.completedFuture(List.of());
   private Optional<Loss> kill = Optional.empty();
+  private long indexCpuNanosAtEnd;
+  private Optional<Result.IndexCost> indexCost = Optional.empty();
 
   Trial(Offer offer, Coordinator coordinator, TrialCluster trialCluster) {
     this.offer = offer;
@@ -104,6 +106,9 @@ final class Trial {
       recorder.hireAnalysts(load.analysts);
       long startNanos = offerTheRest(recorder);
       History history = finish(recorder, routine);
+      if (local != null && load.untilRest) {
+        awaitIndex(new IndexWork(local));
+      }
       long warmNanos = startNanos + SECONDS.toNanos(load.warmUpSeconds);
       long endNanos = warmNanos + SECONDS.toNanos(load.durationSeconds);
       findings.put("quiet_producer_wait_max_ms", quiet.longestWaitMillis(warmNanos, endNanos));
@@ -117,7 +122,10 @@ final class Trial {
               requireNonNull(marks.get(Moment.WARM)), requireNonNull(marks.get(Moment.END)));
       Optional<Loss> loss = kill.or(() -> longestOf(absences, startNanos, pulse));
       return new Result(
-          new Result.Run(offer, history, startNanos, pulse, flows, loss), meters, findings, local);
+          new Result.Run(offer, history, startNanos, pulse, flows, loss, indexCost),
+          meters,
+          findings,
+          local);
     }
   }
 
@@ -189,6 +197,10 @@ final class Trial {
     }
     events.add(new Event(secondAt(0), () -> read(Moment.WARM)));
     events.add(new Event(secondAt(1), () -> read(Moment.END)));
+    if (local != null && load.untilRest) {
+      var index = new IndexWork(local);
+      events.add(new Event(secondAt(1), () -> noteIndexAtEnd(index)));
+    }
     if (!load.cuts.isEmpty()) {
       events.add(new Event(secondAt(load.cutAt), () -> startCuts(recorder)));
     }
@@ -204,6 +216,18 @@ final class Trial {
     }
     events.sort(Comparator.comparingDouble(Event::second));
     return events;
+  }
+
+  private void noteIndexAtEnd(IndexWork index) {
+    indexCpuNanosAtEnd = index.threadCpuNanos();
+    findings.put("index_lag_links_at_end", index.lagLinks());
+  }
+
+  /** During the audit only the index's own thread counts, since the others answer the audit. */
+  private void awaitIndex(IndexWork index) {
+    long duringAuditNanos = index.threadCpuNanos() - indexCpuNanosAtEnd;
+    long leftNanos = duringAuditNanos + index.awaitRest();
+    indexCost = Optional.of(new Result.IndexCost(index.threadCpuNanos(), leftNanos));
   }
 
   private void startCuts(Recorder recorder) {
