@@ -17,7 +17,7 @@ public record Readiness(Set<Integer> ready, Map<Integer, Set<Integer>> catchingU
     return new Readiness(ready, Map.of());
   }
 
-  boolean isUp(int node) {
+  public boolean isUp(int node) {
     return ready.contains(node) || catchingUp.containsKey(node);
   }
 

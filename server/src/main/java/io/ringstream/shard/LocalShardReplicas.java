@@ -1,5 +1,6 @@
 package io.ringstream.shard;
 
+import io.ringstream.shard.write.FollowerHealth;
 import io.ringstream.controller.MinAppendInterval;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ControllerMessages.ReadFloor;
@@ -538,7 +539,7 @@ public final class LocalShardReplicas {
               main,
               leading.get(),
               controller,
-              metadataCache::isDownOrSlow,
+              node -> FollowerHealth.of(node, metadataCache),
               epochOf(shard, replica, leading.get()).flatMap(ShardEpoch::firstGap).orElse(null),
               new ShardLeader.Limits(
                   MinAppendInterval.SHARD_MILLIS, dedup, tableBytes, memoryPool));

@@ -324,7 +324,10 @@ final class LogGroup {
   }
 
   private void acknowledge(LogMember<?> member, int end) {
-    acknowledged.merge(member.node(), end, Math::max);
+    if (acknowledged.getOrDefault(member.node(), 0) < end) {
+      acknowledged.put(member.node(), end);
+      leader.followerSynced();
+    }
     int before = committed;
     for (int index = log.size(); index > Math.max(committed, inherited); index--) {
       int needed = index;

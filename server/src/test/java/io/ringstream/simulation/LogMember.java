@@ -1,5 +1,6 @@
 package io.ringstream.simulation;
 
+import io.ringstream.platform.rpc.RpcRequest.Done;
 import static io.ringstream.simulation.World.MILLI;
 import static io.ringstream.simulation.World.SECOND;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -50,6 +51,7 @@ final class LogMember<R> implements ReplicatedLog<R> {
   private final Map<Integer, CompletableFuture<R>> appended = new TreeMap<>();
   private final List<CompletableFuture<R>> doomed = new ArrayList<>();
   private Map<Integer, Long> syncedByFollowers = Map.of();
+  private CompletableFuture<Done> nextFollowerSync = new CompletableFuture<>();
   private int applied;
   private int lastData;
   private int leader = RpcException.NOBODY;
@@ -153,6 +155,16 @@ final class LogMember<R> implements ReplicatedLog<R> {
       syncedByFollowers = group.syncedByFollowers();
     }
     return syncedByFollowers;
+  }
+
+  @Override
+  public CompletableFuture<Done> nextFollowerSync() {
+    nextFollowerSync = new CompletableFuture<>();
+    return nextFollowerSync;
+  }
+
+  void followerSynced() {
+    nextFollowerSync.complete(Done.DONE);
   }
 
   @Override

@@ -9,6 +9,7 @@ import com.google.common.jimfs.Jimfs;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.Link;
 import io.ringstream.api.Status;
+import io.ringstream.metadata.SlowNode;
 import io.ringstream.model.Batch;
 import io.ringstream.model.ChunkBuilder;
 import io.ringstream.model.PackedChunk;
@@ -64,6 +65,23 @@ class ThirdReplicaTest {
   @Test
   void twoDisksThatGoWhileTheThirdStallsTakeNoAcknowledgedLink() {
     sendFor(SECOND);
+
+    assertThatAStallAndTwoLostDisksLoseNothing();
+  }
+
+  @Test
+  void norDoTheyIfTheThirdIsWellAgainAndStillMarkedAsSlow() {
+    third.slowDown(SlowNode.Cause.DISK, 15 * SECOND);
+    world.runFor(12 * SECOND);
+    sendFor(14 * SECOND);
+    Status status = ask(ClusterApi::status);
+    assertThat(status.nodes().get(third.id()).slow()).isTrue();
+    assertThat(status.whole()).isTrue();
+
+    assertThatAStallAndTwoLostDisksLoseNothing();
+  }
+
+  private void assertThatAStallAndTwoLostDisksLoseNothing() {
     third.life().pause(800 * MILLI);
     sendFor(790 * MILLI);
 

@@ -209,7 +209,12 @@ final class RatisLog<R> implements ReplicatedLog<R> {
     return division().getRaftConf().getCurrentPeers().stream()
         .map(peer -> RatisTransport.node(peer.getId()))
         .filter(node -> node != endpoint.self())
-        .collect(Collectors.toMap(node -> node, transport::syncedBy));
+        .collect(Collectors.toMap(node -> node, transport.followers()::syncedBy));
+  }
+
+  @Override
+  public CompletableFuture<RpcRequest.Done> nextFollowerSync() {
+    return transport.followers().nextSync();
   }
 
   @Override

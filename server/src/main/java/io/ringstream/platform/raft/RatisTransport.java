@@ -63,7 +63,7 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
   private final NextIndexSearch nextIndexSearch = new NextIndexSearch();
   private final AppenderWatch appenders = new AppenderWatch();
   private final Map<Integer, Runnable> joinerChecks = new ConcurrentHashMap<>();
-  private final Map<Integer, FollowerInfo> followers = new ConcurrentHashMap<>();
+  private final FollowerProgress followers = new FollowerProgress();
   private final Supplier<RejoinGuard.TermAndConfig> standing;
   private final BooleanSupplier snapshotIsSound;
 
@@ -118,13 +118,8 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
     return request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
   }
 
-  /**
-   * The last index that a follower has told this leader it has synced. Ratis raises the match index
-   * only with new entries, but every heartbeat tells what the follower has committed.
-   */
-  long syncedBy(int node) {
-    FollowerInfo follower = followers.get(node);
-    return follower == null ? -1 : Math.max(follower.getMatchIndex(), follower.getCommitIndex());
+  FollowerProgress followers() {
+    return followers;
   }
 
   Parameters asParameters() {
@@ -183,7 +178,9 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
       // The follower has no room for the entries.
       pause();
     }
-    return nextIndexSearch.corrected(addressee(request.getServerRequest()), request, reply);
+    int follower = addressee(request.getServerRequest());
+    followers.noteReply(follower, request, reply);
+    return nextIndexSearch.corrected(follower, request, reply);
   }
 
   @Override
@@ -274,7 +271,7 @@ final class RatisTransport implements RaftServerRpc, ServerFactory {
           node);
       peers.call(peers.self(), new AppendErasure(group), TIMEOUT_MILLIS);
     }
-    followers.put(node, follower);
+    followers.begin(node, leader.getInfo().getCurrentTerm(), follower);
     joinerChecks.put(node, () -> reviewIfJoining(state, follower));
     return ServerFactory.super.newLogAppender(leader, state, follower);
   }

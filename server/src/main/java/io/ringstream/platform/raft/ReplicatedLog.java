@@ -36,6 +36,14 @@ public interface ReplicatedLog<R> {
   }
 
   /**
+   * Completes when {@link #syncedByFollowers} next shows new entries. Only the future of the last
+   * call does, and the caller may complete it earlier.
+   */
+  default CompletableFuture<RpcRequest.Done> nextFollowerSync() {
+    return new CompletableFuture<>();
+  }
+
+  /**
    * Returns this member's state for an election. It is empty while the member knows a leader,
    * unless it is a new member that has yet to catch up.
    */

@@ -6,7 +6,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntPredicate;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,19 +17,35 @@ import org.jspecify.annotations.Nullable;
  * <p>A follower that takes too long is passed over, and is waited for again once it has all that
  * was released. The report that passes it over names it, so the controller knows before any batch
  * is acknowledged on two disks. Kafka's in-sync replicas work alike.
+ *
+ * <p>Only a follower for which the status is unhealthy already is passed over quickly. So one that
+ * is marked as slow is first named for a late answer, and stays named for a while after its last.
  */
 final class ReplicaWait {
   static final long PATIENCE_MILLIS = 1_200;
 
-  /** Enough for a node that is well again, and still has its mark. */
-  static final long PATIENCE_WITH_AILING_MILLIS = 10;
+  /** Enough for a named follower to show that it is well again. */
+  static final long SHORT_PATIENCE_MILLIS = 10;
 
-  private static final long LONGEST_LOOK_MILLIS = 20;
+  /** A follower that is marked as slow is named once it has held up a report for this long. */
+  static final long LATE_MILLIS = 50;
 
-  private final IntPredicate isAiling;
+  /** So a node that is slow by fits holds up batches at most once in this time. */
+  static final long NAMED_MILLIS = 5_000;
+
+  /** No event tells of a change in a follower's health, or in the members. */
+  private static final long LONGEST_LOOK_MILLIS = 50;
+
+  private final IntFunction<FollowerHealth> health;
   private final Deque<Held> held = new ArrayDeque<>();
+
+  /** The followers that the reports name, and when each was last late. */
+  private final Map<Integer, Long> named = new TreeMap<>();
+
   private @Nullable Progress released;
-  private List<Integer> passedOver = List.of();
+
+  /** The followers that the oldest held progress waited for at the last look. */
+  private List<Integer> awaited = List.of();
 
   /** What a replica holds once it has applied {@code entry}. */
   record Progress(
@@ -40,9 +57,8 @@ final class ReplicaWait {
 
   private record Held(Progress progress, long sinceMillis) {}
 
-  /** {@code isAiling} says whether the controller has a node as down or slow. */
-  ReplicaWait(IntPredicate isAiling) {
-    this.isAiling = isAiling;
+  ReplicaWait(IntFunction<FollowerHealth> health) {
+    this.health = health;
   }
 
   /** Whether the newest progress that it was given has these figures. */
@@ -67,44 +83,67 @@ final class ReplicaWait {
     boolean hasNews = held.isEmpty();
     while (!held.isEmpty()) {
       Held oldest = held.getFirst();
+      long waitedMillis = nowMillis - oldest.sinceMillis();
+      if (waitedMillis >= LATE_MILLIS) {
+        awaited.stream()
+            .filter(node -> isMarked(node) && holds(node, oldest.progress(), synced))
+            .forEach(node -> named.put(node, nowMillis));
+      }
       List<Integer> lacking = lacking(oldest.progress(), synced);
-      if (lacking.stream()
-          .anyMatch(node -> isAwaited(node, synced, nowMillis - oldest.sinceMillis()))) {
+      awaited = lacking.stream().filter(node -> waitedMillis < patience(node, synced)).toList();
+      if (!awaited.isEmpty()) {
         break;
       }
       released = held.remove().progress();
-      passedOver = lacking;
+      lacking.forEach(node -> named.put(node, nowMillis));
+      named.values().removeIf(lateMillis -> nowMillis - lateMillis >= NAMED_MILLIS);
       hasNews = true;
     }
     return hasNews ? Optional.ofNullable(released) : Optional.empty();
   }
 
-  /** When to call {@link #release} again, after it has returned nothing. */
-  long lookAgainMillis(long nowMillis) {
-    return Math.clamp((nowMillis - held.getFirst().sinceMillis()) / 8, 1, LONGEST_LOOK_MILLIS);
+  /**
+   * When to call {@link #release} again after it has returned nothing, unless a follower syncs
+   * before that.
+   */
+  long lookAgainMillis(Map<Integer, Long> synced, long nowMillis) {
+    long patience = awaited.stream().mapToLong(node -> patience(node, synced)).max().orElse(0);
+    return Math.clamp(held.getFirst().sinceMillis() + patience - nowMillis, 1, LONGEST_LOOK_MILLIS);
   }
 
   /**
-   * The followers that lack something that was released. A slow one stays among them until it has
-   * been in time once, since the next batch would not wait for it either.
+   * The followers that lack something that was released, and the slow ones that the next batch
+   * would hardly wait for.
    */
   List<Integer> behind(Map<Integer, Long> synced) {
-    if (passedOver.isEmpty() || released == null) {
-      return List.of();
-    }
-    List<Integer> lacking = lacking(released, synced);
-    passedOver =
-        passedOver.stream()
-            .filter(
-                node -> lacking.contains(node) || (synced.containsKey(node) && isAiling.test(node)))
-            .toList();
-    return passedOver;
+    named
+        .keySet()
+        .removeIf(
+            node -> !synced.containsKey(node) || (keepsUp(node, synced) && !isMarked(node)));
+    return List.copyOf(named.keySet());
   }
 
-  private boolean isAwaited(int node, Map<Integer, Long> synced, long waitedMillis) {
-    boolean keepsUp = released == null || !lacking(released, synced).contains(node);
-    return keepsUp
-        && waitedMillis < (isAiling.test(node) ? PATIENCE_WITH_AILING_MILLIS : PATIENCE_MILLIS);
+  private long patience(int node, Map<Integer, Long> synced) {
+    if (!keepsUp(node, synced)) {
+      return 0;
+    }
+    return switch (health.apply(node)) {
+      case WELL -> PATIENCE_MILLIS;
+      case SLOW -> named.containsKey(node) ? SHORT_PATIENCE_MILLIS : PATIENCE_MILLIS;
+      case AWAY -> SHORT_PATIENCE_MILLIS;
+    };
+  }
+
+  private boolean isMarked(int node) {
+    return health.apply(node) != FollowerHealth.WELL;
+  }
+
+  private boolean keepsUp(int node, Map<Integer, Long> synced) {
+    return released == null || holds(node, released, synced);
+  }
+
+  private static boolean holds(int node, Progress progress, Map<Integer, Long> synced) {
+    return synced.getOrDefault(node, -1L) >= progress.entry().index();
   }
 
   private static List<Integer> lacking(Progress progress, Map<Integer, Long> synced) {

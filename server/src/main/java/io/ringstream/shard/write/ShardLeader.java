@@ -1,5 +1,6 @@
 package io.ringstream.shard.write;
 
+import io.ringstream.platform.rpc.RpcRequest.Done;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -38,7 +39,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -126,7 +127,7 @@ public final class ShardLeader {
       LoopRpc endpoint,
       RaftReplicaHandle.Open<List<AppendResult>, ShardStateMachine> replicaHandle,
       ControllerClient controller,
-      IntPredicate isAiling,
+      IntFunction<FollowerHealth> health,
       @Nullable ShardGap gap,
       Limits limits) {
     this.shard = shard;
@@ -137,7 +138,7 @@ public final class ShardLeader {
     this.controller = controller;
     this.limits = limits;
     this.gap = gap;
-    this.replicas = new ReplicaWait(isAiling);
+    this.replicas = new ReplicaWait(health);
     this.pacer = new AppendPacer(limits.paceMillis(), MANY_BATCHES);
     this.appendQueue = new AppendQueue(limits.room());
     this.lastEntryMillis = loop.nowMillis();
@@ -459,10 +460,12 @@ public final class ShardLeader {
     if (hasEnded() || !holdProgress()) {
       return;
     }
+    CompletableFuture<Done> news = log.nextFollowerSync();
     Map<Integer, Long> synced = log.syncedByFollowers();
     ReplicaWait.Progress progress = replicas.release(synced, loop.nowMillis()).orElse(null);
     if (progress == null) {
-      loop.after(replicas.lookAgainMillis(loop.nowMillis()), this::report);
+      loop.after(replicas.lookAgainMillis(synced, loop.nowMillis()), () -> news.complete(Done.DONE));
+      loop.when(news, _ -> report(), _ -> end());
       return;
     }
     long linksBefore = linksSinceReport;

@@ -19,6 +19,7 @@ public final class ManualLog<R> implements ReplicatedLog<R> {
   private final Deque<Append<R>> appends = new ArrayDeque<>();
   private final Deque<CompletableFuture<Done>> confirmations = new ArrayDeque<>();
   private final Map<Integer, Long> synced = new HashMap<>();
+  private CompletableFuture<Done> nextSync = new CompletableFuture<>();
   private long committed;
 
   public ManualLog(ReplicatedStateMachine<R> machine) {
@@ -43,6 +44,13 @@ public final class ManualLog<R> implements ReplicatedLog<R> {
   /** That follower, which need not have been named before, has synced all that is committed. */
   public void catchUp(int follower) {
     synced.put(follower, committed);
+    nextSync.complete(Done.DONE);
+  }
+
+  @Override
+  public CompletableFuture<Done> nextFollowerSync() {
+    nextSync = new CompletableFuture<>();
+    return nextSync;
   }
 
   @Override

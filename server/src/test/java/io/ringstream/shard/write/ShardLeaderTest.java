@@ -1,5 +1,7 @@
 package io.ringstream.shard.write;
 
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -66,7 +68,7 @@ class ShardLeaderTest {
   private ControllerClient controller;
   private ShardLeader leader;
   private final FencingToken fence = new FencingToken("progress", 1, 1);
-  private final Set<Integer> ailing = new HashSet<>();
+  private final Map<Integer, FollowerHealth> health = new HashMap<>();
   private long batchesSent;
   private int routingVersion;
   private long memoryBytes = 1 << 20;
@@ -150,8 +152,29 @@ class ShardLeaderTest {
   }
 
   @Test
-  void aSlowReplicaIsHardlyWaitedForAndStaysNamedWhileItIsSlow() {
-    ailing.add(2);
+  void aMarkedReplicaIsWaitedForUntilAReportHasNamedIt() {
+    health.put(2, FollowerHealth.SLOW);
+    commitWithoutFollower2("a");
+    loop.runFor(800);
+    assertThat(peers.waiting(ReportShardProgress.class)).isEmpty();
+    log.catchUp(2);
+    loop.runFor(0);
+    assertReports(2, List.of(2));
+    cover(new WatermarkRange(0, 2, 7));
+    commit();
+    log.catchUp(2);
+
+    save("b", 2);
+    commit();
+    log.catchUp(1);
+    loop.runFor(ReplicaWait.SHORT_PATIENCE_MILLIS);
+
+    assertReports(4, List.of(2));
+  }
+
+  @Test
+  void aReplicaThatIsAwayIsHardlyWaitedForAndStaysNamedUntilItIsWell() {
+    health.put(2, FollowerHealth.AWAY);
     commitWithoutFollower2("a");
     loop.runFor(PACE_MILLIS);
     assertReports(2, List.of(2));
@@ -160,7 +183,7 @@ class ShardLeaderTest {
     log.catchUp(2);
     tickAfter(1);
     assertThat(peers.waiting(ReportShardProgress.class)).isEmpty();
-    ailing.clear();
+    health.clear();
     tickAfter(1);
 
     assertReports(2, null);
@@ -457,7 +480,7 @@ class ShardLeaderTest {
             endpoint,
             new RaftReplicaHandle.Open<>(log, machine),
             controller,
-            ailing::contains,
+            node -> health.getOrDefault(node, FollowerHealth.WELL),
             null,
             limits);
     commit();
