@@ -23,8 +23,8 @@ Raft commits on two of three. In a healthy cluster of five under load, one repli
 
 - Each entry's progress is queued with its own time. With one timer for each report, a batch that just missed a report could wait twice.
 - A follower is awaited if it has all that was released before. So a frozen, cut-off or catching-up one holds batches once, and no state says who is in step.
-- A node that the controller has as down or slow gets 10 ms. With none, a node that is well again would be passed over by chance, and the cluster would be unhealthy for as long as its mark lasts.
-- The leader looks at its followers every millisecond at first, because Ratis has no event for a match index. An event from `RatisTransport` could save half a millisecond on average.
+- A node that is down or stopping gets 10 ms, since the status is unhealthy already. So does one that is marked as slow, but only once a report has named it (see below).
+- Ratis has no event for a match index, so `FollowerProgress` makes one from the replies that pass through the transport. At first the leader looked every millisecond.
 - Ratis raises a match index only when it sends entries, so a follower's commit index counts too. Otherwise one that caught up in an idle shard might stay named.
 
 ## What it costs
@@ -42,12 +42,21 @@ The commits `b23e9d08` and `04749aa2` took turns with `bin/bench --nodes 8 --pin
 We expected a longer tail. The lower figures are no gain, since waiting cannot make an acknowledgement sooner: the runs differ more than the change does.
 All nodes shared one disk and had no network between them, so replicas were unusually alike. Separate machines, a scan and a full core were not measured.
 
+## A node that is marked as slow
+
+A node keeps its slow mark for 30 s or more after it is well, and the status is healthy meanwhile. At first such a node got only 10 ms, so any short stall opened the window.
+An independent test met this on real processes: a marked replica was cut off for 0.8 s, two disks were wiped, and the shard stopped. `ThirdReplicaTest` now has that case, and failed before the fix.
+
+| Option | Outcome |
+|---|---|
+| Name a marked node for as long as its mark lasts | Not built. Every mark would make the cluster unhealthy for half a minute after its cause. |
+| Full patience for a marked node that was last in time | Not enough. A disk that takes 450 ms is always within 1.2 s, so it would hold every batch. And a node that is slow by fits would hold batches again and again. |
+| **Full patience until a report has named it** | Chosen. A marked node is named when it has answered, but over 50 ms late. At that moment it has every acknowledged link. It stays named until it is in time 5 s after its last late answer, or loses its mark. |
+
+So a slow node holds up one entry after it is marked, and one that is slow by fits at most one in 5 s. `SlowNodeTest` passes unchanged.
+
 ## What stays
 
 If two disks go while the status is not healthy, the newest links may have been on those two only. Until an upgrade from 0.3.1 is finalized, leaders wait alike, but their reports cannot name a follower.
-
-A node keeps its slow mark for 30 s or more after it is well. While it answers within 10 ms the status is healthy, and its first later answer ends that. So with such a node, any short stall opens the window.
-An independent test met this on real processes: a marked replica was cut off for 0.8 s, the status turned unhealthy, two disks were wiped, and the shard stopped. Without a mark, the same fault lost nothing.
-Full patience for a marked node that was last in time would close it, but a node that is slow by fits could then hold batches again and again. That was not built.
 
 The simulation's model took any election without a committed entry for a violation. With two disks gone, entries that were committed and never acknowledged do vanish. `Fleet.wipeAtOnce` tells the model so, and the random runs do not use it.

@@ -1,6 +1,5 @@
 package io.ringstream.shard;
 
-import io.ringstream.shard.write.FollowerHealth;
 import io.ringstream.controller.MinAppendInterval;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ControllerMessages.ReadFloor;
@@ -43,6 +42,7 @@ import io.ringstream.shard.state.AppendResult;
 import io.ringstream.shard.state.ReplicaMigration;
 import io.ringstream.shard.state.ShardStateMachine;
 import io.ringstream.shard.write.AppendQueue;
+import io.ringstream.shard.write.FollowerHealth;
 import io.ringstream.shard.write.ShardLeader;
 import io.ringstream.shard.write.TokenRateLimiter;
 import java.nio.file.Files;

@@ -1,6 +1,5 @@
 package io.ringstream.simulation;
 
-import io.ringstream.platform.rpc.RpcRequest.Done;
 import static io.ringstream.simulation.World.MILLI;
 import static io.ringstream.simulation.World.SECOND;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -17,6 +16,7 @@ import io.ringstream.platform.raft.SnapshotEpochGuard;
 import io.ringstream.platform.raft.VoteCounter;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
+import io.ringstream.platform.rpc.RpcRequest.Done;
 import io.ringstream.simulation.EventCounts.Event;
 import java.io.IOException;
 import java.nio.file.Path;

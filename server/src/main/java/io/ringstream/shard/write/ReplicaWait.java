@@ -118,8 +118,7 @@ final class ReplicaWait {
   List<Integer> behind(Map<Integer, Long> synced) {
     named
         .keySet()
-        .removeIf(
-            node -> !synced.containsKey(node) || (keepsUp(node, synced) && !isMarked(node)));
+        .removeIf(node -> !synced.containsKey(node) || (keepsUp(node, synced) && !isMarked(node)));
     return List.copyOf(named.keySet());
   }
 

@@ -1,6 +1,5 @@
 package io.ringstream.shard.write;
 
-import io.ringstream.platform.rpc.RpcRequest.Done;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -22,6 +21,7 @@ import io.ringstream.platform.raft.LogEntryId;
 import io.ringstream.platform.raft.RaftReplicaHandle;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.platform.rpc.RpcRequest.Done;
 import io.ringstream.service.FencingToken;
 import io.ringstream.shard.dedup.DedupSettings;
 import io.ringstream.shard.protocol.BatchFragment;
@@ -464,7 +464,8 @@ public final class ShardLeader {
     Map<Integer, Long> synced = log.syncedByFollowers();
     ReplicaWait.Progress progress = replicas.release(synced, loop.nowMillis()).orElse(null);
     if (progress == null) {
-      loop.after(replicas.lookAgainMillis(synced, loop.nowMillis()), () -> news.complete(Done.DONE));
+      loop.after(
+          replicas.lookAgainMillis(synced, loop.nowMillis()), () -> news.complete(Done.DONE));
       loop.when(news, _ -> report(), _ -> end());
       return;
     }
