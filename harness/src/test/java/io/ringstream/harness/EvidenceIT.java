@@ -28,6 +28,10 @@ class EvidenceIT {
     assertThat(cut(client, "typo", "!('case9' in tags)").reason()).contains("the tag \"case9\"");
     assertThat(cut(client, "pattern", "!tags.exists(t, t.startsWith('case_'))").reason())
         .contains("starts with \"case_\"");
+    assertThat(cut(client, "computed", "!tags.exists(t, t == 'case-' + sensor)").reason())
+        .contains("compared with \"case-\", which no stored link has");
+    assertThat(cut(client, "range", "!tags.exists(t, t >= 'case_')").reason())
+        .contains("cannot be checked");
     assertThat(run(cluster, "cut --entity=x --except-tag=case9 --yes").exitCode()).isOne();
     run(cluster, "policy schedule p --every=1s --entity=x --except-tag=case9").requireSuccess();
     Await.until(

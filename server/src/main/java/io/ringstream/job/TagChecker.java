@@ -135,7 +135,7 @@ final class TagChecker {
       }
       searched = nothingSearched();
       if (missing != null) {
-        conclude(isFound ? missing.words() : null);
+        conclude(isFound ? missing.complaint() : null);
       } else if (!isFound) {
         missing = sought.getFirst();
       } else {
@@ -149,9 +149,9 @@ final class TagChecker {
       }
     }
 
-    private void conclude(@Nullable String words) {
-      int through = missing == null || words != null ? ReportTagCheck.FINAL : jobsThrough;
-      verdict = new ReportTagCheck(cut.number(), List.copyOf(seen), words, through);
+    private void conclude(@Nullable String complaint) {
+      int through = missing == null || complaint != null ? ReportTagCheck.FINAL : jobsThrough;
+      verdict = new ReportTagCheck(cut.number(), List.copyOf(seen), complaint, through);
     }
 
     private List<MatchTally> nothingSearched() {

@@ -73,8 +73,6 @@ public final class TagChecks {
   }
 
   private static JobRecord.Failed failure(String missing) {
-    return new JobRecord.Failed(
-        "It would drop tagged links, while it or a hold spares %s, which no stored link has. Nothing was changed. Correct the spelling, or declare a tag that is not in use yet with \"ringstream tag known --add TAG\"."
-            .formatted(missing));
+    return new JobRecord.Failed("It would drop tagged links, while it or a hold spares " + missing);
   }
 }

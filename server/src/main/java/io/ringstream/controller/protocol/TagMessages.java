@@ -23,7 +23,7 @@ public final class TagMessages {
    * controller's own node sends it, so it needs no feature level.
    *
    * @param seen those that a link was found to have
-   * @param missing the words for one that none has, if the cut would also drop a tagged link
+   * @param missing the complaint about one that none has, if the cut would also drop a tagged link
    * @param jobsThrough the report says nothing of the links that a tagging after this job tags
    */
   public record ReportTagCheck(

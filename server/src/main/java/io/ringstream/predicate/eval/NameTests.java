@@ -170,7 +170,7 @@ public final class NameTests {
     return !isOfWholeNames(test) && texts(test).allMatch(text -> text.matches("\\^?[a-z]+:"));
   }
 
-  private static Stream<String> texts(Formula test) {
+  static Stream<String> texts(Formula test) {
     return nodes(test)
         .flatMap(
             node ->

@@ -2,6 +2,8 @@ package io.ringstream.predicate.eval;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.api.Link;
+import io.ringstream.model.ChunkBuilder;
 import io.ringstream.predicate.compile.PredicateCompiler;
 import java.time.Instant;
 import java.util.List;
@@ -43,11 +45,58 @@ class SparedTagsTest {
         "src == 'case'",
         "'noise' in tags",
         "size(tags) == 0",
+        "!tags.exists(t, t == sensor || size(t) > 3)",
+        "tags.exists(t, t == 'noise-' + sensor)",
+        "src >= 'a' && !(dst + 'x').contains(src)",
         "tags.exists(t, t.startsWith('noise'))",
         "tags.all(t, t == 'noise')"
       })
   void aTagThatCanOnlyMakeLinksMatchIsNotSpared(String drop) {
     assertThat(sparedBy(drop)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "!tags.exists(t, t == 'case%s' + sensor)",
+        "!tags.exists(t, 'case%s' + sensor == t)",
+        "!('case%s' + sensor in tags)",
+        "tags != ['case%s' + sensor]",
+        "!tags.exists(t, t.startsWith('case%s' + sensor))",
+        "!tags.exists(t, t + '!' == 'case%s7!')",
+        "!tags.exists(t, t + '!' in ['noise!', 'case%s7!'])",
+        "!tags.exists(t, (sensor + t).matches('case%s'))"
+      })
+  void computedTextMustBeTrueOfSomeLink(String drop) {
+    assertThat(sparedBy(drop.formatted("-"))).isNotEmpty().allMatch(SparedTagsTest::isOnALink);
+    assertThat(sparedBy(drop.formatted("_"))).anyMatch(SparedTagsTest::isMissing);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "!tags.exists(t, 'noise,case_7'.contains(t))",
+        "!tags.exists(t, ',noise,case_7,'.contains(',' + t + ','))",
+        "!tags.exists(t, t >= 'case_')",
+        "!tags.exists(t, t > 'case_')",
+        "tags.all(t, t < 'case_')",
+        "!tags.exists(t, tags.exists(u, t + u == 'case_7noise'))"
+      })
+  void noOtherTagVouchesForARangeOrForAListInOneText(String drop) {
+    assertThat(sparedBy(drop))
+        .singleElement()
+        .matches(SparedTagsTest::isMissing)
+        .matches(spared -> spared.complaint().contains("cannot be checked"));
+  }
+
+  private static boolean isMissing(SparedTags.Spared spared) {
+    return !isOnALink(spared) && !spared.isOneOf(Set.of("case-7", "noise"));
+  }
+
+  private static boolean isOnALink(SparedTags.Spared spared) {
+    var links = new ChunkBuilder();
+    links.add(new Link("a", "b", Instant.EPOCH, "7", List.of("case-7", "noise")));
+    return !LinkPredicate.of(spared.isOnLink()).matches(links.take()).isEmpty();
   }
 
   @Test
