@@ -17,6 +17,7 @@ import io.ringstream.controller.state.ControllerStateMachine;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.Forests;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.ReplicaPlacement;
 import io.ringstream.model.Label;
@@ -47,6 +48,12 @@ public final class ControllerReplica {
   private static final long SNAPSHOT_BYTES = 4 << 20;
   private static final long CHECK_EVERY_MILLIS = 200;
 
+  /**
+   * A node of the ring that wins an election first sees the cluster through the loss that caused
+   * it. Handing over the lead then costs less than moving a head or a stage, which needs a replay.
+   */
+  private static final long SHARE_WITH_RING_MILLIS = 10_000;
+
   private final NodeConfig config;
   private final long startedMillis;
   private final LoopRpc endpoint;
@@ -60,6 +67,7 @@ public final class ControllerReplica {
   private final SoleMemberGuard soleMemberGuard;
   private final WitnessCheck witnesses;
   private @Nullable ActiveController activeController;
+  private long activeSinceMillis;
   private volatile Supplier<List<String>> moreWarnings = List::of;
   private volatile BooleanSupplier isUnfit = () -> false;
 
@@ -225,9 +233,20 @@ public final class ControllerReplica {
     if (isUnfit.getAsBoolean() && members.size() >= ClusterMetadata.REPLICAS) {
       return members.stream().filter(node -> node != config.id()).toList();
     }
-    return metadata.membership().isSlow(config.id())
-        ? metadataCache.fitToLead(ClusterMetadata.CONTROLLER_GROUP)
-        : List.of();
+    List<Integer> fit = metadataCache.fitToLead(ClusterMetadata.CONTROLLER_GROUP);
+    if (metadata.membership().isSlow(config.id())) {
+      return fit;
+    }
+    boolean isSettled =
+        activeController != null
+            && endpoint.loop().nowMillis() - activeSinceMillis >= SHARE_WITH_RING_MILLIS;
+    if (!metadata.isLarge() || !isSettled) {
+      return List.of();
+    }
+    Forests forests = metadata.forests();
+    return fit.stream()
+        .filter(node -> forests.mainRoleOf(node).compareTo(forests.mainRoleOf(config.id())) < 0)
+        .toList();
   }
 
   private MetadataResponse metadataResponse(GetMetadata ask) {
@@ -259,6 +278,7 @@ public final class ControllerReplica {
     if (leading.isEmpty()) {
       witnesses.notLeading();
     } else if (activeController == null && witnesses.clears(leading.get())) {
+      activeSinceMillis = endpoint.loop().nowMillis();
       activeController =
           new ActiveController(
               endpoint,

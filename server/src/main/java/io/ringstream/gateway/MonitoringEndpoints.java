@@ -142,7 +142,7 @@ final class MonitoringEndpoints {
 
   /** Tells the client, in the reply to come, if it would be better served by another node. */
   void warnIfSlow(HttpServerRequest request) {
-    if (cluster.isSlow()) {
+    if (cluster.isSlow() || cluster.isSpared()) {
       request.response().putHeader(Status.SLOW_HEADER, "true");
     }
   }

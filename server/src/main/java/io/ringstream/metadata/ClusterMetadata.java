@@ -59,6 +59,9 @@ public record ClusterMetadata(
 
   public static final int REPLICAS = 3;
 
+  /** From this many workers on, a cluster {@linkplain #isLarge is large}. */
+  public static final int LARGE_FROM_WORKERS = 32;
+
   private static final int MAX_STAGES_IN_MEMORY = 16;
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
@@ -134,9 +137,43 @@ public record ClusterMetadata(
         && 4 * Math.min(membership.workers().size(), placements.shards().size()) >= 3 * partitions;
   }
 
+  /** Whether the controller, the head and the builder each need a core to themselves. */
+  public boolean isLarge() {
+    return featureLevel >= FeatureLevels.THIRD
+        && membership.members().size() - membership.draining().size() >= LARGE_FROM_WORKERS;
+  }
+
+  /**
+   * Whether that node is kept for the work that all others wait for. A large cluster reserves the
+   * controller's members: one leads, and the main forest's heads and stages run on the others.
+   */
+  public boolean isReserved(int node) {
+    return isLarge() && placements.control().target().contains(node);
+  }
+
+  /**
+   * Whether that node should get no work that another replica can do: no shard to lead, no home,
+   * window, read or task of a build, and no client. Unlike a slow node, it is waited for.
+   */
+  public boolean isSpared(int node) {
+    return isReserved(node);
+  }
+
+  /** Those of the nodes that are not spared, or all if each is. */
+  public List<Integer> unsparedIfAny(List<Integer> nodes) {
+    List<Integer> unspared = nodes.stream().filter(node -> !isSpared(node)).toList();
+    return unspared.isEmpty() ? nodes : unspared;
+  }
+
+  /** The same nodes in the same order, except that the spared come later, and the slow last. */
+  public List<Integer> fittestFirst(List<Integer> nodes) {
+    return membership.slowLast(
+        isLarge() ? nodes.stream().sorted(Comparator.comparing(this::isSpared)).toList() : nodes);
+  }
+
   /** A shard's replicas in the order in which to read them: ready ones first, slow ones last. */
   public List<Integer> readersOf(int shard, Readiness readiness) {
-    return membership.slowLast(placements.placement(shard).holders()).stream()
+    return fittestFirst(placements.placement(shard).holders()).stream()
         .sorted(readiness.bestFirstIn(shard))
         .toList();
   }

@@ -34,6 +34,28 @@ public record Forests(
     return forest(Forest.MAIN_VIEW).generations();
   }
 
+  /** What a node does in the main forest's rings, from least to most. */
+  public enum RingRole {
+    NONE,
+    STAGE,
+    HEAD
+  }
+
+  public RingRole mainRoleOf(int node) {
+    if (isMainHead(node)) {
+      return RingRole.HEAD;
+    }
+    return mainGenerations().stream()
+            .flatMap(generation -> generation.ring().stages().stream())
+            .anyMatch(stage -> stage.host() == node)
+        ? RingRole.STAGE
+        : RingRole.NONE;
+  }
+
+  public boolean isMainHead(int node) {
+    return mainGenerations().stream().anyMatch(generation -> generation.head() == node);
+  }
+
   /** The main forest's generation that answers. */
   public ForestGeneration serving() {
     return Objects.requireNonNull(forest(Forest.MAIN_VIEW).serving());

@@ -151,12 +151,17 @@ public final class MetadataCache {
     return !readiness.isUp(node) || metadata().membership().isSlow(node);
   }
 
-  /** The members of that group that are fit to lead it: those that are ready in it and not slow. */
+  /**
+   * The members of that group that are fit to lead it: those that are ready in it and not slow. A
+   * spared node is fit to lead a shard only if no other is.
+   */
   public List<Integer> fitToLead(int group) {
     ClusterMetadata known = metadata();
-    return known.placements().placement(group).target().stream()
-        .filter(node -> readiness.isReadyIn(group, node) && !known.membership().isSlow(node))
-        .toList();
+    List<Integer> able =
+        known.placements().placement(group).target().stream()
+            .filter(node -> readiness.isReadyIn(group, node) && !known.membership().isSlow(node))
+            .toList();
+    return group == ClusterMetadata.CONTROLLER_GROUP ? able : known.unsparedIfAny(able);
   }
 
   /**

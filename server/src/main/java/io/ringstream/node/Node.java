@@ -491,6 +491,12 @@ public final class Node implements ClusterApi {
   }
 
   @Override
+  public boolean isSpared() {
+    ClusterMetadata metadata = metadataCache.latest();
+    return metadata != null && metadata.isSpared(config.id());
+  }
+
+  @Override
   public CompletableFuture<FencingToken> fence(String subject) {
     return asMember(controller).call(new IssueFence(subject), FENCE_TIMEOUT_MILLIS);
   }

@@ -104,6 +104,9 @@ public interface ClusterApi extends GraphQueries {
   /** Whether this node lags behind the others, so that clients should prefer them. */
   boolean isSlow();
 
+  /** Whether clients should prefer other nodes although this one is well. */
+  boolean isSpared();
+
   /** Saves links. */
   interface Links {
     long USUAL_TIMEOUT_MILLIS = 4_000;

@@ -516,6 +516,9 @@ public final class LocalShardReplicas {
     if (metadata.membership().isSlow(config.id())
         || (metadata.membership().hasMoved(config.self()) && !fit.contains(config.id()))) {
       log.handOver(fit);
+    } else if (metadata.isSpared(config.id()) && !fit.isEmpty() && !fit.contains(config.id())) {
+      // The second member gets one of this node's homes.
+      log.handOver(List.of(fit.getLast()));
     }
   }
 

@@ -693,6 +693,11 @@ public final class FakeCluster
   }
 
   @Override
+  public boolean isSpared() {
+    return false;
+  }
+
+  @Override
   public boolean isSlow() {
     return slow;
   }

@@ -15,6 +15,7 @@ final class Life {
   private final String name;
   private final long clockOffsetMillis;
   private long asleepUntilMicros;
+  private long busyUntilMicros;
   private boolean dead;
   private final Map<String, Runnable> afterTurn = new HashMap<>();
 
@@ -34,6 +35,11 @@ final class Life {
 
   void pause(long micros) {
     asleepUntilMicros = Math.max(asleepUntilMicros, world.nowMicros() + micros);
+  }
+
+  /** Takes the only core for that long, after all that has been charged before. */
+  void charge(long micros) {
+    busyUntilMicros = Math.max(busyUntilMicros, world.nowMicros()) + micros;
   }
 
   void end() {
@@ -82,7 +88,8 @@ final class Life {
     }
 
     private void awaitTurn() {
-      long asleepMicros = Math.max(0, asleepUntilMicros - world.nowMicros());
+      long asleepMicros =
+          Math.max(0, Math.max(asleepUntilMicros, busyUntilMicros) - world.nowMicros());
       world.after(asleepMicros + latenessMicros.getAsLong(), this::takeTurn);
     }
 

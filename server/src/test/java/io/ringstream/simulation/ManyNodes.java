@@ -36,7 +36,10 @@ import java.util.stream.IntStream;
  */
 final class ManyNodes {
   /** Its network has the shortest delay, 0.12 ms on average. */
-  private static final long SEED = 1_000_019;
+  private static final long SEED = Long.getLong("seed", 1_000_019);
+
+  /** With {@code -Dmessage.micros=225}, each end pays for a message as a virtual machine did. */
+  private static final long MESSAGE_MICROS = Long.getLong("message.micros", 0);
 
   private static final int BATCHES_PER_NODE_SECOND = 14;
   private static final int SCAN_ATTACKS_PER_BATCH = 32;
@@ -91,7 +94,14 @@ final class ManyNodes {
   private void measure(String name, LongSupplier phase) {
     System.out.println(name + ", " + nodes + " nodes");
     var traffic = new Traffic(nodes);
-    fleet.network().measure(traffic);
+    fleet
+        .network()
+        .measure(
+            (from, to, kind, requests, bytes) -> {
+              traffic.add(from, to, kind, requests, bytes);
+              fleet.hosts().get(from).life().charge(MESSAGE_MICROS);
+              fleet.hosts().get(to).life().charge(MESSAGE_MICROS);
+            });
     refusals = 0;
     long start = world.nowMicros();
     long links = phase.getAsLong();
@@ -126,8 +136,11 @@ final class ManyNodes {
   private static void printWaits(String what, List<Long> millis) {
     millis.sort(null);
     System.out.printf(
-        "  %s: median %d ms, slowest %d ms%n",
-        what, millis.get(millis.size() / 2), millis.getLast());
+        "  %s: median %d ms, p99 %d ms, slowest %d ms%n",
+        what,
+        millis.get(millis.size() / 2),
+        millis.get(millis.size() * 99 / 100),
+        millis.getLast());
   }
 
   private void scatter(int seconds, int perSecond, Runnable action) {

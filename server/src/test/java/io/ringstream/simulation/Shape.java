@@ -1,5 +1,6 @@
 package io.ringstream.simulation;
 
+import io.ringstream.metadata.ClusterMetadata;
 import java.time.Duration;
 import java.util.List;
 
@@ -25,8 +26,10 @@ record Shape(
 
   static Shape draw(World world) {
     int nodes =
-        world.oneOf(
-            world.hasZones() ? List.of(5, 6, 7, 8) : List.of(1, 2, 3, 3, 4, 4, 5, 5, 5, 6, 7));
+        world.hasManyNodes()
+            ? ClusterMetadata.LARGE_FROM_WORKERS + world.between(0, 2)
+            : world.oneOf(
+                world.hasZones() ? List.of(5, 6, 7, 8) : List.of(1, 2, 3, 3, 4, 4, 5, 5, 5, 6, 7));
     int capacity = world.between(4, world.oneOf(List.of(8, 30, 30, 100, 300)));
     int percentOfRoom = world.oneOf(List.of(30, 45, 45, 70, 100, 200));
     return new Shape(

@@ -109,8 +109,16 @@ final class Storm {
 
   private void strikeAnyone() {
     if (fleet.isStormy()) {
-      world.oneOf(faults).accept(world.oneOf(fleet.hosts()));
+      world.oneOf(faults).accept(victim());
     }
+  }
+
+  /** Among many nodes, chance alone would seldom hit the head or the active controller. */
+  private Host victim() {
+    List<Integer> central = fleet.network().headAndLeader();
+    return world.hasManyNodes() && !central.isEmpty() && world.chance(0.3)
+        ? fleet.hosts().get(world.oneOf(central))
+        : world.oneOf(fleet.hosts());
   }
 
   private void crash(Host host) {

@@ -38,6 +38,9 @@ final class World {
   /** In a million seeds from this one, batches are bodies that pass the ingest pipeline. */
   private static final long FIRST_SEED_WITH_GATEWAYS = 3_000_001;
 
+  /** In a million seeds from this one, clusters are large. */
+  private static final long FIRST_SEED_WITH_MANY_NODES = 32_000_001;
+
   private final long seed;
   private final SplittableRandom random;
   private final Consumer<String> narrator;
@@ -96,6 +99,10 @@ final class World {
 
   boolean hasZones() {
     return seed >= FIRST_SEED_WITH_ZONES && seed < FIRST_SEED_WITH_ZONES + 1_000_000;
+  }
+
+  boolean hasManyNodes() {
+    return seed >= FIRST_SEED_WITH_MANY_NODES && seed < FIRST_SEED_WITH_MANY_NODES + 1_000_000;
   }
 
   boolean hasGateways() {

@@ -1,5 +1,6 @@
 package io.ringstream.harness.recorder;
 
+import io.ringstream.api.Status;
 import io.ringstream.harness.http.Await;
 import io.ringstream.harness.http.Connection;
 import io.ringstream.harness.http.Endpoint;
@@ -7,6 +8,7 @@ import io.ringstream.harness.http.Reply;
 import io.ringstream.harness.http.Request;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,14 +25,25 @@ final class NodeHealthTracker implements AutoCloseable {
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
   private static final Duration QUIET = Duration.ofMillis(500);
   private static final Duration KNOCK = Duration.ofSeconds(1);
+  private static final String SLOW_HEADER = Status.SLOW_HEADER.toLowerCase(Locale.ROOT);
 
   private final List<Endpoint> nodes;
+  private final boolean isSteered;
   private final AtomicLongArray heardNanos;
+  private final Set<Integer> unwilling = ConcurrentHashMap.newKeySet();
   private final Set<Integer> aside = ConcurrentHashMap.newKeySet();
   private final Map<Long, Absence> absencesByStart = new ConcurrentHashMap<>();
   private final ThreadScope threads = new ThreadScope();
 
   NodeHealthTracker(List<Endpoint> nodes) {
+    this(nodes, false);
+  }
+
+  /**
+   * If {@code isSteered}, it also leaves a node that asks for that, as the product's client does.
+   */
+  NodeHealthTracker(List<Endpoint> nodes, boolean isSteered) {
+    this.isSteered = isSteered;
     this.nodes = nodes;
     this.heardNanos = new AtomicLongArray(nodes.size());
   }
@@ -53,12 +66,19 @@ final class NodeHealthTracker implements AutoCloseable {
   }
 
   boolean shuns(int node) {
-    return aside.contains(node) && aside.size() < nodes.size();
+    return aside.contains(node)
+        ? aside.size() < nodes.size()
+        : unwilling.contains(node) && aside.size() + unwilling.size() < nodes.size();
   }
 
   void note(int node, Reply reply) {
     if (reply.status() != Reply.SILENCE) {
       heardNanos.set(node, System.nanoTime());
+      if (isSteered && reply.headers().containsKey(SLOW_HEADER)) {
+        unwilling.add(node);
+      } else {
+        unwilling.remove(node);
+      }
     }
   }
 

@@ -7,8 +7,8 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Sends as a recorder's clients do, but keeps no history. It sets a silent node aside, and tries
- * each request until its reply is final. Any thread may call.
+ * Sends as a recorder's clients do, but keeps no history. It leaves a node that is silent or asks
+ * for that, and tries each request until its reply is final. Any thread may call.
  */
 public final class WaryClient implements AutoCloseable {
   private final TimedSender wire;
@@ -17,7 +17,8 @@ public final class WaryClient implements AutoCloseable {
 
   /** With no {@code connections}, it opens them as needed. */
   public WaryClient(List<Endpoint> nodes, int connections, Duration timeout) {
-    this.wire = new TimedSender(nodes, timeout, new NodeHealthTracker(nodes));
+    this.wire =
+        new TimedSender(nodes, timeout, new NodeHealthTracker(nodes, /* isSteered= */ true));
     this.pool = new ConnectionPool(wire, connections);
     this.connections = connections;
     wire.nodeHealth().start();

@@ -273,7 +273,8 @@ public final class DirectoryReconciler {
                 metadata.membership().workers().stream()
                     .filter(node -> liveness.isUp(node) && !target.contains(node))
                     .filter(node -> room.get().fitsPartition(node, generation, partition)),
-                byLoad(generation.directory()))
+                byLoad(generation.directory())
+                    .thenComparing(metadata.placements().control().target()::contains))
             .orElse(null);
     if (joiner == null) {
       return replicas;

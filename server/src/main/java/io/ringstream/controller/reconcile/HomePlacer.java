@@ -8,6 +8,7 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.HomeAssignment;
+import io.ringstream.metadata.ReplicaPlacement;
 import io.ringstream.metadata.ViewMemory;
 import java.util.Collections;
 import java.util.Comparator;
@@ -15,7 +16,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -32,6 +35,9 @@ final class HomePlacer {
    */
   static final long SETTLE_MILLIS = 20_000;
 
+  /** The same for a move off a spared node. It outlasts a move of the controller's members. */
+  static final long SPARE_AFTER_MILLIS = 3_000;
+
   /**
    * A home that is slow but works is left when the replay is short. An era ends and retires within
    * this time, unless that home holds it up too.
@@ -45,9 +51,6 @@ final class HomePlacer {
   static final long MIN_AVOID_MILLIS = 60_000;
 
   private static final long MAX_AVOID_MILLIS = 3_600_000;
-
-  /** From this many workers on, the head and the controller have enough to do without homes. */
-  private static final int SPARE_BUSY_FROM_WORKERS = 32;
 
   private final NodeLiveness liveness;
   private final LongSupplier clock;
@@ -112,9 +115,24 @@ final class HomePlacer {
             .orElseGet(() -> requireNonNull(last).memtableNames()));
   }
 
+  /** A spared node feeds windows while one of its shards has no other replica that would. */
   List<Integer> avoided(ClusterMetadata metadata) {
-    return metadata.membership().memberIds().stream()
-        .filter(node -> isSilent(node) || isSlow(metadata, node) || liveness.isSuspect(node))
+    List<Integer> members = metadata.membership().memberIds();
+    Set<Integer> ailing =
+        members.stream()
+            .filter(node -> isSilent(node) || isSlow(metadata, node) || liveness.isSuspect(node))
+            .collect(Collectors.toSet());
+    Set<Integer> needed =
+        metadata.placements().shards().stream()
+            .map(ReplicaPlacement::holders)
+            .filter(
+                nodes ->
+                    nodes.stream().allMatch(it -> ailing.contains(it) || metadata.isSpared(it)))
+            .flatMap(List::stream)
+            .collect(Collectors.toSet());
+    return members.stream()
+        .filter(
+            node -> ailing.contains(node) || (metadata.isSpared(node) && !needed.contains(node)))
         .toList();
   }
 
@@ -194,42 +212,38 @@ final class HomePlacer {
             generation.id(),
             new BetterHomes(best, now),
             (old, fresh) -> old.nodes().equals(best) ? old : fresh);
-    return Optional.of("the homes are spread evenly again")
-        .filter(_ -> replayIsShort && now - known.sinceMillis() >= SETTLE_MILLIS);
+    boolean spares =
+        homes.nodesByPartition().stream().filter(metadata::isSpared).count()
+            > best.stream().filter(metadata::isSpared).count();
+    long settleMillis = spares ? SPARE_AFTER_MILLIS : SETTLE_MILLIS;
+    return Optional.of(spares ? "a home is on a spared node" : "the homes are spread evenly again")
+        .filter(_ -> replayIsShort && now - known.sinceMillis() >= settleMillis);
   }
 
   /** Among equals the first replica wins, because the directory spreads first places evenly. */
   private List<Integer> bestHomes(ClusterMetadata metadata, ForestGeneration generation) {
-    List<Integer> busy =
-        metadata.membership().workers().size() < SPARE_BUSY_FROM_WORKERS
-            ? List.of()
-            : List.of(
-                generation.head(),
-                liveness
-                    .leaderOf(metadata, ClusterMetadata.CONTROLLER_GROUP)
-                    .orElse(generation.head()));
     return IntStream.range(0, generation.directory().partitions().size())
         .mapToObj(
             partition ->
                 Collections.min(
-                    candidates(generation.directory(), partition, busy),
+                    candidates(metadata, generation.directory(), partition),
                     Comparator.comparing(
                             (Integer node) -> fitness(metadata, generation, partition, node))
                         .thenComparing(liveness::isSuspect)
                         .thenComparing(node -> incarnation(generation, node).isEmpty())
-                        .thenComparing(busy::contains)))
+                        .thenComparing(metadata::isSpared)))
         .toList();
   }
 
-  /** The partitions of a busy node go to its second and its last replica in turn. */
+  /** The partitions of a spared node go to its second and its last replica in turn. */
   private static List<Integer> candidates(
-      DirectoryAssignment directory, int partition, List<Integer> busy) {
+      ClusterMetadata metadata, DirectoryAssignment directory, int partition) {
     List<Integer> replicas = directory.replicas(partition);
     int first = replicas.getFirst();
     IntStream earlier =
         IntStream.range(0, partition)
             .filter(other -> directory.replicas(other).getFirst() == first);
-    return busy.contains(first) && earlier.count() % 2 == 1 ? replicas.reversed() : replicas;
+    return metadata.isSpared(first) && earlier.count() % 2 == 1 ? replicas.reversed() : replicas;
   }
 
   /** A new controller goes by the last ring epoch until it hears from a node. */

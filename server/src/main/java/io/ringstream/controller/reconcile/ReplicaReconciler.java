@@ -165,7 +165,7 @@ public final class ReplicaReconciler {
       return Optional.empty();
     }
     if (leaver < 0 && target.size() >= wanted) {
-      return spread(metadata, group);
+      return spread(metadata, group).or(() -> separated(metadata, group));
     }
     if (group != ClusterMetadata.CONTROLLER_GROUP && isFillingAReplica(placement, group)) {
       return Optional.empty();
@@ -178,8 +178,7 @@ public final class ReplicaReconciler {
             staying,
             joiners(metadata, group, metadata.membership().workers().stream()),
             Comparator.<Integer, Boolean>comparing(metadata.membership()::isSlow)
-                .thenComparingLong(node -> arrivals(metadata, node))
-                .thenComparingLong(node -> load(metadata, node)))
+                .thenComparing(joinerPreference(metadata, group, staying)))
         .map(
             joiner -> {
               if (leaver < 0) {
@@ -196,6 +195,34 @@ public final class ReplicaReconciler {
                     ? Optional.of(
                         target.stream().filter(node -> !node.equals(target.get(leaver))).toList())
                     : Optional.empty());
+  }
+
+  private static Comparator<Integer> joinerPreference(
+      ClusterMetadata metadata, int group, List<Integer> staying) {
+    Comparator<Integer> byLoad =
+        Comparator.<Integer>comparingLong(node -> arrivals(metadata, node))
+            .thenComparingLong(node -> load(metadata, node))
+            .thenComparing(metadata.placements().control().target()::contains);
+    return group == ClusterMetadata.CONTROLLER_GROUP && metadata.isLarge()
+        ? new ControllerPlacer(metadata).apartFrom(staying).thenComparing(byLoad)
+        : byLoad;
+  }
+
+  /** A target for the controller of a large cluster, of whose members fewer share a shard. */
+  private Optional<List<Integer>> separated(ClusterMetadata metadata, int group) {
+    List<Integer> members = metadata.placements().placement(group).target();
+    if (group != ClusterMetadata.CONTROLLER_GROUP
+        || !metadata.isLarge()
+        || !members.stream().allMatch(node -> liveness.hasCompleteReplica(node, group))) {
+      return Optional.empty();
+    }
+    Stream<Integer> fit =
+        metadata.membership().workers().stream()
+            .filter(node -> liveness.isReady(node) && !metadata.membership().isSlow(node));
+    return new ControllerPlacer(metadata)
+        .separatingMove(
+            liveness.leaderOf(metadata, group).orElseThrow(), joiners(metadata, group, fit))
+        .map(move -> move.applyTo(members));
   }
 
   /** Those of the nodes that could take a replica of the group now. */

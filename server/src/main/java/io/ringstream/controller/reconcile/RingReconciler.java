@@ -138,7 +138,7 @@ public final class RingReconciler {
     ForestGeneration next = old.restartedFrom(checkpoint).withFloor(pendingState.watermark());
     int first = next.ring().firstStage();
     for (int stage = first; stage < Math.max(first + 1, next.ring().endStage()); stage++) {
-      if (!next.ring().has(stage) || !mayStay(metadata, next.ring().assignment(stage))) {
+      if (!next.ring().has(stage) || !mayStay(metadata, next, next.ring().assignment(stage))) {
         Optional<StageAssignment> assignment =
             StagePlacer.host(metadata.with(next), liveness, next, stage);
         if (assignment.isEmpty()) {
@@ -147,7 +147,7 @@ public final class RingReconciler {
         next = next.with(next.ring().with(stage, assignment.get()));
       }
     }
-    if (!mayStay(metadata, next.ring().head())) {
+    if (!mayStay(metadata, next, next.ring().head())) {
       Optional<StageAssignment> head = StagePlacer.head(metadata.with(next), liveness, next);
       if (head.isEmpty()) {
         return false;
@@ -169,8 +169,10 @@ public final class RingReconciler {
     return true;
   }
 
-  private boolean mayStay(ClusterMetadata metadata, StageAssignment assignment) {
+  private boolean mayStay(
+      ClusterMetadata metadata, ForestGeneration generation, StageAssignment assignment) {
     return isManned(metadata, assignment)
+        && StagePlacer.suits(metadata, generation, assignment.host())
         && !liveness.isSuspect(assignment.host())
         && !metadata.membership().isSlow(assignment.host());
   }

@@ -19,9 +19,10 @@ final class StagePlacer {
       ClusterMetadata metadata, NodeLiveness liveness, ForestGeneration generation) {
     Comparator<Integer> preference =
         healthyFirst(metadata, liveness)
+            .thenComparing(reservedFor(generation, metadata, liveness))
             .thenComparingLong(node -> generation.isOfView() ? heads(metadata, node) : 0)
             .thenComparingLong(node -> hosted(metadata, node, generation.ring().head()))
-            .thenComparing(node -> isHead(metadata, node))
+            .thenComparing(metadata.forests()::isMainHead)
             .thenComparing(node -> metadata.placements().control().target().contains(node))
             // Nodes with adjacent ids share shards, so the two generations begin at opposite ends.
             .thenComparingInt(node -> generation.id() % 2 == 0 ? -node : node);
@@ -40,9 +41,10 @@ final class StagePlacer {
         healthyFirst(metadata, liveness)
             .thenComparing(
                 node -> filled(metadata, node, old) + size > MemoryBudget.STAGES_PER_NODE)
+            .thenComparing(reservedFor(generation, metadata, liveness))
             .thenComparing(node -> old == null || node != old.host())
             .thenComparingDouble(
-                node -> filled(metadata, node, old) + (isHead(metadata, node) ? 1 : 0))
+                node -> filled(metadata, node, old) + (metadata.forests().isMainHead(node) ? 1 : 0))
             .thenComparing(node -> metadata.placements().control().target().contains(node))
             // The same few nodes take turns as the builder. On any other, the builder's code would
             // not be compiled yet, and a stage is full before the compiler has finished.
@@ -57,6 +59,24 @@ final class StagePlacer {
         .map(host -> new StageAssignment(host, incarnation(liveness, host)));
   }
 
+  /** In a large cluster, the main forest belongs on the reserved nodes, and views elsewhere. */
+  static boolean suits(ClusterMetadata metadata, ForestGeneration generation, int node) {
+    return !metadata.isLarge()
+        || (generation.isOfView() ? !metadata.isSpared(node) : metadata.isReserved(node));
+  }
+
+  /** Puts first the suitable nodes that neither run the controller nor are a head already. */
+  private static Comparator<Integer> reservedFor(
+      ForestGeneration generation, ClusterMetadata metadata, NodeLiveness liveness) {
+    if (!metadata.isLarge()) {
+      return (_, _) -> 0;
+    }
+    Optional<Integer> active = liveness.leaderOf(metadata, ClusterMetadata.CONTROLLER_GROUP);
+    return Comparator.<Integer, Boolean>comparing(node -> active.equals(Optional.of(node)))
+        .thenComparing(metadata.forests()::isMainHead)
+        .thenComparing(node -> !suits(metadata, generation, node));
+  }
+
   private static Comparator<Integer> healthyFirst(ClusterMetadata metadata, NodeLiveness liveness) {
     return Comparator.<Integer, Boolean>comparing(liveness::isSuspect)
         .thenComparing(metadata.membership()::isSlow)
@@ -67,11 +87,6 @@ final class StagePlacer {
 
   private static long incarnation(NodeLiveness liveness, int node) {
     return liveness.lastNodeReport(node).orElseThrow().incarnation();
-  }
-
-  private static boolean isHead(ClusterMetadata metadata, int node) {
-    return metadata.forests().mainGenerations().stream()
-        .anyMatch(generation -> generation.head() == node);
   }
 
   private static long heads(ClusterMetadata metadata, int node) {
