@@ -97,9 +97,7 @@ final class ActiveController implements CommitBatcher.Listener {
         new ViewDescriptions(
             liveness, ringProgress, reconcilers.builds, reconcilers.rebuilder::isLost);
     this.rounds = new CommitBatcher(log, machine, loop, MinAppendInterval.CONTROLLER_MILLIS, this);
-    this.detector =
-        new FailureDetector(
-            endpoint, liveness, () -> rounds.state().metadata().membership().memberIds());
+    this.detector = new FailureDetector(endpoint, liveness, () -> rounds.state().metadata());
     this.jobLogger = new JobLogger(rounds.state().metadata());
     this.pace = new BuildPace(loop::nowMillis);
     this.polls = new LongPolls(loop, rounds::state, pace);

@@ -1,7 +1,10 @@
 package io.ringstream.controller;
 
+import io.ringstream.controller.protocol.CheckNodes;
 import io.ringstream.controller.protocol.ControllerMessages.AskIncarnation;
 import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.RpcException;
 import java.util.HashSet;
@@ -14,7 +17,8 @@ import java.util.function.Supplier;
  * since it needs the main loop of both nodes. So a node whose heartbeat is late is asked directly.
  * A refused connection shows at once that its process is gone, and a reply from its network thread
  * shows that it is not. Only a machine that says nothing at all is left to {@link
- * io.ringstream.controller.state.NodeLiveness}'s timeout.
+ * io.ringstream.controller.state.NodeLiveness}'s timeout, and the other nodes are told to check on
+ * it meanwhile.
  */
 final class FailureDetector {
   private static final long TICK_MILLIS = 100;
@@ -27,14 +31,15 @@ final class FailureDetector {
 
   private final LoopRpc endpoint;
   private final NodeLiveness liveness;
-  private final Supplier<List<Integer>> members;
+  private final Supplier<ClusterMetadata> metadata;
   private final Set<Integer> asking = new HashSet<>();
+  private Set<Integer> doubted = Set.of();
   private boolean stopped;
 
-  FailureDetector(LoopRpc endpoint, NodeLiveness liveness, Supplier<List<Integer>> members) {
+  FailureDetector(LoopRpc endpoint, NodeLiveness liveness, Supplier<ClusterMetadata> metadata) {
     this.endpoint = endpoint;
     this.liveness = liveness;
-    this.members = members;
+    this.metadata = metadata;
     endpoint.loop().execute(this::tick);
   }
 
@@ -47,14 +52,36 @@ final class FailureDetector {
       return;
     }
     liveness.tick();
-    for (int node : members.get()) {
+    List<Integer> members = metadata.get().membership().memberIds();
+    for (int node : members) {
       // A node that is down needs no probe: it sends a heartbeat when it is back.
       boolean inDoubt = !liveness.isDown(node) && liveness.isLate(node, LATE_MILLIS);
       if (inDoubt && asking.add(node)) {
         ask(node);
       }
     }
+    if (metadata.get().featureLevel() >= FeatureLevels.THIRD) {
+      spreadDoubts(members);
+    }
     endpoint.loop().after(TICK_MILLIS, this::tick);
+  }
+
+  /** Each silence is told once. A leader that hears less than half the nodes is itself at fault. */
+  private void spreadDoubts(List<Integer> members) {
+    List<Integer> silent =
+        members.stream()
+            .filter(node -> liveness.isSilentFor(node, NodeLiveness.DOUBT_MILLIS))
+            .toList();
+    List<Integer> news =
+        silent.stream().filter(node -> !doubted.contains(node) && !liveness.isDown(node)).toList();
+    doubted = Set.copyOf(silent);
+    if (!news.isEmpty() && 2 * silent.size() < members.size()) {
+      members.stream()
+          .filter(node -> !doubted.contains(node))
+          .forEach(
+              node ->
+                  endpoint.peers().call(node, new CheckNodes(news), NodeLiveness.SILENCE_MILLIS));
+    }
   }
 
   private void ask(int node) {

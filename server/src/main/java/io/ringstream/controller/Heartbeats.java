@@ -139,7 +139,8 @@ final class Heartbeats {
     var ready = new HashSet<Integer>();
     var catchingUp = new HashMap<Integer, Set<Integer>>();
     for (int node : metadata.membership().memberIds()) {
-      if (!liveness.hasPurged(node, lastPurgedCut)) {
+      if (!liveness.hasPurged(node, lastPurgedCut)
+          || liveness.isSilentFor(node, NodeLiveness.QUIET_MILLIS)) {
         continue;
       }
       if (liveness.isReady(node)) {

@@ -49,6 +49,12 @@ public record RingAssignment(
     return Stream.concat(Stream.of(head), stages.stream()).toList();
   }
 
+  /** Whether that node is the head, the host of a stage, or a home. */
+  public boolean runsOn(int node) {
+    return assignments().stream().anyMatch(role -> role.host() == node)
+        || (homes != null && homes.nodesByPartition().contains(node));
+  }
+
   public RingAssignment withHead(StageAssignment assignment) {
     return new RingAssignment(assignment, firstStage, stages, homes);
   }

@@ -51,6 +51,7 @@ import io.ringstream.migration.ClusterMigration;
 import io.ringstream.migration.LocalMigrations;
 import io.ringstream.model.Label;
 import io.ringstream.node.health.HealthWatchdog;
+import io.ringstream.node.health.SilentPeers;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.config.NodeConfig;
 import io.ringstream.platform.loop.EventLoop;
@@ -131,7 +132,8 @@ public final class Node implements ClusterApi {
   /** What had been purged when this node last had no file of an ended generation. */
   private int cleanThrough;
 
-  public Node(NodeConfig config, NodeEnvironment world) {
+  public Node(NodeConfig config, NodeEnvironment given) {
+    NodeEnvironment world = given.with(new SilentPeers(given.peers(), given.loops().main()));
     EventLoops loops = world.loops();
     var main = new LoopRpc(world.peers(), loops.main());
     RandomGenerator random = world.random();

@@ -37,4 +37,23 @@ public record NodeEnvironment(
     LatencyProbes.Machine machine,
     Counters counters,
     ForestMemoryLimits forest,
-    DedupSettings dedup) {}
+    DedupSettings dedup) {
+
+  NodeEnvironment with(Rpc other) {
+    return new NodeEnvironment(
+        other,
+        loops,
+        logs,
+        random,
+        calendar,
+        disk,
+        ledger,
+        webhooks,
+        newBlockingLoop,
+        backupStores,
+        machine,
+        counters,
+        forest,
+        dedup);
+  }
+}

@@ -5,9 +5,7 @@ import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.protocol.StopMessages.AskIfStopping;
 import io.ringstream.controller.protocol.StopMessages.StopState;
 import io.ringstream.metadata.ClusterMetadata;
-import io.ringstream.metadata.HomeAssignment;
 import io.ringstream.metadata.MetadataCache;
-import io.ringstream.metadata.RingAssignment;
 import io.ringstream.platform.loop.LoopRpc;
 import java.util.HashSet;
 import java.util.List;
@@ -130,16 +128,10 @@ public final class PlannedStop {
   private boolean hasWork(ClusterMetadata metadata) {
     return !metadata.membership().stopping().contains(endpoint.self())
         || metadata.forests().generations().stream()
-            .anyMatch(generation -> hasRole(generation.ring()))
+            .anyMatch(generation -> generation.ring().runsOn(endpoint.self()))
         || report.get().copies().stream()
             .anyMatch(
                 replica -> replica.leads() && !metadataCache.fitToLead(replica.group()).isEmpty());
-  }
-
-  private boolean hasRole(RingAssignment ring) {
-    HomeAssignment homes = ring.homes();
-    return ring.assignments().stream().anyMatch(role -> role.host() == endpoint.self())
-        || (homes != null && homes.nodesByPartition().contains(endpoint.self()));
   }
 
   private void end(Outcome reached) {

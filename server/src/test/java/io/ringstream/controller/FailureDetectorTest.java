@@ -3,10 +3,14 @@ package io.ringstream.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Status;
+import io.ringstream.controller.protocol.CheckNodes;
 import io.ringstream.controller.protocol.ControllerMessages.AskIncarnation;
 import io.ringstream.controller.protocol.ControllerMessages.Incarnation;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.TestMetadata;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.ManualRpc;
@@ -21,6 +25,7 @@ class FailureDetectorTest {
 
   private final ManualEventLoop loop = new ManualEventLoop();
   private final ManualRpc peers = new ManualRpc();
+  private ClusterMetadata metadata = TestMetadata.founding(3);
   private long stalledMillis;
   private NodeLiveness liveness;
 
@@ -92,9 +97,52 @@ class FailureDetectorTest {
     assertThat(liveness.isDown(NODE)).isTrue();
   }
 
+  @Test
+  void theOthersAreToldOnceOfANodeThatIsSilent() {
+    leadAndHearOnce();
+
+    loop.runFor(NodeLiveness.DOUBT_MILLIS - 100);
+    assertThat(peers.waiting(CheckNodes.class)).isEmpty();
+
+    loop.runFor(10_000);
+    assertThat(peers.waiting(CheckNodes.class))
+        .hasSize(2)
+        .containsOnly(new CheckNodes(List.of(NODE)));
+  }
+
+  @Test
+  void theyAreNotToldOfOneThatIsBusy() {
+    leadAndHearOnce();
+
+    answerFor(5_000, INCARNATION);
+
+    assertThat(peers.waiting(CheckNodes.class)).isEmpty();
+  }
+
+  @Test
+  void anOlderReleaseIsNeverTold() {
+    metadata = metadata.withFeatureLevel(FeatureLevels.THIRD - 1);
+    leadAndHearOnce();
+
+    loop.runFor(10_000);
+
+    assertThat(peers.waiting(CheckNodes.class)).isEmpty();
+  }
+
+  @Test
+  void aNewLeaderCountsItsPredecessorsSilenceFromItsLastCall() {
+    lead(LONG_AGO);
+    liveness.inherit(NODE, 900);
+
+    loop.runFor(NodeLiveness.QUIET_MILLIS - 900);
+
+    assertThat(liveness.isSilentFor(NODE, NodeLiveness.QUIET_MILLIS)).isTrue();
+  }
+
   private void lead(long startedMillis) {
     liveness = new NodeLiveness(() -> loop.nowMillis() + stalledMillis, startedMillis);
-    new FailureDetector(new LoopRpc(peers, loop), liveness, () -> List.of(NODE));
+    loop.every(100, () -> List.of(0, 2).forEach(this::beat));
+    new FailureDetector(new LoopRpc(peers, loop), liveness, () -> metadata);
     loop.runFor(0);
   }
 
@@ -105,8 +153,12 @@ class FailureDetectorTest {
   }
 
   private void beat() {
+    beat(NODE);
+  }
+
+  private void beat(int node) {
     liveness.heard(
-        NODE,
+        node,
         new NodeReport(
             INCARNATION,
             1,

@@ -76,11 +76,21 @@ final class EraReconciler {
   }
 
   /**
-   * The reason for a new ring epoch, if the generation needs one. The replay is shortest when an
-   * era has just retired.
+   * Whether a new ring epoch would cost little now. It costs least when an era has just retired.
    */
+  boolean isReplayShort(
+      NextControllerState pendingState, ForestGeneration before, ForestGeneration advanced) {
+    long replayLinks =
+        ringProgress.progress(advanced).map(RingCheckpoint::fed).orElse(0L)
+            - pendingState.checkpoint(advanced).fed();
+    return advanced.directory().retired() > before.directory().retired()
+        || replayLinks
+            <= SHORT_REPLAY_LINKS_PER_NODE * pendingState.metadata().membership().workers().size();
+  }
+
+  /** The reason for a new ring epoch, if the generation needs one for its homes. */
   Optional<String> whyRestart(
-      NextControllerState pendingState, ForestGeneration generation, boolean hasJustRetired) {
+      NextControllerState pendingState, ForestGeneration generation, boolean replayIsShort) {
     ClusterMetadata metadata = pendingState.metadata();
     int slowHome = ringProgress.eras(generation).slowHome();
     // A penalty would move the main forest's homes too, so a view's head cannot give one.
@@ -93,16 +103,7 @@ final class EraReconciler {
             generation, pendingState.ringWatermark(), BALANCE_MAX_LAG_MILLIS)) {
       placer.postponeBalancing(generation);
     }
-    long replayLinks =
-        ringProgress.progress(generation).map(RingCheckpoint::fed).orElse(0L)
-            - pendingState.checkpoint(generation).fed();
-    Optional<String> why =
-        placer.whyMove(
-            metadata,
-            generation,
-            hasJustRetired
-                || replayLinks
-                    <= SHORT_REPLAY_LINKS_PER_NODE * metadata.membership().workers().size());
+    Optional<String> why = placer.whyMove(metadata, generation, replayIsShort);
     if (why.isPresent()) {
       // The head and the stages then leave a silent node at the same time as the homes.
       metadata.membership().workers().stream().filter(placer::isSilent).forEach(liveness::suspect);

@@ -1,5 +1,7 @@
 package io.ringstream.controller.reconcile;
 
+import static java.util.function.Predicate.not;
+
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
@@ -11,8 +13,10 @@ import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.metadata.StageAssignment;
 import io.ringstream.platform.rpc.RpcException;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -68,6 +72,7 @@ public final class RingReconciler {
 
   private void keepRunning(NextControllerState pendingState, ForestGeneration generation) {
     ClusterMetadata metadata = pendingState.metadata();
+    List<Integer> stopping = metadata.membership().stopping();
     if (!generation.ring().assignments().stream()
         .allMatch(assignment -> isManned(metadata, assignment))) {
       layOut(
@@ -75,7 +80,8 @@ public final class RingReconciler {
           generation,
           pendingState.checkpoint(generation),
           "a node has left the ring");
-    } else if (clock.getAsLong() >= keepSlowHostsUntilMillis && hasSlowHost(metadata, generation)) {
+    } else if (clock.getAsLong() >= keepSlowHostsUntilMillis
+        && hasSlowHost(metadata, generation, not(stopping::contains))) {
       layOut(
           pendingState,
           generation,
@@ -83,8 +89,16 @@ public final class RingReconciler {
           "a node in the ring is slow");
     } else {
       ForestGeneration next = eras.advance(pendingState, generation);
-      eras.whyRestart(
-              pendingState, next, next.directory().retired() > generation.directory().retired())
+      boolean replayIsShort = eras.isReplayShort(pendingState, generation, next);
+      eras.whyRestart(pendingState, next, replayIsShort)
+          .or(
+              () ->
+                  Optional.of("a node in the ring is stopping")
+                      .filter(
+                          _ ->
+                              replayIsShort
+                                  && clock.getAsLong() >= keepSlowHostsUntilMillis
+                                  && hasSlowHost(metadata, next, stopping::contains)))
           .ifPresent(why -> layOut(pendingState, next, pendingState.checkpoint(next), why));
     }
   }
@@ -190,15 +204,17 @@ public final class RingReconciler {
    * A slow host counts only if its work can move to a node that is not slow. Otherwise new ring
    * epochs would begin without end.
    */
-  private boolean hasSlowHost(ClusterMetadata metadata, ForestGeneration generation) {
+  private boolean hasSlowHost(
+      ClusterMetadata metadata, ForestGeneration generation, Predicate<Integer> among) {
+    Predicate<Integer> isSlow = among.and(metadata.membership()::isSlow);
     RingAssignment ring = generation.ring();
     Stream<Optional<StageAssignment>> moves =
         Stream.concat(
             Stream.of(ring.head())
-                .filter(head -> metadata.membership().isSlow(head.host()))
+                .filter(head -> isSlow.test(head.host()))
                 .map(_ -> StagePlacer.head(metadata, liveness, generation)),
             ring.stageNumbers()
-                .filter(stage -> metadata.membership().isSlow(ring.assignment(stage).host()))
+                .filter(stage -> isSlow.test(ring.assignment(stage).host()))
                 .mapToObj(stage -> StagePlacer.host(metadata, liveness, generation, stage)));
     return moves
         .flatMap(Optional::stream)

@@ -5,6 +5,7 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.platform.config.NodeAddress;
+import io.ringstream.platform.rpc.RpcException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +23,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeLiveness {
   public static final long SILENCE_MILLIS = 2_000;
+
+  /** Nothing waits for a node that has been silent for this long, though it is not yet down. */
+  public static final long QUIET_MILLIS = 1_200;
+
+  /** After this much silence, the other nodes begin to find that out for themselves. */
+  public static final long DOUBT_MILLIS = 800;
 
   /** A process that answers probes but sends no heartbeat for this long counts as down too. */
   public static final long BUSY_MILLIS = 10_000;
@@ -62,6 +69,8 @@ public final class NodeLiveness {
   /** When a shard's leader first and last reported less than was acknowledged. */
   private record ShortReports(long firstMillis, long lastMillis) {}
 
+  private int predecessor = RpcException.NOBODY;
+  private long predecessorSilentMillis;
   private long lastTickMillis = Long.MAX_VALUE;
   private long stalledMillis;
 
@@ -86,6 +95,12 @@ public final class NodeLiveness {
     this.lagging = new LaggingReplicas(this::listeningMillis);
     this.startUpEndsMillis = startedMillis + START_UP_MILLIS;
     this.sinceMillis = clock.getAsLong();
+  }
+
+  /** Takes over what this node found as a follower: the last leader has been silent for so long. */
+  public void inherit(int lastLeader, long silentMillis) {
+    predecessor = lastLeader;
+    predecessorSilentMillis = silentMillis;
   }
 
   public void heard(int node, NodeReport nodeReport) {
@@ -245,7 +260,7 @@ public final class NodeLiveness {
 
   public long silentMillis(int node) {
     Heard last = heard.get(node);
-    return listeningMillis() - (last == null ? sinceMillis : last.atMillis());
+    return listeningMillis() - (last == null ? watchedSinceMillis(node) : last.atMillis());
   }
 
   /** Whether the node is down, and has been silent for that long. */
@@ -257,7 +272,11 @@ public final class NodeLiveness {
   public boolean isSilentFor(int node, long millis) {
     return silentMillis(node) >= millis
         && !mayBeStarting(node)
-        && listeningMillis() - answeredAt.getOrDefault(node, sinceMillis) >= millis;
+        && listeningMillis() - answeredAt.getOrDefault(node, watchedSinceMillis(node)) >= millis;
+  }
+
+  private long watchedSinceMillis(int node) {
+    return node == predecessor ? sinceMillis - predecessorSilentMillis : sinceMillis;
   }
 
   public boolean isLate(int node, long millis) {

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -49,4 +50,9 @@ public interface Rpc {
 
   /** From now on, exchanges no request with a node whose release is too old for that level. */
   default void requireFeatureLevel(int level) {}
+
+  /**
+   * Tells the listener each node to which a connection ends, which is the first sign of a crash.
+   */
+  default void whenConnectionBreaks(IntConsumer listener) {}
 }

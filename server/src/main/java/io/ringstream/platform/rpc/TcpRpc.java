@@ -40,12 +40,14 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -91,6 +93,7 @@ public final class TcpRpc implements Rpc, AutoCloseable {
   private final ResumableCalls resumables;
   private final Map<Integer, Long> clusterIds = new HashMap<>();
   private final Map<Integer, String> certificates = new ConcurrentHashMap<>();
+  private final List<IntConsumer> breakListeners = new CopyOnWriteArrayList<>();
   private volatile Set<Integer> removedNodes = Set.of();
   private volatile Set<String> revoked = Set.of();
   private volatile LongSupplier clusterId = () -> NO_CLUSTER;
@@ -202,6 +205,11 @@ public final class TcpRpc implements Rpc, AutoCloseable {
   @Override
   public void requireFeatureLevel(int level) {
     levels = FeatureLevels.SUPPORTED.from(level);
+  }
+
+  @Override
+  public void whenConnectionBreaks(IntConsumer listener) {
+    breakListeners.add(listener);
   }
 
   @Override
@@ -415,6 +423,7 @@ public final class TcpRpc implements Rpc, AutoCloseable {
       certificates.remove(lane.node());
     }
     relays.lostConnection(lane.node());
+    breakListeners.forEach(listener -> listener.accept(lane.node()));
   }
 
   private void connect(

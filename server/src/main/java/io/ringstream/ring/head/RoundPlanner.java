@@ -44,6 +44,7 @@ final class RoundPlanner {
   private State state = new AtRest();
   private Wait wait = Wait.NONE;
   private EarlyCheckpoint earlyCheckpoint;
+  private boolean endsEraEarly;
 
   /** The point at the end of the last round. */
   private RingCheckpoint reached;
@@ -191,6 +192,11 @@ final class RoundPlanner {
     return rest;
   }
 
+  /** Ends the present era without waiting for it to fill. */
+  void endEraEarly() {
+    endsEraEarly |= !eraFill.isEmpty() || state instanceof Feeding;
+  }
+
   /** The stage that the next era needs, once for each era. Ask whenever a round or target ends. */
   OptionalInt takeStageRequest() {
     return eraIsDue() && lastRequestedStage == era
@@ -215,6 +221,7 @@ final class RoundPlanner {
     if (load.sealsBefore() > 0) {
       eraFill.end(era++);
       lastRequestedStage = era;
+      endsEraEarly = false;
       if (earlyCheckpoint == EarlyCheckpoint.DUE) {
         earlyCheckpoint = EarlyCheckpoint.NONE;
       }
@@ -246,7 +253,8 @@ final class RoundPlanner {
   }
 
   private boolean eraIsDue() {
-    return eraFill.isFull() || (earlyCheckpoint == EarlyCheckpoint.DUE && !eraFill.isEmpty());
+    return eraFill.isFull()
+        || ((endsEraEarly || earlyCheckpoint == EarlyCheckpoint.DUE) && !eraFill.isEmpty());
   }
 
   private void arriveAt(

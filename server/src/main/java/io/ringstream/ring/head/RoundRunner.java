@@ -89,9 +89,17 @@ final class RoundRunner {
     return slowHomes.slowHome();
   }
 
-  /** Takes a later version of the ring epoch's metadata. */
+  /**
+   * Takes a later version of the ring epoch's metadata. The ring leaves a slow or stopping node
+   * when an era has just retired, since the replay is then short. So the present era ends for that.
+   */
   void update(ForestGeneration next) {
+    List<Integer> before = avoided;
     avoided = requireNonNull(next.ring().homes()).avoided();
+    if (avoided.stream().anyMatch(node -> !before.contains(node) && next.ring().runsOn(node))) {
+      planner.endEraEarly();
+      requestStage();
+    }
   }
 
   /** See {@link RoundPlanner#aimAt}. */

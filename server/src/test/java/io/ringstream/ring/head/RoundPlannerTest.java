@@ -173,6 +173,22 @@ class RoundPlannerTest {
   }
 
   @Test
+  void anEraEndsEarlyForAMoveUnlessItIsEmpty() {
+    planner.endEraEarly();
+    planner.aimAt(target(1, 10, 0));
+    feedRound(0, 0);
+    assertThat(planner.takeStageRequest()).isEmpty();
+
+    planner.endEraEarly();
+    assertThat(planner.takeStageRequest()).hasValue(1);
+    assertThat(planner.take(MANY_STAGES).sealsBefore()).isEqualTo(1);
+
+    planner.aimAt(target(2, 20, 0));
+    feedRound(0, 0);
+    assertThat(planner.endsEra(MANY_STAGES)).isFalse();
+  }
+
+  @Test
   void onlyARingThatAnswersAndIsNotFarBehindReadsLive() {
     assertThat(firstRead(ReadPolicy.ALL_LINKS, true, 4_000_000).live()).isTrue();
     assertThat(firstRead(ReadPolicy.ALL_LINKS, true, 4_000_001).live()).isFalse();
