@@ -1,5 +1,6 @@
 package io.ringstream.harness.flood;
 
+import io.ringstream.api.Trust;
 import io.ringstream.harness.http.Endpoint;
 import io.ringstream.harness.recorder.WaryClient;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -38,6 +40,9 @@ public final class Flood implements Callable<Integer> {
 
   @Option(names = "--token", description = "Goes with --urls.")
   @Nullable String token;
+
+  @Option(names = "--ca", paramLabel = "FILE", description = "The authority of https URLs.")
+  @Nullable Path ca;
 
   @Option(names = "--generator", description = "This one's number. Default: ${DEFAULT-VALUE}.")
   int generator;
@@ -95,6 +100,12 @@ public final class Flood implements Callable<Integer> {
   @Option(names = "--period", description = "Seconds for each line. Default: ${DEFAULT-VALUE}.")
   int periodSeconds = 60;
 
+  @Option(
+      names = "--trace",
+      paramLabel = "FILE",
+      description = "Gets a line for each timed request, for harness/machines/report.py.")
+  @Nullable Path traceFile;
+
   @Option(names = "--help", usageHelp = true, description = "Shows this.")
   boolean help;
 
@@ -112,12 +123,17 @@ public final class Flood implements Callable<Integer> {
         });
     Path file = logFile;
     BatchLog earlier = file != null && Files.exists(file) ? BatchLog.read(file) : BatchLog.EMPTY;
-    List<Endpoint> nodes = urls.stream().map(url -> new Endpoint(url, token)).toList();
+    SSLContext trust = ca == null ? null : Trust.in(ca);
+    List<Endpoint> nodes = urls.stream().map(url -> new Endpoint(url, token, trust)).toList();
+    var trace = new Trace();
     try (var client = new WaryClient(nodes, connections, TIMEOUT)) {
-      var run = new FloodRun(this, client, earlier);
+      var run = new FloodRun(this, client, earlier, trace);
       BatchLog log = run.send();
       if (file != null) {
         log.write(file);
+      }
+      if (traceFile != null) {
+        trace.write(traceFile);
       }
       return run.isRight() ? 0 : 1;
     }

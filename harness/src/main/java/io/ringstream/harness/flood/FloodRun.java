@@ -44,9 +44,11 @@ final class FloodRun {
   private final AtomicLong highestSeen = new AtomicLong();
   private final long startNanos;
   private final Timeline timeline;
+  private final Trace trace;
   private volatile int started;
 
-  FloodRun(Flood options, WaryClient client, BatchLog earlier) {
+  FloodRun(Flood options, WaryClient client, BatchLog earlier, Trace trace) {
+    this.trace = trace;
     this.options = options;
     this.client = client;
     this.sites = new Sites(options.generator);
@@ -75,9 +77,9 @@ final class FloodRun {
         started = batch + 1;
         threads.execute(
             () -> {
-              save(batch);
+              Exchange saved = save(batch);
               underWay.release();
-              probe(batch);
+              probe(batch, saved);
             });
       }
     }
@@ -124,21 +126,24 @@ final class FloodRun {
     return startNanos + (long) (1e9 * (batch - first) * Sites.BATCH_LINKS / options.rate);
   }
 
-  private void save(int batch) {
+  private Exchange save(int batch) {
     String lines = sites.lines(batch, log.kinds().get(batch), ageOf(batch));
     Request request =
         Request.links(ByteBuffer.wrap(Zstd.compress(lines.getBytes(UTF_8), 1)))
             .header("Content-Encoding", "zstd")
             .from("flood-" + options.generator + "-" + batch % PRODUCERS, batch / PRODUCERS);
-    long watermark = lastOf(client.save(request)).as(Client.Receipt.class).watermark();
+    Exchange saved = lastOf(client.save(request));
+    long watermark = saved.reply().as(Client.Receipt.class).watermark();
     log.watermarks()[batch] = watermark;
     highestSeen.accumulateAndGet(watermark, Math::max);
     timeline.saved(Sites.BATCH_LINKS);
+    return saved;
   }
 
-  private void probe(int batch) {
+  private void probe(int batch, Exchange saved) {
     if (batch % Math.ceilDiv(options.rate, TIMED_PER_SECOND * Sites.BATCH_LINKS) == 0) {
-      askAbout(batch);
+      trace.request("acknowledgement", dueNanos(batch), saved);
+      trace.request("answer", dueNanos(batch), askAbout(batch));
       timeline.batchAnswered(dueNanos(batch));
     }
   }
@@ -150,37 +155,41 @@ final class FloodRun {
       int newest = Math.min(started, log.size() - 1);
       int reach = random.nextBoolean() ? newest : Math.min(newest, 200);
       long askedNanos = System.nanoTime();
-      askAbout(newest - random.nextInt(1 + reach));
+      trace.request("question", askedNanos, askAbout(newest - random.nextInt(1 + reach)));
       timeline.questionAnswered(askedNanos);
       Await.sleep(Duration.ofMillis(random.nextInt(200)));
     }
   }
 
-  private void askAbout(int batch) {
+  private Exchange askAbout(int batch) {
     var random = ThreadLocalRandom.current();
     BatchKind kind = log.kinds().get(batch);
     var name = new FloodJudge.Name(batch, random.nextInt(kind.newNames()));
     String entity = sites.newName(batch, name.index());
     long freshAt = highestSeen.get();
+    Exchange answer;
     Claim claim;
     if (random.nextBoolean()) {
-      var group = ask(Request.get("/v1/group").with("entity", entity)).as(Answer.Group.class);
+      answer = lastOf(client.ask(Request.get("/v1/group").with("entity", entity)));
+      var group = answer.reply().as(Answer.Group.class);
       claim = new FloodJudge.Size(name, freshAt, group.watermark(), group.size());
     } else {
       // A site of the same region, so that the answer depends on the cuts.
       int site = sites.siteOf(batch, kind, name.index()) ^ random.nextInt(Sites.SITES_OF_A_REGION);
       Request request =
           Request.get("/v1/connected").with("a", entity).with("b", sites.gateway(site));
-      var pair = ask(request).as(Answer.Connected.class);
+      answer = lastOf(client.ask(request));
+      var pair = answer.reply().as(Answer.Connected.class);
       claim = new FloodJudge.Connected(name, freshAt, pair.watermark(), site, pair.connected());
     }
     highestSeen.accumulateAndGet(claim.watermark(), Math::max);
     claims.add(claim);
+    return answer;
   }
 
   private void cut() {
     Await.sleep(Duration.ofSeconds(options.cutAtSeconds));
-    cuts.time(options.cutWeeks, () -> started < log.size());
+    cuts.time(options.cutWeeks, () -> started < log.size(), trace);
   }
 
   private void reportEachPeriod() {
@@ -193,11 +202,11 @@ final class FloodRun {
   }
 
   private Reply ask(Request request) {
-    return lastOf(client.ask(request));
+    return lastOf(client.ask(request)).reply();
   }
 
-  private Reply lastOf(List<Exchange> tries) {
+  private Exchange lastOf(List<Exchange> tries) {
     timeline.refused(tries.size() - 1);
-    return tries.getLast().reply();
+    return tries.getLast();
   }
 }

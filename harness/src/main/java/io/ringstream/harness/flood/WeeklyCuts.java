@@ -21,7 +21,7 @@ record WeeklyCuts(Function<Request, Reply> cluster) {
    * Orders the cut, and prints when each of its steps began. It waits for the purge only while the
    * run goes on, since a lost node holds that up until it is removed.
    */
-  void time(int weeks, BooleanSupplier runGoesOn) {
+  void time(int weeks, BooleanSupplier runGoesOn, Trace trace) {
     long orderedNanos = System.nanoTime();
     Request order = Request.put(path(weeks), Map.of("drop", Sites.dropOldest(weeks)));
     Job cut = cluster.apply(order).as(Job.class);
@@ -36,6 +36,7 @@ record WeeklyCuts(Function<Request, Reply> cluster) {
       if (!step.equals(shown)) {
         long seconds = Duration.ofNanos(System.nanoTime() - orderedNanos).toSeconds();
         System.out.printf("cut after %d s: %s%n", seconds, step);
+        trace.step(step);
       }
       shown = step;
     }
