@@ -1,5 +1,8 @@
 package io.ringstream.controller;
 
+import io.ringstream.controller.protocol.HistoryMark;
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.metadata.MetadataPublisher;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.protocol.ControllerMessages.AskIncarnation;
@@ -48,6 +51,7 @@ final class Heartbeats {
   private final Map<Integer, Long> displaced = new HashMap<>();
   private final Map<Integer, Heartbeat> latest = new HashMap<>();
   private final Map<Integer, String> certificates = new HashMap<>();
+  private final MetadataPublisher publisher = new MetadataPublisher();
   private Readiness readiness = Readiness.of(Set.of());
 
   /** Which incarnation answered a probe that was sent after a heartbeat of {@code sender}. */
@@ -83,17 +87,22 @@ final class Heartbeats {
 
   /** {@code committed} is the newest entry of the log that is known to be committed. */
   HeartbeatResponse reply(Heartbeat beat, ControllerState state, LogEntryId committed) {
+    HistoryMark mark = state.mark(committed);
+    boolean takesChanges = state.metadata().featureLevel() >= FeatureLevels.THIRD;
     return new HeartbeatResponse(
-        hasNews(beat, state)
+        hasNews(beat, state) && !takesChanges
             ? MetadataUpdate.pageFor(beat.node().id(), state.metadata(), beat.endedJobs())
             : null,
-        state.mark(committed),
+        mark,
         readiness.ready(),
         // A node serves once it has the time, and must know by then when the oldest links arrived.
         state.metadata().inheritance().upgradedMillis() == 0
             ? null
             : time(state.metadata()).orElse(null),
-        readiness.catchingUp().isEmpty() ? null : readiness.catchingUp());
+        readiness.catchingUp().isEmpty() ? null : readiness.catchingUp(),
+        hasNews(beat, state) && takesChanges
+            ? publisher.newsFor(beat.metadataCopy(), state.metadata(), mark.tenure())
+            : null);
   }
 
   /** Records the members' zones, and which are stopping. A member not yet heard stays as it was. */

@@ -182,13 +182,13 @@ final class SoleMemberGuard {
             endpoint.call(
                 node, new GetMetadata(config.id(), version, metadataCache.endedJobs()), ASK_MILLIS),
             response -> {
-              asked.remove(node);
               MetadataUpdate newer = response.revision();
               // After newer metadata the node is asked again, since that may come in several pages.
               if (newer == null) {
+                asked.remove(node);
                 answered.add(node);
               } else {
-                metadataCache.adopt(newer);
+                metadataCache.adopt(newer).thenRun(() -> asked.remove(node));
               }
             },
             _ -> asked.remove(node));

@@ -1,6 +1,7 @@
 package io.ringstream.metadata;
 
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,10 @@ public record Forest(@Nullable ForestGeneration serving, @Nullable ForestGenerat
       return building == null ? List.of() : List.of(building);
     }
     return building == null ? List.of(serving) : List.of(serving, building);
+  }
+
+  Optional<ForestGeneration> generation(long id) {
+    return generations().stream().filter(generation -> generation.id() == id).findFirst();
   }
 
   public Forest withBuilding(@Nullable ForestGeneration next) {

@@ -1,5 +1,6 @@
 package io.ringstream.metadata;
 
+import io.ringstream.platform.rpc.RpcRequest.Done;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -10,6 +11,7 @@ import io.ringstream.platform.disk.ChecksummedFile;
 import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.os.PageCache;
+import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.platform.rpc.RpcException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -20,15 +22,17 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Caches the newest metadata that this node knows. Each version is written to disk before anything
- * acts on it, so the node's files are never ahead of the metadata that it restarts with. Any thread
- * may read it.
+ * Caches the newest metadata that this node knows. A version is written to disk before anything acts
+ * on it, so the node's files are never ahead of the metadata that it restarts with. The exception is
+ * a version that only changes {@linkplain MetadataChange.StagesInMemory what a restart loses
+ * anyway}. Any thread may read it, and one thread, its owner, changes it.
  */
 public final class MetadataCache {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataCache.class);
@@ -36,6 +40,7 @@ public final class MetadataCache {
   private static final long LOOK_AGAIN_MILLIS = 10;
 
   private final Path file;
+  private final MetadataTurns turns;
   private final ClusterId clusterId;
   private final JobAndAuditArchive archive;
   private final AuditMark auditMark;
@@ -47,9 +52,22 @@ public final class MetadataCache {
   private volatile List<JobRecord> ended = List.of();
 
   private boolean doubtsOwnJobs;
+  private long source = MetadataNews.NO_SOURCE;
 
+  /** A cache whose owner waits for the disk. */
   public MetadataCache(Path file) {
+    this(file, Runnable::run, Runnable::run);
+  }
+
+  /** The writer goes first, because a new ring epoch waits for every node to store it. */
+  public static MetadataCache onLoops(Path file, EventLoop owner, EventLoop writer) {
+    writer.execute(writer::goFirst);
+    return new MetadataCache(file, owner, writer);
+  }
+
+  private MetadataCache(Path file, Executor owner, Executor writer) {
     this.file = file;
+    this.turns = new MetadataTurns(owner, writer);
     this.clusterId = new ClusterId(file.resolveSibling(ClusterId.FILE));
     this.archive = new JobAndAuditArchive(file.resolveSibling("history"));
     this.auditMark = new AuditMark(file.resolveSibling(AuditMark.FILE));
@@ -80,6 +98,12 @@ public final class MetadataCache {
   /** Null until a new or wiped node has heard from the cluster. */
   public @Nullable ClusterMetadata latest() {
     return metadata;
+  }
+
+  /** That of {@link #latest}, or 0. */
+  public long version() {
+    ClusterMetadata known = metadata;
+    return known == null ? 0 : known.version();
   }
 
   /** The metadata, or a refusal if this node has none as new as {@code version} yet. */
@@ -172,7 +196,7 @@ public final class MetadataCache {
     watchInline(_ -> loop.execute(() -> listener.accept(metadata())));
   }
 
-  /** The same on the caller's thread, and then on the one that adopts. It must return at once. */
+  /** The same on the caller's thread, and then on the owner. It must return at once. */
   public void watchInline(Consumer<ClusterMetadata> listener) {
     listeners.add(listener);
     ClusterMetadata known = metadata;
@@ -191,15 +215,62 @@ public final class MetadataCache {
   public void adoptFromPeer(MetadataUpdate revision, boolean acceptsLoss) {
     ClusterMetadata known = metadata;
     ClusterMetadata offered = revision.metadata();
-    if (known == null
-        || !hasSameNodes(known, offered)
-        || (!acceptsLoss && offered.jobs().ended() <= known.jobs().ended())) {
+    // A node without a controller keeps asking, so offers would pile up behind a slow disk.
+    if (!turns.isWriting()
+        && (known == null
+            || !hasSameNodes(known, offered)
+            || (!acceptsLoss && offered.jobs().ended() <= known.jobs().ended()))) {
       adopt(revision);
     }
   }
 
-  /** Only one thread may call this. */
-  public void adopt(MetadataUpdate revision) {
+  /** See {@link MetadataNews#source}. Only the owner may call this. */
+  public long source() {
+    return source;
+  }
+
+  /** Only the owner may call this. The result completes there, once the update has had its turn. */
+  public CompletableFuture<Done> adopt(MetadataUpdate revision) {
+    return adopt(revision, MetadataNews.NO_SOURCE);
+  }
+
+  /** The same for what the controller sends from feature level 3 on. */
+  public CompletableFuture<Done> adopt(MetadataNews news) {
+    if (news.isWhole()) {
+      return adopt(news.update(), news.source());
+    }
+    turns.add(() -> takeChanges(news));
+    return turns.end();
+  }
+
+  private CompletableFuture<Done> adopt(MetadataUpdate revision, long itsSource) {
+    turns.add(
+        () -> {
+          if (clusterId.get() == Rpc.NO_CLUSTER) {
+            turns.write(() -> clusterId.bindTo(revision.metadata()), () -> {});
+          }
+        });
+    turns.add(() -> takeWhole(revision, itsSource));
+    return turns.end();
+  }
+
+  private void takeChanges(MetadataNews news) {
+    ClusterMetadata known = metadata();
+    if (news.source() != source || news.from() != known.version()) {
+      return;
+    }
+    List<MetadataChange> changes = news.changes();
+    ClusterMetadata next = MetadataChanges.apply(changes, known).withVersion(news.version());
+    if (changes.stream().allMatch(MetadataChange.StagesInMemory.class::isInstance)) {
+      publish(next, source);
+    } else if (mayFollow(next, known)) {
+      store(next, source);
+    } else {
+      source = MetadataNews.NO_SOURCE;
+    }
+  }
+
+  private void takeWhole(MetadataUpdate revision, long itsSource) {
     ClusterMetadata known = metadata;
     if ((known != null && !mayFollow(revision.metadata(), known))
         || !clusterId.bindTo(revision.metadata())) {
@@ -211,6 +282,7 @@ public final class MetadataCache {
       // The cluster may have other jobs under the numbers that an update leaves out.
       doubtsOwnJobs = true;
       ended = List.of();
+      source = MetadataNews.NO_SOURCE;
     } else if (!followsALoss && doubtsOwnJobs) {
       return;
     }
@@ -226,26 +298,43 @@ public final class MetadataCache {
         requireNoForgottenJob(known, next);
       }
       doubtsOwnJobs = false;
-      ended = endedIn(next);
-      ChecksummedFile.write(file, MAGIC, CborCodec.encode(next));
-      metadata = next;
-      listeners.forEach(listener -> listener.accept(next));
+      store(next, itsSource);
     }
   }
 
-  /**
-   * Writes the metadata's file again if it is damaged. Only the thread that adopts may call this.
-   */
+  private void store(ClusterMetadata next, long itsSource) {
+    turns.write(
+        () -> write(next),
+        () -> {
+          ended = endedIn(next);
+          publish(next, itsSource);
+        });
+  }
+
+  private void publish(ClusterMetadata next, long itsSource) {
+    source = itsSource;
+    metadata = next;
+    listeners.forEach(listener -> listener.accept(next));
+  }
+
+  private void write(ClusterMetadata version) {
+    ChecksummedFile.write(file, MAGIC, CborCodec.encode(version));
+  }
+
+  /** Writes the metadata's file again if it is damaged. Only the owner may call this. */
   public void scrub() {
-    ClusterMetadata known = metadata;
-    if (known != null) {
-      try {
-        PageCache.evict(file);
-        ChecksummedFile.read(file, MAGIC);
-      } catch (CorruptFileException | UncheckedIOException damage) {
-        LOG.warn("{}; it is written again", damage.getMessage());
-        ChecksummedFile.write(file, MAGIC, CborCodec.encode(known));
-      }
+    if (metadata != null && !turns.isWriting()) {
+      turns.add(() -> turns.write(this::repairFile, () -> {}));
+    }
+  }
+
+  private void repairFile() {
+    try {
+      PageCache.evict(file);
+      ChecksummedFile.read(file, MAGIC);
+    } catch (CorruptFileException | UncheckedIOException damage) {
+      LOG.warn("{}; it is written again", damage.getMessage());
+      write(metadata());
     }
   }
 

@@ -35,6 +35,15 @@ public sealed interface MetadataChange {
 
   record ForestOfView(String view, @Nullable Forest forest) implements MetadataChange {}
 
+  /**
+   * A stage has been opened, sealed or freed. No file that counts depends on that, and a node that
+   * restarts has lost its stages and homes, so nodes need not store it.
+   */
+  record StagesInMemory(long generation, int first, List<StageAssignment> stages, int sealed)
+      implements MetadataChange {}
+
+  record RetiredStages(long generation, int count) implements MetadataChange {}
+
   record ViewDefinition(String id, @Nullable StoredView view) implements MetadataChange {}
 
   record LastGeneration(long id) implements MetadataChange {}

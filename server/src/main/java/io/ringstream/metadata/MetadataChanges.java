@@ -3,16 +3,19 @@ package io.ringstream.metadata;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Sets;
+import io.ringstream.platform.codec.FeatureLevels;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +73,10 @@ public final class MetadataChanges {
       case MetadataChange.Placement it -> next.place(it.group(), it.placement());
       case MetadataChange.ForestOfView it ->
           next.forests = with(next.forests, it.view(), it.forest());
+      case MetadataChange.StagesInMemory it ->
+          editGeneration(next, it.generation(), known -> EraChanges.apply(it, known));
+      case MetadataChange.RetiredStages it ->
+          editGeneration(next, it.generation(), known -> EraChanges.apply(it, known));
       case MetadataChange.ViewDefinition it -> next.views = with(next.views, it.id(), it.view());
       case MetadataChange.LastGeneration it -> next.lastGenerationId = it.id();
       case MetadataChange.Job it -> editJobs(next, jobs -> jobs.put(it.job().number(), it.job()));
@@ -129,7 +136,7 @@ public final class MetadataChanges {
       }
     }
     compareWhole(it -> new MetadataChange.Routing(it.placements().routing()));
-    compareById(each -> each.forests().byView(), MetadataChange.ForestOfView::new);
+    compareForests();
     compareById(each -> each.forests().views(), MetadataChange.ViewDefinition::new);
     compareWhole(it -> new MetadataChange.LastGeneration(it.forests().lastGenerationId()));
     compareJobs();
@@ -175,6 +182,31 @@ public final class MetadataChanges {
         found.add(change.apply(id, wanted.get(id)));
       }
     }
+  }
+
+  /** Eras end every few seconds, and a whole forest names the nodes of every partition. */
+  private void compareForests() {
+    Map<String, Forest> known = before.forests().byView();
+    Map<String, Forest> wanted = after.forests().byView();
+    for (String view : new TreeSet<>(Sets.union(known.keySet(), wanted.keySet()))) {
+      Forest from = known.get(view);
+      Forest to = wanted.get(view);
+      if (!Objects.equals(from, to)) {
+        Optional<List<MetadataChange>> ofEras =
+            from == null || to == null || before.featureLevel() < FeatureLevels.THIRD
+                ? Optional.empty()
+                : EraChanges.between(from, to);
+        found.addAll(ofEras.orElse(List.of(new MetadataChange.ForestOfView(view, to))));
+      }
+    }
+  }
+
+  private static void editGeneration(
+      MetadataBuilder next, long id, UnaryOperator<ForestGeneration> edit) {
+    var forests = new TreeMap<>(next.forests);
+    forests.replaceAll(
+        (_, forest) -> forest.generation(id).map(edit).map(forest::with).orElse(forest));
+    next.forests = forests;
   }
 
   /** A job's predicate and holds can take hundreds of kilobytes, so they are logged only once. */

@@ -243,7 +243,7 @@ class ActiveControllerTest {
   private ClusterMetadata newsFor(NodeAddress node, long knownVersion) {
     var reply = controller.heartbeat(beat(node, knownVersion));
     commitFor(100);
-    return requireNonNull(reply.resultNow().revision()).metadata();
+    return TestMetadata.wholeIn(requireNonNull(reply.resultNow().news()));
   }
 
   @Test
@@ -319,7 +319,8 @@ class ActiveControllerTest {
         false,
         Testimony.NONE,
         "",
-        false);
+        false,
+        0);
   }
 
   private void commitFor(long millis) {

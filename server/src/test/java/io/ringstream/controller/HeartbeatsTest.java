@@ -154,7 +154,7 @@ class HeartbeatsTest {
             incarnation, 9, disk, 4, purged, replicas, List.of(), List.of(), Status.Delays.NONE);
     var beat =
         new Heartbeat(
-            node, 0, report, new ClockReading(0, 0, true), false, Testimony.NONE, "", false);
+            node, 0, report, new ClockReading(0, 0, true), false, Testimony.NONE, "", false, 0);
 
     heartbeats.heard(beat, metadata);
     heartbeats.reconcile(metadata);

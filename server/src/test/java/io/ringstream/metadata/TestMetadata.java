@@ -37,6 +37,10 @@ public final class TestMetadata {
     return new JobRecord(number, spec, number, new long[] {100}, new JobRecord.Failed("too much"));
   }
 
+  public static ClusterMetadata wholeIn(MetadataNews news) {
+    return news.update().metadata();
+  }
+
   /** That of a node which has heard of this metadata and no other. */
   public static MetadataCache metadataCache(Path folder, ClusterMetadata metadata) {
     var metadataCache = new MetadataCache(folder.resolve("plan"));

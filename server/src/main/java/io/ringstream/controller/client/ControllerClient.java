@@ -1,5 +1,8 @@
 package io.ringstream.controller.client;
 
+import io.ringstream.controller.protocol.ControllerMessages.HeartbeatResponse;
+import io.ringstream.metadata.MetadataNews;
+import static java.util.Objects.requireNonNull;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.protocol.ControllerMessages;
@@ -256,15 +259,15 @@ public final class ControllerClient {
             isRemoved(),
             witness.testimony(),
             config.zone(),
-            stopping);
+            stopping,
+            metadataCache.source());
     long sentMillis = endpoint.loop().nowMillis();
 
     endpoint
         .loop()
         .when(
-            search.call(beat, HEARTBEAT_TIMEOUT_MILLIS),
+            search.call(beat, HEARTBEAT_TIMEOUT_MILLIS).thenCompose(this::adoptMetadataOf),
             heartbeatResponse -> {
-              MetadataUpdate revision = heartbeatResponse.revision();
               // A reply that this node reads after a pause has the time at which the pause began.
               if (endpoint.loop().nowMillis() - sentMillis <= 2 * HEARTBEAT_TIMEOUT_MILLIS
                   && ClusterClock.areClose(clock.reading().millis(), beat.clock().millis())) {
@@ -274,8 +277,7 @@ public final class ControllerClient {
               olderDisks.clear();
               silentMembers.clear();
               metadataCache.noteReady(heartbeatResponse.readiness());
-              Optional.ofNullable(revision).ifPresent(metadataCache::adopt);
-              if (revision == null || !revision.partial()) {
+              if (metadataCache.version() >= heartbeatResponse.offeredVersion()) {
                 controllerReachable = true;
                 // Tokens are trusted from here on, and a batch must not come before the time.
                 lastMetadataAtMillis =
@@ -297,6 +299,22 @@ public final class ControllerClient {
               }
               endpoint.loop().after(RETRY_MILLIS, () -> beat(nodeReport, clock));
             });
+  }
+
+  private CompletableFuture<HeartbeatResponse> adoptMetadataOf(HeartbeatResponse response) {
+    MetadataNews news = response.news();
+    MetadataUpdate revision = response.revision();
+    if (news == null && revision == null) {
+      return CompletableFuture.completedFuture(response);
+    }
+    return endpoint
+        .loop()
+        .submit(
+            () ->
+                news != null
+                    ? metadataCache.adopt(news)
+                    : metadataCache.adopt(requireNonNull(revision)))
+        .thenApply(_ -> response);
   }
 
   private void searchFurther() {

@@ -1,5 +1,6 @@
 package io.ringstream.controller.protocol;
 
+import io.ringstream.metadata.MetadataPublisher;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.ConfirmedTime;
@@ -18,6 +19,7 @@ import io.ringstream.metadata.JobProgress;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.LaterTaggings;
+import io.ringstream.metadata.MetadataNews;
 import io.ringstream.metadata.MetadataUpdate;
 import io.ringstream.metadata.Readiness;
 import io.ringstream.metadata.RingCheckpoint;
@@ -79,6 +81,7 @@ public final class ControllerMessages {
    * @param testimony what the node has seen of the controller's history
    * @param zone from its settings, or the empty string
    * @param isStopping it has been told to stop, and wants its work taken over
+   * @param metadataSource see {@link MetadataNews#source}
    */
   public record Heartbeat(
       NodeAddress node,
@@ -88,21 +91,42 @@ public final class ControllerMessages {
       boolean isRemoved,
       Testimony testimony,
       String zone,
-      boolean isStopping)
+      boolean isStopping,
+      @Since(FeatureLevels.THIRD) long metadataSource)
       implements RpcRequest<HeartbeatResponse> {
+    public MetadataPublisher.Copy metadataCopy() {
+      return new MetadataPublisher.Copy(
+          node.id(), metadataSource, nodeReport.metadataVersion(), endedJobs);
+    }
+
     @Override
     public OptionalInt askingNode() {
       return OptionalInt.of(node.id());
     }
   }
 
-  /** {@code time} is null until a new leader has heard enough clocks. */
+  /**
+   * The controller's reply to one node.
+   *
+   * @param revision newer metadata, before feature level 3
+   * @param time null until a new leader has heard enough clocks
+   * @param news newer metadata, from feature level 3 on
+   */
   public record HeartbeatResponse(
       @Nullable MetadataUpdate revision,
       HistoryMark mark,
       Set<Integer> ready,
       @Nullable ClusterTime time,
-      @Since(FeatureLevels.SECOND) @Nullable Map<Integer, Set<Integer>> catchingUp) {
+      @Since(FeatureLevels.SECOND) @Nullable Map<Integer, Set<Integer>> catchingUp,
+      @Since(FeatureLevels.THIRD) @Nullable MetadataNews news) {
+    /** The version of the metadata that it brings, or 0. */
+    public long offeredVersion() {
+      if (news != null) {
+        return news.version();
+      }
+      return revision == null ? 0 : revision.metadata().version();
+    }
+
     public Readiness readiness() {
       return catchingUp == null ? Readiness.of(ready) : new Readiness(ready, catchingUp);
     }
