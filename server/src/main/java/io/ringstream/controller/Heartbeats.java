@@ -1,24 +1,24 @@
 package io.ringstream.controller;
 
-import io.ringstream.controller.protocol.HistoryMark;
-import io.ringstream.platform.codec.FeatureLevels;
-import io.ringstream.metadata.MetadataPublisher;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.protocol.ControllerMessages.AskIncarnation;
 import io.ringstream.controller.protocol.ControllerMessages.ClusterTime;
 import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
 import io.ringstream.controller.protocol.ControllerMessages.HeartbeatResponse;
+import io.ringstream.controller.protocol.HistoryMark;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.AuditEntryBuilder;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.MetadataPublisher;
 import io.ringstream.metadata.MetadataUpdate;
 import io.ringstream.metadata.NodeCertificates;
 import io.ringstream.metadata.Readiness;
 import io.ringstream.metadata.Zones;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.raft.LogEntryId;

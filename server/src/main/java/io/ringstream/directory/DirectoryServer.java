@@ -188,7 +188,7 @@ public final class DirectoryServer {
               try {
                 DurableFiles.sync(finished);
                 var key = new ProvisionalFiles.Key(ringEpoch, id);
-                store(id.generation()).change(id.partition(), files -> files.take(key, finished));
+                store(id.generation()).take(key, finished);
               } catch (UncheckedIOException failure) {
                 throw failure.getCause() instanceof NoSuchFileException
                     ? RpcException.declined("the writer has deleted " + id.path())

@@ -11,8 +11,11 @@ import io.ringstream.forest.file.CorruptPageException;
 import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.forest.file.ForestLayout;
 import io.ringstream.metadata.DirectoryAssignment;
+import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.disk.SyncGuard;
 import io.ringstream.platform.rpc.RpcException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -24,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * This node's partitions of one generation. They share one cache of filters, so one lock guards
  * them all. Each generation has a lock of its own, so a rebuild's lookups never hold up those of
- * the serving ring.
+ * the serving ring. Claims need that lock, so no sync and no deleting of merged runs happens under
+ * it.
  */
 final class LocalPartitions {
   /** A merge of this many stages needs too much of the disk to run in every partition at once. */
@@ -50,11 +54,13 @@ final class LocalPartitions {
     return partitioning;
   }
 
-  synchronized void open(int partition) {
-    partitions.put(
-        partition,
-        new PartitionStore(
-            generation, partition, layout, folder.resolve(Integer.toString(partition)), filters));
+  /** Opening loads no filter, so it needs no lock. */
+  void open(int partition) {
+    Path own = folder.resolve(Integer.toString(partition));
+    var store = new PartitionStore(generation, partition, layout, own, filters);
+    synchronized (this) {
+      partitions.put(partition, store);
+    }
   }
 
   synchronized void resizeFilterCache(long bytes) {
@@ -79,7 +85,7 @@ final class LocalPartitions {
       throw RpcException.declined("this node has no replica of partition " + partition);
     }
     try {
-      return action.apply(store);
+      return SyncGuard.getWithoutSyncs("under the directory's lock", () -> action.apply(store));
     } catch (CorruptPageException damage) {
       throw discard(damage);
     }
@@ -132,8 +138,27 @@ final class LocalPartitions {
     return get(file.partition(), store -> store.path(file));
   }
 
-  synchronized void add(ForestFileId file) {
-    requireNonNull(partitions.get(file.partition())).add(file);
+  /** Only the directory's loop may call. */
+  void add(ForestFileId file) {
+    var replaced = new ArrayList<Path>();
+    change(file.partition(), store -> store.add(file, replaced::add));
+    replaced.forEach(ForestFolders::delete);
+  }
+
+  /**
+   * Takes a synced file from elsewhere on this disk. It never replaces one, which another replica
+   * may be copying. Only the directory's loop may call.
+   */
+  void take(ProvisionalFiles.Key key, Path finished) {
+    int partition = key.file().partition();
+    if (get(partition, store -> store.provisional().has(key))) {
+      ForestFolders.delete(finished);
+      return;
+    }
+    Path path = get(partition, store -> store.provisional().path(key));
+    ForestFolders.move(finished, path);
+    DurableFiles.syncDirectory(requireNonNull(path.getParent()));
+    change(partition, store -> store.add(key));
   }
 
   /** Deletes the damaged file, and returns the failure for the request that found it. */

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedCollection;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -149,6 +150,11 @@ final class PartitionStore {
 
   /** Adds a finished file, and deletes the runs that it makes redundant. */
   void add(ForestFileId file) {
+    add(file, ForestFolders::delete);
+  }
+
+  /** The same, but {@code deleter} gets those runs. */
+  void add(ForestFileId file, Consumer<Path> deleter) {
     stagesEverHeld = Math.max(stagesEverHeld, file.to());
     Optional<ForestFileId> known = containing(file);
     if (known.isPresent()) {
@@ -158,7 +164,7 @@ final class PartitionStore {
       return;
     }
     try {
-      seriesOf(file).ifPresent(series -> series.add(file, this::remove));
+      seriesOf(file).ifPresent(series -> series.add(file, run -> deleter.accept(forget(run))));
       sizes.put(file, ForestFolders.size(path(file)));
     } catch (CorruptPageException damage) {
       warn(damage);
@@ -170,20 +176,6 @@ final class PartitionStore {
   void add(ProvisionalFiles.Key key) {
     provisional.add(key);
     follow(retired, ringEpoch);
-  }
-
-  /**
-   * Takes a synced file from elsewhere on this disk. It never replaces one, which another replica
-   * may be copying.
-   */
-  void take(ProvisionalFiles.Key key, Path finished) {
-    if (provisional.has(key)) {
-      ForestFolders.delete(finished);
-    } else {
-      ForestFolders.move(finished, provisional.path(key));
-      DurableFiles.syncDirectory(folder);
-      add(key);
-    }
   }
 
   /**
@@ -219,7 +211,7 @@ final class PartitionStore {
   void discard(CorruptPageException damage) {
     if (sizes.containsKey(damage.file())) {
       warn(damage);
-      remove(damage.file());
+      ForestFolders.delete(forget(damage.file()));
     }
   }
 
@@ -298,11 +290,11 @@ final class PartitionStore {
     return file.kind() == Kind.RUN ? Optional.of(runs) : Optional.empty();
   }
 
-  private void remove(ForestFileId file) {
+  private Path forget(ForestFileId file) {
     seriesOf(file).ifPresent(series -> series.remove(file));
     sizes.remove(file);
     knownComplete = Math.min(knownComplete, file.from());
-    ForestFolders.delete(path(file));
+    return path(file);
   }
 
   private static void warn(CorruptPageException damage) {

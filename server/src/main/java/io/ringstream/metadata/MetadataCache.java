@@ -1,6 +1,5 @@
 package io.ringstream.metadata;
 
-import io.ringstream.platform.rpc.RpcRequest.Done;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -13,6 +12,7 @@ import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.os.PageCache;
 import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.platform.rpc.RpcRequest.Done;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,10 +29,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Caches the newest metadata that this node knows. A version is written to disk before anything acts
- * on it, so the node's files are never ahead of the metadata that it restarts with. The exception is
- * a version that only changes {@linkplain MetadataChange.StagesInMemory what a restart loses
- * anyway}. Any thread may read it, and one thread, its owner, changes it.
+ * Caches the newest metadata that this node knows. A version is written to disk before anything
+ * acts on it, so the node's files are never ahead of the metadata that it restarts with. The
+ * exception is a version that only changes {@linkplain MetadataChange.StagesInMemory what a restart
+ * loses anyway}. Any thread may read it, and one thread, its owner, changes it.
  */
 public final class MetadataCache {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataCache.class);

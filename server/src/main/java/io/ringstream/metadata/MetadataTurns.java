@@ -1,9 +1,9 @@
 package io.ringstream.metadata;
 
-import java.util.concurrent.CompletableFuture;
 import io.ringstream.platform.rpc.RpcRequest.Done;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**

@@ -140,7 +140,8 @@ public final class Node implements ClusterApi {
     this.config = config;
     this.world = world;
     this.incarnation = random.nextLong();
-    this.metadataCache = MetadataCache.onLoops(
+    this.metadataCache =
+        MetadataCache.onLoops(
             config.data().resolve("plan"), loops.main(), world.newBlockingLoop().apply("metadata"));
     this.clock = world.calendar();
     this.controller = new ControllerClient(config, main, metadataCache);

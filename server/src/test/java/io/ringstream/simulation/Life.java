@@ -2,7 +2,9 @@ package io.ringstream.simulation;
 
 import static io.ringstream.simulation.World.MILLI;
 
+import io.ringstream.platform.disk.SyncGuard;
 import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.platform.loop.EventLoops;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -96,7 +98,7 @@ final class Life {
     private void takeTurn() {
       if (isAwake()) {
         try {
-          ready.element().run();
+          SyncGuard.strictly(() -> EventLoops.runGuarded(loopName, ready.element()));
         } catch (RuntimeException failure) {
           world.violated(
               name + " stopped, because a task failed on its " + loopName + " loop", failure);

@@ -1,17 +1,18 @@
 package io.ringstream.controller.client;
 
-import io.ringstream.controller.protocol.ControllerMessages.HeartbeatResponse;
-import io.ringstream.metadata.MetadataNews;
 import static java.util.Objects.requireNonNull;
+
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.protocol.ControllerMessages;
 import io.ringstream.controller.protocol.ControllerMessages.GetMetadata;
 import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
+import io.ringstream.controller.protocol.ControllerMessages.HeartbeatResponse;
 import io.ringstream.controller.protocol.ControllerMessages.MetadataResponse;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.MetadataNews;
 import io.ringstream.metadata.MetadataUpdate;
 import io.ringstream.metadata.ReplicaPlacement;
 import io.ringstream.platform.config.NodeAddress;

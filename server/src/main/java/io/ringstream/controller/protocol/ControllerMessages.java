@@ -1,6 +1,5 @@
 package io.ringstream.controller.protocol;
 
-import io.ringstream.metadata.MetadataPublisher;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.ringstream.api.AuditEntry;
 import io.ringstream.api.ConfirmedTime;
@@ -20,6 +19,7 @@ import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.LaterTaggings;
 import io.ringstream.metadata.MetadataNews;
+import io.ringstream.metadata.MetadataPublisher;
 import io.ringstream.metadata.MetadataUpdate;
 import io.ringstream.metadata.Readiness;
 import io.ringstream.metadata.RingCheckpoint;

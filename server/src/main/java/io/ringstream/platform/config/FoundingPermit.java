@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.primitives.Longs;
 import io.ringstream.platform.disk.DurableFiles;
+import io.ringstream.platform.disk.SyncGuard;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -51,7 +52,7 @@ public record FoundingPermit(Path folder) {
 
   public void useUp() {
     if (isValid()) {
-      DurableFiles.deleteTree(folder.resolve(FILE));
+      SyncGuard.whileStarting(() -> DurableFiles.deleteTree(folder.resolve(FILE)));
     }
   }
 }

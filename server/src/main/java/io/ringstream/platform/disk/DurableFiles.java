@@ -85,6 +85,7 @@ public final class DurableFiles {
 
   /** Makes the creations, renamings and deletions in a directory durable. */
   public static void syncDirectory(Path directory) {
+    SyncGuard.beforeSync();
     try (var channel = FileChannel.open(directory, READ)) {
       FileIo.sync(channel, true);
     } catch (IOException e) {

@@ -32,6 +32,7 @@ public final class FileIo {
 
   /** Like {@link FileChannel#force}. */
   public static void sync(FileChannel channel, boolean metadataToo) throws IOException {
+    SyncGuard.beforeSync();
     try (var _ = DiskCalls.beginSyncOf(channel.size())) {
       channel.force(metadataToo);
     }

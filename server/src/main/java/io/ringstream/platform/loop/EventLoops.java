@@ -1,6 +1,8 @@
 package io.ringstream.platform.loop;
 
+import io.ringstream.platform.disk.SyncGuard;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -34,6 +36,7 @@ public record EventLoops(
     EventLoop build,
     EventLoop home,
     EventLoop workers) {
+  static final String MAIN = "main";
   static final String RING = "ring";
   static final String FEED = "feed";
   static final String SCAN = "scan";
@@ -45,6 +48,18 @@ public record EventLoops(
   static final String HOME = "home";
   static final String WORKER = "worker";
 
+  /** Batches are acknowledged and rounds are run on these. */
+  private static final Set<String> WITHOUT_SYNCS = Set.of(MAIN, RING, FEED, HOME, WORKER);
+
+  /** Runs work of the loop of that name, under the {@link SyncGuard} if the loop must not sync. */
+  public static void runGuarded(String name, Runnable work) {
+    if (WITHOUT_SYNCS.contains(name)) {
+      SyncGuard.runWithoutSyncs("on the " + name + " loop", work);
+    } else {
+      work.run();
+    }
+  }
+
   public static EventLoops named(Function<String, EventLoop> newLoop) {
     return named(newLoop, 1);
   }
@@ -52,7 +67,7 @@ public record EventLoops(
   static EventLoops named(Function<String, EventLoop> newLoop, int cores) {
     EventLoop feed = newLoop.apply(FEED);
     return new EventLoops(
-        newLoop.apply("main"),
+        newLoop.apply(MAIN),
         newLoop.apply(RING),
         feed,
         newLoop.apply(SCAN),

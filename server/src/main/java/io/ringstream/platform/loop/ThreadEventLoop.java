@@ -25,7 +25,9 @@ public final class ThreadEventLoop implements EventLoop {
   private ThreadEventLoop(String name, ThreadFactory threads, @Nullable BackgroundPacer pacer) {
     this.pacer = pacer;
     this.name = name;
-    this.thread = new ScheduledThreadPoolExecutor(1, threads);
+    this.thread =
+        new ScheduledThreadPoolExecutor(
+            1, tasks -> threads.newThread(() -> EventLoops.runGuarded(name, tasks)));
   }
 
   /**
