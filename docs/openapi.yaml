@@ -2052,9 +2052,10 @@ paths:
                 site:
                   description: The site of every log that the token sends. If this is left out, the token keeps its site. An empty one is the main network. A new sensor token must have this field if another sensor token exists.
                   oneOf: [{$ref: "#/components/schemas/Site"}, {const: ""}]
-                time_zone: {type: string, description: "The zone of its logs' times that name none. Left out, this and the next two stay as they are. An empty one is removed."}
+                time_zone: {type: string, description: "The zone of its logs' times that name none. Left out, this and the next three stay as they are. An empty one is removed."}
                 columns: {type: string, maxLength: 1024, description: "Those of its logs' rows that come without a header: `default`, `skip` or titles with commas between them. Semicolons separate several."}
                 realm: {type: string, description: The whole realm that its logs mean by a short name that two domains share.}
+                default_format: {type: string, maxLength: 64, description: "The format or mapping of an agent's events whose format is not recognized, or `skip`."}
             example: {"role": "sensor", "sha256": "9f86d081884c7d659a2feaa0c55ad015a3bf4f1b2b0b822cd15d6c15b0f00a08"}
       responses:
         "200":
@@ -3061,7 +3062,7 @@ components:
         limits: {$ref: "#/components/schemas/TokenLimits"}
         site: {type: string, description: "Empty if the token has no site, and `?` while an admin must still state it."}
         expires_at: {type: string, format: date-time, description: Absent if the token never expires.}
-        facts: {type: object, additionalProperties: {type: string}, description: "The `time_zone`, `columns` and `realm` that it states, if any."}
+        facts: {type: object, additionalProperties: {type: string}, description: "The `time_zone`, `columns`, `realm` and `default_format` that it states, if any."}
     SignOnOffer:
       type: object
       required: [enabled]

@@ -25,10 +25,17 @@ public enum SenderFact {
   REALM(
       "have accounts of a short realm that two domains share",
       "REALM",
-      " \"ringstream realm\" lists the domains.");
+      " \"ringstream realm\" lists the domains."),
+  DEFAULT_FORMAT(
+      "are of no format that was recognized",
+      "FORMAT",
+      " Give a format, a stored mapping, or skip to pass over such records.");
+
+  /** As the default format, it makes the records of no known format unreadable. */
+  public static final String SKIP = "skip";
 
   /** Those that a token keeps in {@link Token#facts}. Its site is a field of its own. */
-  public static final List<SenderFact> BESIDE_SITE = List.of(TIME_ZONE, COLUMNS, REALM);
+  public static final List<SenderFact> BESIDE_SITE = List.of(TIME_ZONE, COLUMNS, REALM, DEFAULT_FORMAT);
 
   /** The member of a problem that names the fact. */
   private static final String MISSING = "missing";
@@ -79,6 +86,7 @@ public enum SenderFact {
         yield value;
       }
       case REALM -> realm(value.toLowerCase(Locale.ROOT));
+      case DEFAULT_FORMAT -> formatName(value);
     };
   }
 
@@ -90,13 +98,13 @@ public enum SenderFact {
   public String howToState(String token) {
     String name = token.isEmpty() ? "TOKEN" : token;
     String command = this == SITE ? "site " + name : "state %s %s".formatted(name, option());
-    return "Some records%s %s, so they are refused. Run \"ringstream token %s %s\", or send them with %s or %s=.%s"
+    return "Some records%s %s, so they are refused. Run \"ringstream token %s %s\", or send them with %s%s=.%s"
         .formatted(
             token.isEmpty() ? "" : " from " + token,
             symptom,
             command,
             placeholder,
-            option(),
+            this == DEFAULT_FORMAT ? "" : option() + " or ",
             key(),
             advice);
   }
@@ -105,6 +113,14 @@ public enum SenderFact {
     if (!Realm.canHaveShortName(name)) {
       throw new Refusal(
           Code.INVALID_REQUEST, "A realm must be a whole name, such as corp.example.");
+    }
+    return name;
+  }
+
+  private static String formatName(String name) {
+    if (!name.matches("[\\w.-]{1,64}")) {
+      throw new Refusal(
+          Code.INVALID_REQUEST, "A default format must be the name of a format or a mapping, or skip.");
     }
     return name;
   }

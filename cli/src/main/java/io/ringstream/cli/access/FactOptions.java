@@ -41,12 +41,20 @@ final class FactOptions {
       description = "The whole realm that its logs mean by a short name that two domains share.")
   private @Nullable String realm;
 
+  @Option(
+      names = "--default-format",
+      paramLabel = "FORMAT",
+      description =
+          "The format or mapping of an agent's events whose format is not recognized, or skip to pass over them.")
+  private @Nullable String defaultFormat;
+
   /** The caller may add to the result. */
   Map<SenderFact, String> facts() {
     var facts = new EnumMap<SenderFact, String>(SenderFact.class);
     facts.compute(SenderFact.TIME_ZONE, (_, _) -> timeZone);
     facts.compute(SenderFact.COLUMNS, (_, _) -> columns);
     facts.compute(SenderFact.REALM, (_, _) -> realm);
+    facts.compute(SenderFact.DEFAULT_FORMAT, (_, _) -> defaultFormat);
     return facts;
   }
 

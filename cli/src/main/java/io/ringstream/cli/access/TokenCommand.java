@@ -193,7 +193,7 @@ public final class TokenCommand implements Callable<Integer> {
       throws IOException {
     Map<SenderFact, String> facts = stated.facts();
     if (facts.isEmpty()) {
-      throw new Failure("Give --time-zone, --columns or --realm.");
+      throw new Failure("Give --time-zone, --columns, --realm or --default-format.");
     }
     try (Ringstream cluster = remote.connect()) {
       cluster.tokens().state(name, facts);

@@ -49,6 +49,13 @@ public abstract sealed class AgentBody permits BulkBody, CollectorBody {
     return lastNamed;
   }
 
+  Optional<BodyFormat> exactlyNamed(String name) {
+    return name.isEmpty() ? Optional.empty() : formats.apply(name);
+  }
+
+  /** Whether the sender heeds a result for each event. Otherwise a success covers them all. */
+  abstract boolean repliesByEvent();
+
   abstract void readAll(RecordBuffer window, AgentEvents events, ParsedBodyBuilder packer)
       throws IOException;
 

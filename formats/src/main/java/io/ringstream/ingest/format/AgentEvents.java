@@ -47,6 +47,8 @@ final class AgentEvents {
   private record Table(HashCode stream, BodyFormat format) {}
 
   private final ParsedBodyBuilder packer;
+  private final AgentBody body;
+  private final String defaultFormat;
   private final Function<BodyFormat, FormatReader> newReader;
   private final Map<BodyFormat, FormatReader> withoutHeader = new HashMap<>();
   private final Map<Table, FormatReader> withHeader = new HashMap<>();
@@ -55,8 +57,11 @@ final class AgentEvents {
 
   private boolean usesHeader;
 
-  AgentEvents(ParsedBodyBuilder packer, Function<BodyFormat, FormatReader> newReader) {
+  /** {@code defaultFormat} is what the request or its token states, or empty. */
+  AgentEvents(ParsedBodyBuilder packer, AgentBody body, String defaultFormat, Function<BodyFormat, FormatReader> newReader) {
     this.packer = packer;
+    this.body = body;
+    this.defaultFormat = defaultFormat;
     this.newReader = newReader;
   }
 
@@ -116,10 +121,8 @@ final class AgentEvents {
             .or(object::ownFormat)
             .or(() -> Optional.ofNullable(formatOfLastHeader.get(stream)))
             .or(source::fallback)
-            .orElseThrow(
-                () ->
-                    new BadRecordException(
-                        "its format was not recognised, so name the index or source type after it"));
+            .or(() -> body.exactlyNamed(defaultFormat))
+            .orElseThrow(() -> unrecognized(event));
     if (format == BodyFormat.ECS && isUnfinished) {
       throw new BadRecordException(
           "an ingest pipeline was to complete this document, and none runs here, so send the log's own lines without a module or pipeline");
@@ -130,6 +133,17 @@ final class AgentEvents {
     var bytes = new ByteArrayInputStream(recordsIn(event, format).getBytes(UTF_8));
     readerOf(stream, format, event)
         .readAll(new RecordBuffer(RecordArrayStream.of(bytes, format.recordKeys()), buffer));
+  }
+
+  /** Throws a refusal instead, if the reply would confirm an event that a mapping could read. */
+  private BadRecordException unrecognized(String event) {
+    if (!body.repliesByEvent()
+        && !defaultFormat.equals(SenderFact.SKIP)
+        && !FormatDetector.isBroken(event)) {
+      throw packer.missing(SenderFact.DEFAULT_FORMAT);
+    }
+    return new BadRecordException(
+        "its format was not recognised, so name the index or source type after it");
   }
 
   private static String recordsIn(String event, BodyFormat format) {

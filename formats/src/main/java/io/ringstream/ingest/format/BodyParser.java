@@ -1,5 +1,6 @@
 package io.ringstream.ingest.format;
 
+import io.ringstream.api.SenderFact;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.ringstream.api.Code;
@@ -92,7 +93,7 @@ public final class BodyParser {
       if (agent == null) {
         FormatReader.of(reading.format(), reading, packer, objects).readAll(window);
       } else {
-        var events = new AgentEvents(packer, it -> FormatReader.of(it, reading, packer, objects));
+        var events = new AgentEvents(packer, agent, reading.stated(SenderFact.DEFAULT_FORMAT).orElse(""), it -> FormatReader.of(it, reading, packer, objects));
         agent.readAll(window, events, packer);
       }
       return packer.finish(hash.getAsLong());

@@ -90,6 +90,11 @@ public final class BulkBody extends AgentBody {
   }
 
   @Override
+  boolean repliesByEvent() {
+    return holdsItems;
+  }
+
+  @Override
   void readAll(RecordBuffer window, AgentEvents events, ParsedBodyBuilder packer)
       throws IOException {
     packer.itemizeFaults(

@@ -23,6 +23,11 @@ public final class CollectorBody extends AgentBody {
   }
 
   @Override
+  boolean repliesByEvent() {
+    return false;
+  }
+
+  @Override
   void readAll(RecordBuffer window, AgentEvents events, ParsedBodyBuilder packer)
       throws IOException {
     RecordFaults refuse =

@@ -1,5 +1,6 @@
 package io.ringstream.ingest.format;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ImmutableSortedMap;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
@@ -24,6 +25,9 @@ public record Declarations(Map<String, String> parameters) {
   public static final String REALM = "realm";
   public static final String VERBATIM = "verbatim";
 
+  /** Only an agent's request has this, since any other body has one format. */
+  public static final String DEFAULT_FORMAT = "default_format";
+
   /** The query parameters of {@code POST /v1/links} that are declarations. */
   public static final List<String> NAMES =
       List.of(SITE, COLUMNS, SEPARATOR, TIME_ZONE, REALM, VERBATIM);
@@ -34,10 +38,10 @@ public record Declarations(Map<String, String> parameters) {
     parameters = ImmutableSortedMap.copyOf(parameters);
   }
 
-  /** Asks {@code valueOf} about each of the {@link #NAMES}. It returns null for one not given. */
+  /** Asks {@code valueOf} about each declaration. It returns null for one not given. */
   public static Declarations from(Function<String, @Nullable String> valueOf) {
     var parameters = new HashMap<String, String>();
-    for (String name : NAMES) {
+    for (String name : Iterables.concat(NAMES, List.of(DEFAULT_FORMAT))) {
       String value = valueOf.apply(name);
       if (value != null) {
         parameters.put(name, value);

@@ -67,6 +67,21 @@ final class FormatDetector {
         : of(event, null);
   }
 
+  /** Whether no format or mapping could read the event: it is blank, binary, or damaged JSON. */
+  static boolean isBroken(String event) {
+    String text = event.strip();
+    if (!text.startsWith("{")) {
+      return text.lines().allMatch(FormatDetector::isBinary);
+    }
+    try (JsonParser json = JSON.createParser(text)) {
+      json.nextToken();
+      json.skipChildren();
+      return false;
+    } catch (IOException _) {
+      return true;
+    }
+  }
+
   static Optional<BodyFormat> of(byte[] head, Columns columns) {
     return of(new String(head, UTF_8), columns);
   }
@@ -156,8 +171,12 @@ final class FormatDetector {
         || (keys.contains("ResultType") && keys.contains("UserPrincipalName"));
   }
 
+  private static boolean isBinary(String row) {
+    return row.chars().anyMatch(c -> c < ' ' && c != '\t');
+  }
+
   private static boolean isBinaryOrHalfOfJson(String row) {
-    return row.chars().anyMatch(c -> c < ' ' && c != '\t')
+    return isBinary(row)
         || (!row.startsWith("{") && row.endsWith("}") && row.contains("\""));
   }
 

@@ -50,7 +50,8 @@ public final class IngestEndpoint implements AutoCloseable {
           Declarations.SITE,
           Declarations.TIME_ZONE,
           Declarations.COLUMNS,
-          Declarations.REALM);
+          Declarations.REALM,
+ Declarations.DEFAULT_FORMAT);
 
   private final ClusterApi cluster;
   private final IngestPipeline pipeline;

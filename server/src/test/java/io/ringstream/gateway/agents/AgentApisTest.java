@@ -205,6 +205,34 @@ class AgentApisTest extends GatewayFixture {
   }
 
   @Test
+  void anEventOfAnUnknownFormatWaitsAndItsRetrySavesEachEventOnce() throws IOException {
+    String events = ONE_EVENT + "{'event':{'a':'x','b':'y'}}";
+
+    Response refused = collect("", events);
+    assertThat(refused.status()).isEqualTo(503);
+    assertThat(refused.json().path("text").asText()).contains("state sensor --default-format");
+    assertThat(collect("", ONE_EVENT + "{'event':'sshd: hello'}").status()).isEqualTo(503);
+    assertThat(collect("?default_format=misspelled", events).status()).isEqualTo(503);
+    String documents = ONE_DOCUMENT + "{'index':{}}\n{'a':'x','b':'y'}";
+    assertThat(call("POST /_bulk", documents, basic(SENSOR), "User-Agent: Fluent-Bit").status())
+        .isEqualTo(503);
+    assertThat(saved()).isEmpty();
+
+    assertThat(collect("?default_format=vpn", events).status()).isEqualTo(200);
+    assertThat(saved()).extracting(Link::dst).containsExactly("host:10.0.0.2", "y");
+  }
+
+  @Test
+  void anEventThatIsBrokenOrToBeSkippedBlocksNoQueue() throws IOException {
+    for (String broken : List.of("{\\'a\\':\\'cut", "\\u0000\\u0001")) {
+      assertThat(collect("", ONE_EVENT + "{'event':'" + broken + "'}").status()).isEqualTo(200);
+    }
+    assertThat(collect("?default_format=skip", ONE_EVENT + "{'event':'hello'}").status())
+        .isEqualTo(200);
+    assertThat(saved()).hasSize(3);
+  }
+
+  @Test
   void aProgramThatNumbersItsBatchesIsToldOfAMissingFactAtOnce() throws IOException {
     Response reply =
         call(
