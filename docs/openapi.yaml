@@ -3214,6 +3214,10 @@ components:
           type: [object, "null"]
           additionalProperties: {type: string, format: date-time}
           description: For some names of `a`, the time from which they raise no alert.
+        follows:
+          type: [object, "null"]
+          additionalProperties: {type: array, items: {type: string}}
+          description: For some names, those of the same list that the watch has gained from them. Backups have it, so that they stay when the restored watch is set again.
     Watch:
       type: object
       required: [id, names, targets, alerting, last_alert, webhook, set_by, set_at, view, suspended, each_neighbor, max_alerts, limited, owner]

@@ -61,6 +61,8 @@ public record Watch(
    * @param expires for some names of {@code a}, the time from which they raise no alert
    * @param format the form of the posts, if they are not to be plain alerts
    * @param owner gives the watch to that token or person, which a hunter cannot do
+   * @param follows for some names, those of the same list that the watch has gained from them. A
+   *     backup has it, so that they still stay when the restored watch is set again.
    */
   public record Definition(
       List<String> a,
@@ -73,9 +75,11 @@ public record Watch(
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer maxAlerts,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Instant> expires,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Format format,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String owner) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String owner,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> follows) {
     public Definition {
       expires = Objects.requireNonNullElse(expires, Map.of());
+      follows = Objects.requireNonNullElse(follows, Map.of());
     }
 
     public Definition(
@@ -85,6 +89,21 @@ public record Watch(
         @Nullable String authorization,
         @Nullable String secret) {
       this(a, b, webhook, authorization, secret, null, false, null, Map.of(), null, null);
+    }
+
+    public Definition(
+        List<String> a,
+        @Nullable List<String> b,
+        @Nullable String webhook,
+        @Nullable String authorization,
+        @Nullable String secret,
+        @Nullable String view,
+        boolean eachNeighbor,
+        @Nullable Integer maxAlerts,
+        Map<String, Instant> expires,
+        @Nullable Format format,
+        @Nullable String owner) {
+      this(a, b, webhook, authorization, secret, view, eachNeighbor, maxAlerts, expires, format, owner, Map.of());
     }
 
     public static Definition of(List<String> a, @Nullable List<String> b) {
@@ -103,12 +122,12 @@ public record Watch(
           maxAlerts,
           expires,
           format,
-          owner);
+          owner, follows);
     }
 
     public Definition forEachNeighbor(int mostAlerts) {
       return new Definition(
-          a, b, webhook, authorization, secret, view, true, mostAlerts, expires, format, owner);
+          a, b, webhook, authorization, secret, view, true, mostAlerts, expires, format, owner, follows);
     }
 
     public Definition expiring(Map<String, Instant> times) {
@@ -123,7 +142,7 @@ public record Watch(
           maxAlerts,
           times,
           format,
-          owner);
+          owner, follows);
     }
 
     public Definition postedAs(@Nullable Format form) {
@@ -138,7 +157,7 @@ public record Watch(
           maxAlerts,
           expires,
           form,
-          owner);
+          owner, follows);
     }
 
     public Definition ownedBy(@Nullable String name) {
@@ -153,17 +172,17 @@ public record Watch(
           maxAlerts,
           expires,
           format,
-          name);
+          name, follows);
     }
 
     public Definition postingTo(String url, @Nullable String header, @Nullable String key) {
       return new Definition(
-          a, b, url, header, key, view, eachNeighbor, maxAlerts, expires, format, owner);
+          a, b, url, header, key, view, eachNeighbor, maxAlerts, expires, format, owner, follows);
     }
 
     public Definition withoutWebhook() {
       return new Definition(
-          a, b, null, null, null, view, eachNeighbor, maxAlerts, expires, null, owner);
+          a, b, null, null, null, view, eachNeighbor, maxAlerts, expires, null, owner, follows);
     }
   }
 

@@ -36,7 +36,6 @@ class FollowedNamesIT {
   }
 
   @Test
-  @ExpectedToFail(value = "A backup has no origins of names", withExceptions = KnownBug.class)
   void aRestoredWatchKeepsAFollowedNameWhenItIsSetAgain(@TempDir Path dir) {
     LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(1));
     run(cluster, "token create zeek --role sensor --site oslo");
@@ -49,8 +48,9 @@ class FollowedNamesIT {
 
     run(restored, "watch add w --name host:oslo/10.0.0.7");
 
-    String names = run(restored, "watch show w");
-    KnownBug.showsIn(() -> assertThat(names).contains("host:rome/10.0.0.7"));
+    assertThat(run(restored, "watch show w")).contains("host:rome/10.0.0.7");
+    run(restored, "watch add w --name host:oslo/10.0.0.8");
+    assertThat(run(restored, "watch show w")).doesNotContain("10.0.0.7");
   }
 
   private static String run(LocalCluster cluster, String words) {

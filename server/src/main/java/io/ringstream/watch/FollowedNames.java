@@ -1,5 +1,6 @@
 package io.ringstream.watch;
 
+import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -28,6 +29,21 @@ public record FollowedNames(PackedNameList pairs) {
   public static FollowedNames of(Collection<Map.Entry<String, String>> pairs) {
     return new FollowedNames(
         PackedNameList.of(pairs.stream().map(it -> it.getKey() + "\n" + it.getValue()).toList()));
+  }
+
+  public static List<Map.Entry<String, String>> pairsIn(Map<String, List<String>> byOrigin) {
+    return byOrigin.entrySet().stream()
+        .flatMap(it -> it.getValue().stream().map(name -> Map.entry(it.getKey(), name)))
+        .toList();
+  }
+
+  public Map<String, List<String>> byOrigin() {
+    var names = new TreeMap<String, List<String>>();
+    for (String pair : pairs.toList()) {
+      String[] both = pair.split("\n", 2);
+      names.computeIfAbsent(both[0], _ -> new ArrayList<>()).add(both[1]);
+    }
+    return names;
   }
 
   public Set<String> added() {

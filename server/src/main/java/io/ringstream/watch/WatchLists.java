@@ -1,5 +1,6 @@
 package io.ringstream.watch;
 
+import java.util.Map;
 import io.ringstream.metadata.Forest;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.codec.Since;
@@ -50,6 +51,11 @@ public record WatchLists(
   public WatchLists replacing(@Nullable StoredWatch old) {
     FollowedNames earlier = old == null ? null : old.lists().followed();
     return old == null || earlier == null ? this : earlier.passedTo(this, old.lists()).addTo(this);
+  }
+
+  /** These lists, in which each name of {@code follows} has brought in its others. */
+  public WatchLists following(Map<String, List<String>> follows) {
+    return follows.isEmpty() ? this : FollowedNames.of(FollowedNames.pairsIn(follows)).addTo(this);
   }
 
   public List<PackedNameList> each() {

@@ -1,5 +1,7 @@
 package io.ringstream.controller.client;
 
+import io.ringstream.watch.FollowedNames;
+import java.util.Map;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.api.Alert;
@@ -41,6 +43,7 @@ public record WatchService(
     implements ClusterApi.Watches {
   private static final long TIMEOUT_MILLIS = 3_500;
   private static final long BYTES_PER_EXPIRY = 112;
+  private static final long BYTES_PER_PAIR = 200;
 
   @Override
   public CompletableFuture<Watch.Saved> put(String id, Watch.Definition watch, Author author) {
@@ -61,7 +64,7 @@ public record WatchService(
                       : a.toList().stream()
                           .map(watch.expires()::get)
                           .mapToLong(time -> time == null ? WatchLists.NEVER : time.toEpochMilli())
-                          .toArray());
+                          .toArray()).following(watch.follows());
           if (lists.bytes() > Watch.MAX_BYTES) {
             throw new Refusal(Code.TOO_LARGE, "The names of one watch may have 12 MiB in all.");
           }
@@ -94,6 +97,10 @@ public record WatchService(
               if (stored.lists() != null) {
                 if (stored.lists().expiresMillis() != null) {
                   memory.add(stored.bytes() + BYTES_PER_EXPIRY * stored.lists().names());
+                }
+                if (stored.lists().followed() != null) {
+                  FollowedNames followed = stored.lists().followed();
+                  memory.add(followed.bytes() + BYTES_PER_PAIR * followed.pairs().size());
                 }
                 return completedFuture(unpack(stored.lists(), stored.webhook(), stored.owner()));
               }
@@ -161,6 +168,7 @@ public record WatchService(
         lists.maxAlerts(),
         expires,
         hook == null ? null : hook.format(),
-        owner);
+        owner,
+        lists.followed() == null ? Map.of() : lists.followed().byOrigin());
   }
 }

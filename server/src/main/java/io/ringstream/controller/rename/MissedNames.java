@@ -1,5 +1,6 @@
 package io.ringstream.controller.rename;
 
+import io.ringstream.watch.FollowedNames;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -53,7 +54,7 @@ final class MissedNames {
     Set<String> added = lists.followed() == null ? Set.of() : lists.followed().added();
     for (PackedNameList list : lists.each()) {
       List<String> names = list.toList();
-      StandingPredicate.pairs(renaming.newNames(names, names)).stream()
+      FollowedNames.pairsIn(renaming.newNames(names, names)).stream()
           .filter(pair -> !list.contains(pair.getValue()))
           .filter(pair -> !list.contains(pair.getValue() + "/32"))
           // The name that brought such a machine in goes on matching by itself.

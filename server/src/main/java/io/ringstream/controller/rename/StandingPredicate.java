@@ -1,5 +1,6 @@
 package io.ringstream.controller.rename;
 
+import io.ringstream.watch.FollowedNames;
 import io.ringstream.api.Job;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Refusal;
@@ -105,12 +106,6 @@ record StandingPredicate(String kind, String id, String text, long setMillis) {
     return " (" + String.join(", ", first) + (renamed.size() > NAMES_SHOWN ? ", and more)" : ")");
   }
 
-  static List<Map.Entry<String, String>> pairs(Map<String, List<String>> renamed) {
-    return renamed.entrySet().stream()
-        .flatMap(it -> it.getValue().stream().map(name -> Map.entry(it.getKey(), name)))
-        .toList();
-  }
-
   private static List<String> picked(NameTests tests, List<String> names) {
     List<BitSet> outcomes = tests.outcomes(names);
     return IntStream.range(0, names.size())
@@ -121,7 +116,7 @@ record StandingPredicate(String kind, String id, String text, long setMillis) {
 
   private static Optional<String> missed(
       NameTests own, NameTests together, Map<String, List<String>> renamed) {
-    List<Map.Entry<String, String>> escaping = where(own, pairs(renamed), own::escapes);
+    List<Map.Entry<String, String>> escaping = where(own, FollowedNames.pairsIn(renamed), own::escapes);
     List<Map.Entry<String, String>> missed =
         where(together, escaping, (old, next) -> !together.treatsAlike(old, next));
     return missed.isEmpty() ? Optional.empty() : Optional.of(shown(missed));

@@ -1,5 +1,8 @@
 package io.ringstream.gateway.endpoints;
 
+import io.ringstream.platform.codec.FeatureLevels;
+import java.util.stream.Stream;
+import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.ringstream.api.Alert;
 import io.ringstream.api.Link;
@@ -48,7 +51,7 @@ public record WatchEndpoints(ClusterApi cluster) {
 
   public CompletableFuture<Watch.Saved> put(AdmittedRequest call) {
     long bytes = call.body().heldBytes();
-    call.claim().growTo(2 * bytes + Math.min(bytes / 4, 3 * Watch.MAX_NAMES) * BYTES_PER_NAME);
+    call.claim().growTo(2 * bytes + Math.min(bytes / 4, 5 * Watch.MAX_NAMES) * BYTES_PER_NAME);
     JsonBody body =
         JsonBody.readLong(call.body())
             .only(
@@ -62,7 +65,7 @@ public record WatchEndpoints(ClusterApi cluster) {
                 "each_neighbor",
                 "max_alerts",
                 "expires",
-                "owner");
+                "owner", "follows");
     boolean eachNeighbor = body.isOn("each_neighbor");
     if (body.has("view") && !body.has("b")) {
       throw StrictDecoding.invalid("view", "needs targets in 'b'");
@@ -89,7 +92,9 @@ public record WatchEndpoints(ClusterApi cluster) {
                 : null,
             body.has("expires") ? body.times("expires") : Map.of(),
             format == null ? null : Watch.Format.valueOf(format.toUpperCase(Locale.ROOT)),
-            OwnerField.of(body));
+            OwnerField.of(body),
+ body.has("follows") ? body.textsByKey("follows") : Map.of());
+ requireListed(watch);
     if (!watch.expires().isEmpty()
         && !new HashSet<>(watch.a()).containsAll(watch.expires().keySet())) {
       throw StrictDecoding.invalid("expires", "has a name that is not in 'a'");
@@ -155,6 +160,24 @@ public record WatchEndpoints(ClusterApi cluster) {
     List<String> prefixes = call.json().only("prefixes").texts("prefixes", MAX_PREFIXES);
     prefixes.forEach(prefix -> Webhook.requireUrl("prefixes", prefix));
     return cluster.watches().setPrefixes(prefixes, call.author()).thenApply(Prefixes::new);
+  }
+
+  private void requireListed(Watch.Definition watch) {
+    if (watch.follows().isEmpty()) {
+      return;
+    } else if (cluster.featureLevel() < FeatureLevels.THIRD) {
+      throw StrictDecoding.invalid("follows", "must wait until the upgrade is finalized");
+    }
+    var a = new HashSet<>(watch.a());
+    var b = new HashSet<>(Objects.requireNonNullElse(watch.b(), List.<String>of()));
+    watch
+        .follows()
+        .forEach(
+            (origin, names) -> {
+              if (Stream.of(a, b).noneMatch(it -> it.contains(origin) && it.containsAll(names))) {
+                throw StrictDecoding.invalid("follows", "may only relate names of one list");
+              }
+            });
   }
 
   private static List<String> names(JsonBody body, String field) {

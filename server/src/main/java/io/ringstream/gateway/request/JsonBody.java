@@ -1,5 +1,7 @@
 package io.ringstream.gateway.request;
 
+import com.google.common.collect.Streams;
+import com.google.common.collect.Iterables;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
@@ -133,6 +135,23 @@ public final class JsonBody {
       throw StrictDecoding.invalid(field, "must be true or false");
     }
     return object.path(field).booleanValue();
+  }
+
+  /** An object whose values are lists of texts. */
+  public Map<String, List<String>> textsByKey(String field) {
+    Refusal invalid = StrictDecoding.invalid(field, "must map names to lists of names");
+    if (!object.path(field).isObject()) {
+      throw invalid;
+    }
+    var lists = new HashMap<String, List<String>>();
+    for (var entry : object.path(field).properties()) {
+      JsonNode list = entry.getValue();
+      if (!list.isArray() || !Iterables.all(list, JsonNode::isTextual)) {
+        throw invalid;
+      }
+      lists.put(entry.getKey(), Streams.stream(list).map(JsonNode::textValue).toList());
+    }
+    return lists;
   }
 
   /** An object whose values are times. */

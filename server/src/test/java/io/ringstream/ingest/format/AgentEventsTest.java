@@ -305,7 +305,9 @@ class AgentEventsTest {
 
   private static ParsedBody bulk(String index, String... documents) {
     String body = Stream.of(documents).map(it -> "{\"index\":{}}\n" + it + "\n").collect(joining());
-    return read(new BulkBody(AgentEventsTest::format, index, ""), body.getBytes(UTF_8));
+    var request = new BulkBody(AgentEventsTest::format, index, "");
+    request.holdByItem();
+    return read(request, body.getBytes(UTF_8));
   }
 
   private static ParsedBody collect(String events) {

@@ -35,6 +35,8 @@ final class Schema {
           "Policy.Aging everySeconds",
           FeatureLevels.THIRD,
           "Token facts",
+FeatureLevels.THIRD,
+"Watch.Definition follows",
           FeatureLevels.THIRD,
           "Backup safeguards",
           FeatureLevels.SECOND,
