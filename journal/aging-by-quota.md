@@ -51,4 +51,4 @@ A quota cannot be stored before the finalize, so the finalize does not wait for 
 
 ## What stays
 
-A flood is refused only after a count, which reads every link, so [a fast one stops steady senders](bugs/fast-flood-stops-steady-senders.md). Running counts at the shards would be quicker, but they would have to outlast cuts, restores and moves.
+A flood within the retention is [refused from a part of the count](bugs/fast-flood-stops-steady-senders.md). One that a cut can trim is still refused only after that cut, as the rule says. With a retention near zero, it can fill the disk meanwhile.

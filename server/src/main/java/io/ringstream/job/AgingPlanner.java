@@ -88,6 +88,10 @@ record AgingPlanner(Policy.Aging aging, Instant now, ClockJumps jumps) {
     return census.senders().stream().map(sender -> standing(sender, census)).toList();
   }
 
+  List<String> wellOver(SenderCensus census) {
+    return standings(census).stream().filter(Standing::isWellOver).map(Standing::sender).toList();
+  }
+
   private Standing standing(String sender, SenderCensus census) {
     long quota = aging.quotaOf(sender);
     long borderSecond = retentionStart().getEpochSecond();

@@ -17,8 +17,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +54,11 @@ final class AgingRunner {
   private volatile List<String> overQuota = List.of();
   private volatile List<String> misfit = List.of();
 
+  /** It begins where the latest count ends, if a disk was short of room then. */
+  private volatile @Nullable NewLinkCounter newLinks;
+
+  private final AtomicBoolean isCountingNewLinks = new AtomicBoolean();
+
   /** What all aging policies share. */
   record Context(
       MetadataCache metadataCache,
@@ -71,12 +80,29 @@ final class AgingRunner {
 
   /** The senders that are to be refused while a disk is short of room. */
   List<String> overQuota() {
-    return overQuota;
+    NewLinkCounter counter = newLinks;
+    return counter == null ? overQuota : union(overQuota, counter.wellOver());
+  }
+
+  /** Call it each second, also while a count or a cut is under way. */
+  void countNewLinks(Supplier<CompletableFuture<Usage>> usage) {
+    NewLinkCounter counter = newLinks;
+    if (counter != null && isCountingNewLinks.compareAndSet(false, true)) {
+      // After a failure, the next call counts the same links.
+      completedFuture(null)
+          .thenCompose(_ -> usage.get())
+          .thenCompose(now -> counter.countOn(now, context.calendar().millis()))
+          .whenComplete((_, _) -> isCountingNewLinks.set(false));
+    }
+  }
+
+  private static List<String> union(List<String> some, List<String> more) {
+    return Stream.concat(some.stream(), more.stream()).distinct().toList();
   }
 
   List<String> warnings() {
     var warnings = new ArrayList<>(misfit);
-    List<String> refused = overQuota;
+    List<String> refused = overQuota();
     if (!refused.isEmpty()) {
       warnings.add(
           String.format(
@@ -95,6 +121,7 @@ final class AgingRunner {
     misfit = new QuotaFit(metadata, usage).warning(name, aging).stream().toList();
     if (usage.diskFill() < Usage.SHORT_OF_ROOM) {
       overQuota = List.of();
+      newLinks = null;
       hasCutForRoom = false;
     }
     long startMillis = context.loopMillis().getAsLong();
@@ -108,14 +135,15 @@ final class AgingRunner {
     var planner = new AgingPlanner(aging, context.calendar().instant(), protections.jumps());
     context.calendar().requireAgreed(planner.now().toEpochMilli());
     var decision = new PolicyDecision(name, stored, usage.watermark());
-    return count(planner, protections)
+    boolean refuses = lacksRoom && usage.diskFill() >= Usage.SHORT_OF_ROOM;
+    return count(planner, protections, refuses)
         .thenApply(planner::standings)
         .thenCompose(
             standings -> {
               boolean cuts =
                   standings.stream()
                       .anyMatch(it -> isDue ? it.going() > 0 : it.isWorthAnEarlyCut());
-              if (lacksRoom && usage.diskFill() >= Usage.SHORT_OF_ROOM) {
+              if (refuses) {
                 noteWhoIsOver(standings, cuts, earlier);
               }
               if (cuts && earlier.stream().noneMatch(this::isDoneUnderThisPolicy)) {
@@ -204,18 +232,31 @@ final class AgingRunner {
             });
   }
 
-  private CompletableFuture<SenderCensus> count(AgingPlanner planner, Protections protections) {
-    Runnable checkStillWanted =
-        () -> {
+  /** What is kept only grows as the count goes on, so a part can show a sender well over. */
+  private CompletableFuture<SenderCensus> count(
+      AgingPlanner planner, Protections protections, boolean refuses) {
+    Consumer<SenderCensus> afterTurn =
+        soFar -> {
           ClusterMetadata metadata = context.metadataCache().metadata();
           if (!context.leads().getAsBoolean()
               || !stored.equals(metadata.retention().policies().get(name))
               || !protections.equals(Protections.of(metadata))) {
             throw Refusal.unavailable(
                 "The policy, the holds or the controller changed while it counted.");
+          } else if (refuses) {
+            overQuota = union(overQuota, planner.wellOver(soFar));
           }
         };
-    return context.service().counter().countBySender(planner, protections, checkStillWanted);
+    LinkCounter counter = context.service().counter();
+    return counter
+        .readPresent()
+        .thenCompose(
+            present -> {
+              overQuota = overQuota();
+              newLinks =
+                  refuses ? new NewLinkCounter(planner, protections, counter, present) : null;
+              return counter.countBySender(planner, protections, new long[0], present, afterTurn);
+            });
   }
 
   /** Whoever has cancelled a tagging may be about to order a better one. */

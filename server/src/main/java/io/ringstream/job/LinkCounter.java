@@ -26,8 +26,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +40,7 @@ final class LinkCounter {
   private static final long TURN_MILLIS = 2_000;
   private static final long RETRY_MILLIS = 300;
   private static final long METADATA_MILLIS = 1_500;
+  private static final long FIRST_WINDOW_POSITIONS = 1 << 20;
 
   private final LoopRpc endpoint;
   private final MetadataCache metadataCache;
@@ -125,12 +126,22 @@ final class LinkCounter {
   }
 
   /**
-   * Reads every stored link, and counts it for that aging.
+   * Counts for that aging the links from those positions to where the shards end at {@code
+   * present}. It reads the newest first, since a flood lies there.
    *
-   * @param checkStillWanted runs after each turn, and ends the count by throwing
+   * @param afterTurn gets what has been counted so far, and ends the count by throwing
    */
   CompletableFuture<SenderCensus> countBySender(
-      AgingPlanner planner, Protections protections, Runnable checkStillWanted) {
+      AgingPlanner planner,
+      Protections protections,
+      long[] starts,
+      ReadResponse present,
+      Consumer<SenderCensus> afterTurn) {
+    List<MatchTally> newest =
+        IntStream.range(0, present.positions().length)
+            .mapToObj(shard -> present.positions()[shard])
+            .map(end -> new MatchTally(end, end, end, 0, 0, 0))
+            .toList();
     return compile(
             planner.oldEnough(),
             protections,
@@ -138,35 +149,51 @@ final class LinkCounter {
             planner.now().toEpochMilli(),
             planner.retentionStart().getEpochSecond())
         .thenCompose(
-            question -> countOn(question, List.of(), new SenderCensus(), checkStillWanted));
+            question -> new SenderCount(question, starts, afterTurn).countOn(newest, present));
   }
 
-  /**
-   * The first turn fixes where the shards end. Each turn sees the jobs that are done by then, so
-   * that frequent small cuts cannot keep the count from ending.
-   */
-  private CompletableFuture<SenderCensus> countOn(
-      Question question, List<MatchTally> earlier, SenderCensus census, Runnable checkStillWanted) {
-    return readPresent()
-        .thenCompose(
-            present -> {
-              List<MatchTally> from =
-                  earlier.isEmpty()
-                      ? LongStream.of(present.positions())
-                          .mapToObj(MatchTally.EMPTY::extendedTo)
-                          .toList()
-                      : earlier;
-              return takeTurn(question, from, present.watermark(), present.metadataVersion());
-            })
-        .thenCompose(
-            replies -> {
-              checkStillWanted.run();
-              replies.forEach(reply -> reply.arrivals().forEach(census::add));
-              List<MatchTally> reached = tallies(replies);
-              return reached.stream().allMatch(MatchTally::isComplete)
-                  ? completedFuture(census)
-                  : countOn(question, reached, census, checkStillWanted);
-            });
+  /** One count by sender. Each shard is read backwards, in windows that double. */
+  private final class SenderCount {
+    private final Question question;
+    private final long[] starts;
+    private final Consumer<SenderCensus> afterTurn;
+    private final SenderCensus census = new SenderCensus();
+
+    SenderCount(Question question, long[] starts, Consumer<SenderCensus> afterTurn) {
+      this.question = question;
+      this.starts = starts;
+      this.afterTurn = afterTurn;
+    }
+
+    /**
+     * Each turn sees the jobs that are done by then, so that frequent small cuts cannot keep the
+     * count from ending.
+     */
+    CompletableFuture<SenderCensus> countOn(List<MatchTally> earlier, ReadResponse at) {
+      List<MatchTally> windows =
+          IntStream.range(0, earlier.size()).mapToObj(it -> next(it, earlier.get(it))).toList();
+      return takeTurn(question, windows, at.watermark(), at.metadataVersion())
+          .thenCompose(
+              replies -> {
+                replies.forEach(reply -> reply.arrivals().forEach(census::add));
+                afterTurn.accept(census);
+                List<MatchTally> reached = tallies(replies);
+                return IntStream.range(0, reached.size())
+                        .allMatch(it -> next(it, reached.get(it)).isComplete())
+                    ? completedFuture(census)
+                    : readPresent().thenCompose(present -> countOn(reached, present));
+              });
+    }
+
+    private MatchTally next(int shard, MatchTally window) {
+      long start = shard < starts.length ? starts[shard] : 0;
+      if (!window.isComplete() || window.from() <= start) {
+        return window;
+      }
+      long length = Math.max(FIRST_WINDOW_POSITIONS, 2 * (window.to() - window.from()));
+      long from = Math.max(start, window.from() - length);
+      return new MatchTally(from, window.from(), from, 0, 0, 0);
+    }
   }
 
   /** Counts on for one turn, in the links as they are at that watermark. */

@@ -140,6 +140,7 @@ public final class PolicyRunner {
             it ->
                 metadata == null
                     || !it.getValue().isOf(metadata.retention().policies().get(it.getKey())));
+    agings.values().forEach(aging -> aging.countNewLinks(usage));
     List<String> overQuota =
         agings.values().stream().flatMap(aging -> aging.overQuota().stream()).toList();
     if (!overQuota.isEmpty()) {

@@ -17,6 +17,10 @@ final class SenderCensus {
         .merge(more.fromSecond(), more, Arrivals::plus);
   }
 
+  void addAll(SenderCensus more) {
+    more.periods.values().forEach(ofSender -> ofSender.values().forEach(this::add));
+  }
+
   Set<String> senders() {
     return periods.keySet();
   }

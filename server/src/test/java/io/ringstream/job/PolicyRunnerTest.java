@@ -3,7 +3,6 @@ package io.ringstream.job;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.KnownBug;
 import io.ringstream.api.Code;
 import io.ringstream.api.Job;
 import io.ringstream.api.Policy;
@@ -41,6 +40,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -49,7 +49,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A full disk with 100 links, which arrived in the seconds -100 to -1, under a quota of 50. */
 class PolicyRunnerTest {
@@ -107,15 +106,55 @@ class PolicyRunnerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A flood that outruns aging's count fills the disk, and stops steady senders",
-      withExceptions = KnownBug.class)
   void aFloodIsRefusedBeforeEveryLinkHasBeenCounted() {
     run(withPolicy(0));
     reply(70, List.of(new Arrivals("flood", 4, 70, 0)));
     loop.runFor(1_000);
 
-    KnownBug.showsIn(() -> assertThat(peers.waiting(ReportOverQuota.class)).isNotEmpty());
+    assertThat(peers.waiting(ReportOverQuota.class)).isNotEmpty();
+  }
+
+  @Test
+  void theCountReadsEachPositionOnceAndTheNewestFirst() {
+    run(withPolicy(0));
+    var borders = new ArrayList<>(List.of(5_000_000L));
+    while (!peers.waiting(ReadFinalWatermark.class).isEmpty()) {
+      MatchTally window = replyInFull(9, 5_000_000, List.of());
+      assertThat(window.to()).isEqualTo(borders.getLast());
+      borders.add(window.from());
+    }
+
+    assertThat(borders).hasSize(4).endsWith(0L);
+  }
+
+  @Test
+  void aFloodThatBeginsAfterACountIsRefusedBeforeTheNext() {
+    run(withPolicy(new Policy.Aging(50, List.of(), 3), 0));
+    reply(100, List.of(new Arrivals("office", 1, 50, 0)));
+
+    for (int second = 1; second <= 2; second++) {
+      assertThat(peers.waiting(ReportOverQuota.class)).isEmpty();
+      usage = new Usage(9 + second, 0.95, false, false, 0);
+      loop.runFor(1_000);
+      var arrivals = List.of(new Arrivals("flood", 1, 40, 0), new Arrivals("office", 1, 20, 0));
+      assertThat(replyInFull(9 + second, 100 + 60 * second, arrivals).from())
+          .isEqualTo(40 + 60 * second);
+    }
+    loop.runFor(1_000);
+
+    assertThat(peers.waiting(ReportOverQuota.class).getFirst().senders()).containsExactly("flood");
+  }
+
+  /** Answers one turn by reading all that was asked for, which it returns. */
+  private MatchTally replyInFull(long watermark, long end, List<Arrivals> arrivals) {
+    peers.reply(
+        ReadFinalWatermark.class, _ -> true, new ReadResponse(watermark, new long[] {end}, 1));
+    loop.runFor(0);
+    MatchTally asked = peers.waiting(CountMatches.class).getFirst().earlier();
+    var read = new MatchTally(asked.from(), asked.to(), asked.to(), 0, 0, 0);
+    peers.reply(CountMatches.class, _ -> true, new CountedMatches(read, arrivals));
+    loop.runFor(0);
+    return asked;
   }
 
   @Test
