@@ -57,6 +57,36 @@ A bare word could become a host, an account or a domain. Gaining all three would
 To a predicate, `account:root@*` is a name with a star. So it is tried as `account:root@any.machine`.
 At first every local account was tried on every test. `src.endsWith("x")` fits `account:nginx`, and a recorded cluster has such a mute. Now a test must mention accounts or that user.
 
+## Holds
+
+A hold that was set after a renaming, on the old name, was accepted with a warning in the status. It is now refused, by the check that refuses the opposite order, and the refusal gives both names.
+A restore's holds pass, since a refused hold would keep nothing. So does a hold on an address without a prefix: the links format still gives that name, and programs for 0.3.1 set such holds.
+
+The check tries names on a predicate's tests, and finds those names in its fixed texts. `size(src) == 13`, `(src + dst).contains(…)` and `src in tags` show no name.
+Trying all names would do for the assets, but a site renames 17 million addresses. So any such hold refuses every renaming, and the finalize.
+Mutes are left out, because one cannot be changed: a recorded cluster has `size(src) == 99` in a mute, which would block its finalize.
+
+## Spellings that no setting shows
+
+A table's titled column, and a `site` or `realm` in a request, rename without any change of the metadata, so no watch followed them.
+
+| Option | Verdict |
+|---|---|
+| Match each link's names also without their prefix, site and realm | It needs no state. But `host:10.0.0.7` of the main network would alert at every site, and the forest and the index know only whole names. |
+| Always gain all three prefixes | It quadruples every watch on an edge list, and does nothing for sites. |
+| Refuse a request whose token does not state its site | It stops the senders of 0.3.1. |
+| **Note each spelling in the metadata before its first batch is saved** | Chosen. It costs one commit for each new spelling, and the watches follow as they do a realm's first logon. |
+
+A noted site or realm counts as a token's move: the watches from before it follow. A later watch gains a site only if every sensor has or states one. A title counts for every watch.
+The list is stored beside the assets, so it needed no new kind of change. Backups leave it out, since the next request notes it again.
+
+The third miss had another cause, and is one more rule in `NameRenaming`: a watched machine stands for its account too, so it follows that account to a token's new realm.
+
+**What the test found.** A watch gained only the first of two sites. An address that the watch has at some site is not sought at others, and the name that it had just gained counted as such.
+Tokens had the same fault, if they were created one after the other. Now only the names that were set count.
+
+**Still only a warning or nothing:** a hold, mute or view is not checked against a site or realm that a request states, unless every sensor has a site, when the status warns. Refusing would stop a sender.
+
 ## What it costs
 
 The check first ran on the controller's loop. With a million watched names and 50,000 assets, it held that loop for 5.0 s at the first load, 3.4 s at the second, and 0.9 s at a realm's first logon (one run each).

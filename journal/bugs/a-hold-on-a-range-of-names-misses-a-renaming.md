@@ -11,4 +11,4 @@
 **Test:** `NameTestsTest`.
 
 **Not covered:** A name that enters an exclusion, as in `!src.startsWith("host:printer")`, passes on purpose: otherwise no printer could ever be added to the assets.
-Tests of a name's length, and of text that joins both ends, as in `(src + dst).contains(…)`, are not checked.
+Tests of a name's length, and of text that joins both ends, as in `(src + dst).contains(…)`, cannot be checked, so [such a hold refuses every renaming](../renamings.md#holds).

@@ -35,7 +35,8 @@ public enum SenderFact {
   public static final String SKIP = "skip";
 
   /** Those that a token keeps in {@link Token#facts}. Its site is a field of its own. */
-  public static final List<SenderFact> BESIDE_SITE = List.of(TIME_ZONE, COLUMNS, REALM, DEFAULT_FORMAT);
+  public static final List<SenderFact> BESIDE_SITE =
+      List.of(TIME_ZONE, COLUMNS, REALM, DEFAULT_FORMAT);
 
   /** The member of a problem that names the fact. */
   private static final String MISSING = "missing";
@@ -120,7 +121,8 @@ public enum SenderFact {
   private static String formatName(String name) {
     if (!name.matches("[\\w.-]{1,64}")) {
       throw new Refusal(
-          Code.INVALID_REQUEST, "A default format must be the name of a format or a mapping, or skip.");
+          Code.INVALID_REQUEST,
+          "A default format must be the name of a format or a mapping, or skip.");
     }
     return name;
   }

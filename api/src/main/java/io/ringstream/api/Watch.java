@@ -103,7 +103,19 @@ public record Watch(
         Map<String, Instant> expires,
         @Nullable Format format,
         @Nullable String owner) {
-      this(a, b, webhook, authorization, secret, view, eachNeighbor, maxAlerts, expires, format, owner, Map.of());
+      this(
+          a,
+          b,
+          webhook,
+          authorization,
+          secret,
+          view,
+          eachNeighbor,
+          maxAlerts,
+          expires,
+          format,
+          owner,
+          Map.of());
     }
 
     public static Definition of(List<String> a, @Nullable List<String> b) {
@@ -122,12 +134,24 @@ public record Watch(
           maxAlerts,
           expires,
           format,
-          owner, follows);
+          owner,
+          follows);
     }
 
     public Definition forEachNeighbor(int mostAlerts) {
       return new Definition(
-          a, b, webhook, authorization, secret, view, true, mostAlerts, expires, format, owner, follows);
+          a,
+          b,
+          webhook,
+          authorization,
+          secret,
+          view,
+          true,
+          mostAlerts,
+          expires,
+          format,
+          owner,
+          follows);
     }
 
     public Definition expiring(Map<String, Instant> times) {
@@ -142,7 +166,8 @@ public record Watch(
           maxAlerts,
           times,
           format,
-          owner, follows);
+          owner,
+          follows);
     }
 
     public Definition postedAs(@Nullable Format form) {
@@ -157,7 +182,8 @@ public record Watch(
           maxAlerts,
           expires,
           form,
-          owner, follows);
+          owner,
+          follows);
     }
 
     public Definition ownedBy(@Nullable String name) {
@@ -172,7 +198,8 @@ public record Watch(
           maxAlerts,
           expires,
           format,
-          name, follows);
+          name,
+          follows);
     }
 
     public Definition postingTo(String url, @Nullable String header, @Nullable String key) {

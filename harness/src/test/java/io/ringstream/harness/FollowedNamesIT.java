@@ -3,16 +3,16 @@ package io.ringstream.harness;
 import static io.ringstream.harness.Handmade.line;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.KnownBug;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.cluster.Command;
 import io.ringstream.harness.cluster.LocalCluster;
 import io.ringstream.harness.http.Await;
+import io.ringstream.harness.http.Request;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of the names that a watch has gained, when it is set again. */
 class FollowedNamesIT {
@@ -53,8 +53,46 @@ class FollowedNamesIT {
     assertThat(run(restored, "watch show w")).doesNotContain("10.0.0.7");
   }
 
+  @Test
+  void aWatchAlertsOnNamesThatOnlyARequestOrATitleGives() {
+    LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(1));
+    run(cluster, "watch add w --name host:10.0.0.7 --name PC1.Corp.Example --name CORP\\Ann");
+    run(cluster, "watch add realm --name account:bob@corp");
+
+    Request logons =
+        Request.links("src_user,dst_host\nCORP\\Ann,PC1.Corp.Example\nCORP\\Bob,10.0.0.7\n")
+            .with("format", "csv")
+            .with("columns", "src=src_user,dst=dst_host")
+            .with("site", "oslo")
+            .with("realm", "corp.two.example");
+    assertThat(cluster.client().send(logons).isSuccess()).isTrue();
+
+    for (String name : List.of("oslo/10.0.0.7", "host:pc1.corp.example", "account:ann@", "bob@")) {
+      Await.until("an alert on " + name, () -> run(cluster, "alerts"), it -> it.contains(name));
+    }
+  }
+
+  @Test
+  void aHoldOnAReplacedNameIsRefusedUnlessItIsRestored(@TempDir Path dir) {
+    LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(1));
+    run(cluster, "hold set early --where src=='host:10.0.0.7'");
+    run(cluster, "token create zeek --role sensor --site oslo");
+    assertThat(command(cluster, "hold set late --where dst=='host:10.0.0.7'").output())
+        .contains("host:10.0.0.7 becomes host:oslo/10.0.0.7", "Write both names");
+    run(cluster, "backup --to " + dir.resolve("backup"));
+
+    LocalCluster restored = clusters.start(ClusterSpec.ofNodes(1));
+    run(restored, "token create zeek --role sensor --site oslo");
+    run(restored, "restore --from " + dir.resolve("backup"));
+    assertThat(run(restored, "hold list")).contains("early").doesNotContain("late");
+  }
+
+  private static Command command(LocalCluster cluster, String words) {
+    return Script.run((Object[]) (words + " --dir " + cluster.dir()).split(" "));
+  }
+
   private static String run(LocalCluster cluster, String words) {
-    Command command = Script.run((Object[]) (words + " --dir " + cluster.dir()).split(" "));
+    Command command = command(cluster, words);
     command.requireSuccess();
     return command.output();
   }

@@ -5,11 +5,14 @@ import io.ringstream.api.Token;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.IngestFileMessages.AwaitMetadata;
 import io.ringstream.controller.protocol.IngestFileMessages.MetadataVersion;
+import io.ringstream.controller.protocol.IngestFileMessages.NoteSpellings;
 import io.ringstream.controller.protocol.IngestFileMessages.ReadMetadataVersion;
 import io.ringstream.controller.protocol.IngestFileMessages.SetIngestFile;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.IngestFile;
 import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.Spellings;
+import io.ringstream.metadata.Spellings.Spelling;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.SharedRead;
@@ -50,7 +53,7 @@ public final class IngestFileService implements ClusterApi.IngestFiles {
 
   @Override
   public Optional<Supplier<String>> mapping(String name) {
-    return Optional.ofNullable(name.equals(IngestFile.ASSETS) ? null : files().get(name));
+    return Optional.ofNullable(IngestFile.isMapping(name) ? files().get(name) : null);
   }
 
   @Override
@@ -71,6 +74,13 @@ public final class IngestFileService implements ClusterApi.IngestFiles {
   @Override
   public void noteMissing(String token, SenderFact fact) {
     token(token).ifPresent(it -> waiting.note(it, fact, endpoint.loop().nowMillis()));
+  }
+
+  @Override
+  public CompletableFuture<?> noteSpellings(List<Spelling> used) {
+    return used.stream().anyMatch(Spellings.in(metadataCache.metadata())::wouldAdd)
+        ? controller.call(new NoteSpellings(used), TIMEOUT_MILLIS)
+        : CompletableFuture.completedFuture(true);
   }
 
   /** What the status should say of the records that this node refuses for a missing fact. */

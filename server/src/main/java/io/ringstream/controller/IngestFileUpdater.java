@@ -1,14 +1,17 @@
 package io.ringstream.controller;
 
+import com.google.common.collect.Maps;
 import io.ringstream.api.Code;
 import io.ringstream.api.MappingFile;
 import io.ringstream.api.Refusal;
 import io.ringstream.controller.protocol.IngestFileMessages.MetadataVersion;
+import io.ringstream.controller.protocol.IngestFileMessages.NoteSpellings;
 import io.ringstream.controller.protocol.IngestFileMessages.ReadMetadataVersion;
 import io.ringstream.controller.protocol.IngestFileMessages.SetIngestFile;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.IngestFile;
+import io.ringstream.metadata.Spellings;
 import io.ringstream.platform.loop.LoopRpc;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,6 +25,21 @@ record IngestFileUpdater(Supplier<ActiveController> controller) {
         ReadMetadataVersion.class,
         _ -> controller.get().readMetadata(metadata -> new MetadataVersion(metadata.version())));
     endpoint.serve(SetIngestFile.class, this::set);
+    endpoint.serve(NoteSpellings.class, this::note);
+  }
+
+  /** The watches follow in the same round. */
+  private CompletableFuture<MetadataVersion> note(NoteSpellings ask) {
+    ActiveController active = controller.get();
+    return active.versionAfter(
+        ActiveController.READER,
+        next -> {
+          Spellings known = Spellings.in(next.metadata());
+          Spellings all = known.with(ask.used(), active.watches().nowMillis());
+          if (!all.equals(known)) {
+            next.revise(all.storedIn(next.metadata()));
+          }
+        });
   }
 
   private CompletableFuture<MetadataVersion> set(SetIngestFile ask) {
@@ -61,7 +79,10 @@ record IngestFileUpdater(Supplier<ActiveController> controller) {
           Code.CONFLICT,
           "A cluster may have " + MappingFile.MAX_COUNT + " mappings. Remove one first.");
     }
-    long bytes = files.values().stream().mapToLong(file -> file.zstd().length).sum();
+    long bytes =
+        Maps.filterKeys(files, key -> !key.equals(IngestFile.SPELLINGS)).values().stream()
+            .mapToLong(file -> file.zstd().length)
+            .sum();
     if (bytes > IngestFile.MAX_TOTAL_BYTES) {
       throw new Refusal(
           Code.TOO_LARGE,

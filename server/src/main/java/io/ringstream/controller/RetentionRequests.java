@@ -23,9 +23,7 @@ final class RetentionRequests {
 
   static void serve(LeaderEndpoint endpoint) {
     endpoint.serve(ListHolds.class, (active, _) -> holds(active, ActiveController.READER, _ -> {}));
-    endpoint.serve(
-        SetHold.class,
-        (active, set) -> holds(active, set.author(), next -> HoldUpdater.set(next, set)));
+    endpoint.serve(SetHold.class, RetentionRequests::setHold);
     endpoint.serve(
         LiftHold.class,
         (active, lift) -> holds(active, lift.author(), next -> HoldUpdater.lift(next, lift)));
@@ -33,6 +31,15 @@ final class RetentionRequests {
         ListPolicies.class, (active, _) -> policies(active, ActiveController.READER, _ -> {}));
     endpoint.serve(SetPolicy.class, RetentionRequests::setPolicy);
     endpoint.serve(RemovePolicy.class, RetentionRequests::removePolicy);
+  }
+
+  private static CompletableFuture<HoldList> setHold(ActiveController active, SetHold set) {
+    Consumer<NextControllerState> change =
+        next -> {
+          active.watches().renamings().requireNewNames(next.metadata(), set);
+          HoldUpdater.set(next, set);
+        };
+    return active.watches().prepareHold(set).thenCompose(_ -> holds(active, set.author(), change));
   }
 
   private static CompletableFuture<Policies> setPolicy(ActiveController active, SetPolicy set) {

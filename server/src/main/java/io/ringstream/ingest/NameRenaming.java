@@ -8,6 +8,7 @@ import io.ringstream.api.Realm;
 import io.ringstream.ingest.format.field.AccountNames;
 import io.ringstream.ingest.format.field.Assets;
 import io.ringstream.ingest.format.field.EntityNameNormalizer;
+import io.ringstream.ingest.format.table.NameKind;
 import io.ringstream.metadata.IngestFile;
 import io.ringstream.metadata.Renaming;
 import io.ringstream.model.search.NamePattern;
@@ -32,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * @param sites for each earlier site, where its senders are now; the main network is empty
  * @param realms for each earlier name of a realm, its new ones
  * @param guessesSites an address may be at any of the {@code sites}, since no sender has moved
- * @param completes a local account gets its machine, and an address in a table its prefix
+ * @param completes a local account gets its machine
+ * @param titles those of tables' columns, under which a name without a prefix gets one
  */
 record NameRenaming(
     Renamings source,
@@ -42,14 +44,19 @@ record NameRenaming(
     Map<String, List<String>> realms,
     Realm.Table table,
     boolean guessesSites,
-    boolean completes)
+    boolean completes,
+    Set<NameKind> titles)
     implements Renaming {
   private static final String HOST = "host:";
   private static final Pattern BARE_ADDRESS = Pattern.compile("[\\p{XDigit}.:]{3,45}");
 
   @Override
   public boolean isEmpty() {
-    return !changesAssets() && sites.isEmpty() && realms.isEmpty() && !completes;
+    return !changesAssets()
+        && sites.isEmpty()
+        && realms.isEmpty()
+        && !completes
+        && titles.isEmpty();
   }
 
   @Override
@@ -83,7 +90,7 @@ record NameRenaming(
   @Override
   public Stream<String> examples(String text) {
     Stream<String> ofAssets =
-        changesAssets() || !sites.isEmpty()
+        changesAssets() || !sites.isEmpty() || !realms.isEmpty()
             ? Stream.concat(source.read(earlierAssets).machines(), source.read(assets).aliases())
             : Stream.empty();
     return Stream.of(
@@ -140,7 +147,7 @@ record NameRenaming(
       return name.startsWith("account:")
           || before.has(name)
           || after.has(name)
-          || (completes && hostOf(name) != null)
+          || !underTitles(name).isEmpty()
           || (!sites.isEmpty()
               && (name.indexOf('/') >= 0 || EntityNameNormalizer.isPrivateHost(name)));
     }
@@ -159,27 +166,59 @@ record NameRenaming(
             .flatMap(this::atNewSites)
             .forEach(moved -> names.addAll(after.namesOf(moved, table)));
       }
+      Stream.concat(Stream.of(name), accountsOfMachine(name))
+          .flatMap(this::inNewRealms)
+          .forEach(moved -> names.addAll(after.namesOf(moved, table)));
       String realm = AccountNames.realmOf(name);
-      for (String next : realms.getOrDefault(realm, List.of())) {
-        String user = name.substring(0, name.length() - realm.length());
-        names.addAll(after.namesOf(user + next, table));
-      }
       if (completes && AccountNames.isLocal(name)) {
         names.add(AccountNames.at(HOST + "*", name));
       } else if (!realm.isEmpty()) {
         // The realm of a local account is its machine.
         newNames(HOST + realm).forEach(host -> names.add(AccountNames.at(host, name)));
       }
-      String host = completes ? hostOf(name) : null;
-      if (host != null) {
-        names.addAll(after.namesOf(host, table));
-      }
+      underTitles(name).forEach(entity -> names.addAll(after.namesOf(entity, table)));
       return names.stream();
     }
 
-    /** The entity of an address that has no prefix. */
-    private static @Nullable String hostOf(String name) {
-      return BARE_ADDRESS.matcher(name).matches() ? EntityNameNormalizer.host(name) : null;
+    private Stream<String> inNewRealms(String account) {
+      String realm = AccountNames.realmOf(account);
+      String user = account.substring(0, account.length() - realm.length());
+      return realms.getOrDefault(realm, List.of()).stream().map(next -> user + next);
+    }
+
+    /** Those that the assets replace by that machine. */
+    private Stream<String> accountsOfMachine(String name) {
+      int dot = name.indexOf('.');
+      if (realms.isEmpty() || dot < 0 || !after.isMachine(name)) {
+        return Stream.empty();
+      }
+      String domain = name.substring(dot + 1);
+      Realm known = table.realms().get(domain);
+      return Stream.of(domain, known == null ? Realm.firstLabel(domain) : known.name())
+          .map(realm -> "account:" + name.substring(HOST.length(), dot) + "$@" + realm)
+          .filter(account -> after.resolveAccount(account, table).equals(name));
+    }
+
+    /** The entities that tables make of a name without a prefix. */
+    private List<String> underTitles(String name) {
+      String host =
+          titles.contains(NameKind.ADDRESS) && BARE_ADDRESS.matcher(name).matches()
+              ? EntityNameNormalizer.host(name)
+              : null;
+      if (host != null) {
+        return List.of(host);
+      }
+      var entities = new ArrayList<String>(0);
+      for (NameKind title : titles) {
+        String entity =
+            title == NameKind.ADDRESS || PatternTable.isLikePattern(name)
+                ? null
+                : title.entityOf(name);
+        if (entity != null && !entity.equals(name)) {
+          entities.add(entity);
+        }
+      }
+      return entities;
     }
 
     /** A network without a site matches at every site already. */

@@ -9,13 +9,19 @@ import io.ringstream.api.SenderFact;
 import io.ringstream.api.Token;
 import io.ringstream.ingest.format.field.AssetCsv;
 import io.ringstream.ingest.format.field.Assets;
+import io.ringstream.ingest.format.table.NameKind;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.IngestFile;
 import io.ringstream.metadata.Renaming;
+import io.ringstream.metadata.Spellings;
+import io.ringstream.metadata.Spellings.Kind;
+import io.ringstream.metadata.Spellings.Spelling;
 import io.ringstream.metadata.StoredRealm;
 import io.ringstream.platform.codec.FeatureLevels;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,23 +38,68 @@ public final class Renamings implements Renaming.Source {
 
   @Override
   public Renaming inForce(ClusterMetadata metadata) {
-    List<String> sites =
-        metadata.access().tokens().tokens().stream()
-            .filter(token -> token.role() == Token.Role.SENSOR && !token.awaitsSite())
-            .map(Token::site)
-            .distinct()
-            .sorted()
-            .toList();
+    return since(metadata, Long.MAX_VALUE);
+  }
+
+  @Override
+  public Renaming inLogs(ClusterMetadata metadata) {
+    return inForce(metadata, List.of(), Long.MAX_VALUE, Set.of());
+  }
+
+  @Override
+  public Renaming since(ClusterMetadata metadata, long millis) {
+    List<Spellings.Use> uses = Spellings.in(metadata).uses();
+    var titles = EnumSet.noneOf(NameKind.class);
+    if (completes(metadata)) {
+      titles.add(NameKind.ADDRESS);
+    }
+    used(uses, Kind.TITLE, Long.MIN_VALUE).forEach(it -> titles.add(NameKind.valueOf(it.value())));
+    return inForce(metadata, uses, millis, titles);
+  }
+
+  private Renaming inForce(
+      ClusterMetadata metadata, List<Spellings.Use> uses, long sinceMillis, Set<NameKind> titles) {
+    Map<String, StoredRealm> table = metadata.naming().realms();
+    Map<String, List<String>> realms = realmNames(metadata, Map.of());
+    used(uses, Kind.REALM, sinceMillis)
+        .forEach(it -> add(realms, Realm.firstLabel(it.value()), nameIn(table, it.value())));
+    List<String> sites = sitesOfBareAddresses(metadata, uses, sinceMillis);
     return new NameRenaming(
         this,
         null,
         assetsIn(metadata),
-        // While a sensor has no site, an address without one is a name in its own right.
-        sites.isEmpty() || sites.contains("") ? Map.of() : Map.of("", sites),
-        realmNames(metadata, Map.of()),
+        sites.isEmpty() ? Map.of() : Map.of("", sites),
+        realms,
         tableIn(metadata),
         true,
-        completes(metadata));
+        completes(metadata),
+        titles);
+  }
+
+  /** While a sensor has no site, an address without one is a name in its own right. */
+  private static List<String> sitesOfBareAddresses(
+      ClusterMetadata metadata, List<Spellings.Use> uses, long sinceMillis) {
+    List<Spelling> stated = used(uses, Kind.SITE, Long.MIN_VALUE).toList();
+    List<String> ofSensors =
+        metadata.access().tokens().tokens().stream()
+            .filter(token -> token.role() == Token.Role.SENSOR && !token.awaitsSite())
+            .filter(
+                token ->
+                    !token.site().isEmpty()
+                        || stated.stream().noneMatch(it -> it.sender().equals(token.name())))
+            .map(Token::site)
+            .toList();
+    Stream<String> sites =
+        ofSensors.contains("")
+            ? used(uses, Kind.SITE, sinceMillis).map(Spelling::value)
+            : Stream.concat(ofSensors.stream(), stated.stream().map(Spelling::value));
+    return sites.distinct().sorted().toList();
+  }
+
+  private static Stream<Spelling> used(List<Spellings.Use> uses, Kind kind, long sinceMillis) {
+    return uses.stream()
+        .filter(use -> use.spelling().kind() == kind && use.sinceMillis() >= sinceMillis)
+        .map(Spellings.Use::spelling);
   }
 
   @Override
@@ -71,6 +122,7 @@ public final class Renamings implements Renaming.Source {
           .named(token.name())
           .ifPresent(old -> addStatedRealm(realms, old, token, after.naming().realms()));
     }
+    boolean completes = completes(after) && !completes(before);
     return new NameRenaming(
         this,
         assetsIn(before),
@@ -79,7 +131,8 @@ public final class Renamings implements Renaming.Source {
         realms,
         tableIn(after),
         false,
-        completes(after) && !completes(before));
+        completes,
+        completes ? Set.of(NameKind.ADDRESS) : Set.of());
   }
 
   private static boolean completes(ClusterMetadata metadata) {
@@ -111,12 +164,16 @@ public final class Renamings implements Renaming.Source {
           stated.stream()
               .map(it -> Realm.firstLabel(it).equals(label) ? nameIn(table, it) : label)
               .toList();
-      if (!meanings.getFirst().equals(meanings.getLast())) {
-        names.merge(
-            meanings.getFirst(),
-            List.of(meanings.getLast()),
-            (some, more) -> Stream.concat(some.stream(), more.stream()).toList());
-      }
+      add(names, meanings.getFirst(), meanings.getLast());
+    }
+  }
+
+  private static void add(Map<String, List<String>> names, String realm, String next) {
+    if (!realm.equals(next)) {
+      names.merge(
+          realm,
+          List.of(next),
+          (some, more) -> Stream.concat(some.stream(), more.stream()).toList());
     }
   }
 

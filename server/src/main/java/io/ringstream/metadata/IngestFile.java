@@ -11,12 +11,15 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A mapping or the list of assets. It is compressed, because every node is sent it with the
- * metadata.
+ * A mapping, the list of assets, or the {@link Spellings}. It is compressed, because every node is
+ * sent it with the metadata.
  */
 public record IngestFile(byte[] zstd) implements Supplier<String> {
   /** The key of the list of assets. No mapping can have this name. */
   public static final String ASSETS = "(assets)";
+
+  /** The same for the spellings, which only feature level 3 has. */
+  public static final String SPELLINGS = "(spellings)";
 
   /** For all files together, so that they fit in one log entry beside the jobs of their round. */
   public static final int MAX_TOTAL_BYTES = 400 << 10;
@@ -24,20 +27,32 @@ public record IngestFile(byte[] zstd) implements Supplier<String> {
   private static final int LEVEL = 9;
 
   public static IngestFile of(String text) {
-    return new IngestFile(Zstd.compress(text.getBytes(UTF_8), LEVEL));
+    return of(text.getBytes(UTF_8));
+  }
+
+  static IngestFile of(byte[] bytes) {
+    return new IngestFile(Zstd.compress(bytes, LEVEL));
+  }
+
+  public static boolean isMapping(String key) {
+    return !key.equals(ASSETS) && !key.equals(SPELLINGS);
   }
 
   /** The mappings among these files, by name. */
   public static SortedMap<String, IngestFile> mappingsIn(Map<String, IngestFile> files) {
     var mappings = new TreeMap<>(files);
-    mappings.remove(ASSETS);
+    mappings.keySet().removeIf(key -> !isMapping(key));
     return mappings;
   }
 
   /** The text. */
   @Override
   public String get() {
-    return new String(Zstd.decompress(zstd, (int) Zstd.getFrameContentSize(zstd)), UTF_8);
+    return new String(bytes(), UTF_8);
+  }
+
+  byte[] bytes() {
+    return Zstd.decompress(zstd, (int) Zstd.getFrameContentSize(zstd));
   }
 
   @Override

@@ -24,6 +24,7 @@ import io.ringstream.api.Token;
 import io.ringstream.api.Upgrade;
 import io.ringstream.api.View;
 import io.ringstream.api.Watch;
+import io.ringstream.metadata.Spellings.Spelling;
 import io.ringstream.model.Batch;
 import io.ringstream.platform.fair.ClientKey;
 import java.time.Instant;
@@ -393,6 +394,9 @@ public interface ClusterApi extends GraphQueries {
 
     /** Makes the status say that records of that token are refused for lack of this fact. */
     void noteMissing(String token, SenderFact fact);
+
+    /** Completes once the watches are sure to follow those spellings. */
+    CompletableFuture<?> noteSpellings(List<Spelling> used);
 
     /** Completes once this node has every change that was made before the call. */
     CompletableFuture<?> refresh();

@@ -1,6 +1,5 @@
 package io.ringstream.watch;
 
-import java.util.Map;
 import io.ringstream.metadata.Forest;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.codec.Since;
@@ -8,6 +7,7 @@ import io.ringstream.platform.codec.StoredFormat;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;

@@ -1,11 +1,13 @@
 package io.ringstream.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.ringstream.api.Job;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Token;
+import io.ringstream.controller.protocol.ControllerMessages.SetHold;
 import io.ringstream.controller.protocol.WatchMessages.PutWatch;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.ingest.Renamings;
@@ -15,6 +17,8 @@ import io.ringstream.metadata.IngestFile;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.RealmTable;
+import io.ringstream.metadata.Spellings;
+import io.ringstream.metadata.Spellings.Spelling;
 import io.ringstream.metadata.StoredHold;
 import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.metadata.StoredView;
@@ -33,6 +37,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RenamingGuardTest extends WatchCoordinatorFixture {
   private static final String DB1 = "db1.corp.example,10.0.0.7,,";
@@ -292,6 +297,95 @@ class RenamingGuardTest extends WatchCoordinatorFixture {
         MissingFacts.in(new NextControllerState(rounds.state()), new Renamings());
 
     assertThat(missing).filteredOn(it -> it.contains("the hold h (")).hasSize(isListed ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          true;  'host:10.0.0.7' in [src, dst]
+          true;  src.startsWith('host:10.0.')
+          true;  src == 'account:root'
+          false; [src, dst].exists(e, e in ['host:10.0.0.7', 'host:db1.corp.example'])
+          false; src == 'host:db1.corp.example' || src == 'host:10.0.0.8' || dst == '10.0.0.9'
+          false; src == 'account:root' || src.startsWith('account:root@')
+          """)
+  void holdOnANameThatLogsNoLongerGiveIsRefused(boolean isRefused, String keep) {
+    rename(assets(DB1));
+    Runnable check =
+        () ->
+            watches
+                .renamings()
+                .requireNewNames(rounds.state().metadata(), new SetHold("h", keep, 1, ANALYST, 0));
+
+    if (isRefused) {
+      assertThatThrownBy(check::run).hasMessageContainingAll(" becomes ", "Write both names");
+    } else {
+      assertThatCode(check::run).doesNotThrowAnyException();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "size(src) == 13",
+        "(src + dst).contains('10.0.0.7')",
+        "src + '' + kind == 'host:10.0.0.7dns'",
+        "src.endsWith(sensor)",
+        "src in tags",
+        "'host:10.0.0.7 host:10.0.0.8'.contains(src)"
+      })
+  void renamingIsRefusedWhileAHoldTestsNamesInAWayThatCannotBeFollowed(String keep) {
+    change(it -> it.withHolds(Map.of("h", new StoredHold(keep, 1, "root", 0, List.of()))));
+    assertThatThrownBy(() -> rename(assets(DB1))).hasMessageContaining("as these do: h.");
+
+    var plain = new StoredHold("src == dst || size(sensor) > 3", 1, "root", 0, List.of());
+    change(it -> it.withHolds(Map.of("h", plain)));
+    rename(assets(DB1));
+  }
+
+  @Test
+  void watchedMachineFollowsItsAccountToTheRealmThatATokenStates() {
+    rename(assets(DB1));
+    put("w", lists("host:db1.corp.example"));
+    rename(statedRealm("corp.two.example"));
+
+    assertThat(names("w")).contains("account:db1$@corp.two.example");
+  }
+
+  @Test
+  void siteOrRealmOfARequestIsFollowedByTheWatchesFromBeforeIt() {
+    put("w", lists("host:10.0.0.7", "account:ann@corp"));
+    long setMillis = rounds.state().watches().watches().get("w").setAtMillis();
+    use(new Spelling("other", Spellings.Kind.SITE, "rome"), setMillis - 1);
+    use(new Spelling("other", Spellings.Kind.REALM, "corp.one.example"), setMillis - 1);
+    assertThat(names("w")).hasSize(2);
+
+    use(new Spelling("other", Spellings.Kind.SITE, "oslo"), setMillis);
+    use(new Spelling("other", Spellings.Kind.REALM, "corp.two.example"), setMillis);
+    assertThat(names("w"))
+        .hasSize(4)
+        .contains("host:oslo/10.0.0.7", "account:ann@corp.two.example");
+
+    use(new Spelling("zeek", Spellings.Kind.SITE, "bergen"), setMillis - 1);
+    assertThat(names("w")).contains("host:bergen/10.0.0.7", "host:rome/10.0.0.7");
+  }
+
+  @Test
+  void statusSaysWhoseRequestsStateTooManySites() {
+    for (int site = 0; site <= Spellings.MAX_USES_OF_A_SENDER; site++) {
+      use(new Spelling("zeek", Spellings.Kind.SITE, "s" + site), 0);
+    }
+
+    assertThat(Spellings.in(rounds.state().metadata()).uses())
+        .hasSize(Spellings.MAX_USES_OF_A_SENDER);
+    assertThat(watches.warnings()).anyMatch(it -> it.contains("in the requests of zeek"));
+  }
+
+  private void use(Spelling spelling, long millis) {
+    change(it -> Spellings.in(it).with(List.of(spelling), millis).storedIn(it));
   }
 
   private void mute(String id, String text) {

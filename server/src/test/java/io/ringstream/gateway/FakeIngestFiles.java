@@ -2,6 +2,7 @@ package io.ringstream.gateway;
 
 import io.ringstream.api.SenderFact;
 import io.ringstream.api.Token;
+import io.ringstream.metadata.Spellings.Spelling;
 import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import java.util.List;
@@ -40,6 +41,11 @@ class FakeIngestFiles implements ClusterApi.IngestFiles {
 
   @Override
   public void noteMissing(String token, SenderFact fact) {}
+
+  @Override
+  public CompletableFuture<?> noteSpellings(List<Spelling> used) {
+    return answer.get();
+  }
 
   @Override
   public CompletableFuture<?> refresh() {

@@ -58,7 +58,11 @@ final class AgentEvents {
   private boolean usesHeader;
 
   /** {@code defaultFormat} is what the request or its token states, or empty. */
-  AgentEvents(ParsedBodyBuilder packer, AgentBody body, String defaultFormat, Function<BodyFormat, FormatReader> newReader) {
+  AgentEvents(
+      ParsedBodyBuilder packer,
+      AgentBody body,
+      String defaultFormat,
+      Function<BodyFormat, FormatReader> newReader) {
     this.packer = packer;
     this.body = body;
     this.defaultFormat = defaultFormat;

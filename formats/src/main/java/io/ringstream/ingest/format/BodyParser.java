@@ -1,10 +1,10 @@
 package io.ringstream.ingest.format;
 
-import io.ringstream.api.SenderFact;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
+import io.ringstream.api.SenderFact;
 import io.ringstream.ingest.format.mapping.RecordArrayStream;
 import io.ringstream.model.ChunkBuilder;
 import java.io.IOException;
@@ -93,7 +93,12 @@ public final class BodyParser {
       if (agent == null) {
         FormatReader.of(reading.format(), reading, packer, objects).readAll(window);
       } else {
-        var events = new AgentEvents(packer, agent, reading.stated(SenderFact.DEFAULT_FORMAT).orElse(""), it -> FormatReader.of(it, reading, packer, objects));
+        var events =
+            new AgentEvents(
+                packer,
+                agent,
+                reading.stated(SenderFact.DEFAULT_FORMAT).orElse(""),
+                it -> FormatReader.of(it, reading, packer, objects));
         agent.readAll(window, events, packer);
       }
       return packer.finish(hash.getAsLong());

@@ -1,7 +1,7 @@
 package io.ringstream.ingest.format;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Iterables;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.ingest.format.table.Columns;

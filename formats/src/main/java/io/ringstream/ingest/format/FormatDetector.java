@@ -176,8 +176,7 @@ final class FormatDetector {
   }
 
   private static boolean isBinaryOrHalfOfJson(String row) {
-    return isBinary(row)
-        || (!row.startsWith("{") && row.endsWith("}") && row.contains("\""));
+    return isBinary(row) || (!row.startsWith("{") && row.endsWith("}") && row.contains("\""));
   }
 
   /**

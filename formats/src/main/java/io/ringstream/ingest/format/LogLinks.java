@@ -1,7 +1,11 @@
 package io.ringstream.ingest.format;
 
 import io.ringstream.ingest.format.field.Assets;
+import io.ringstream.ingest.format.table.NameKind;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -13,6 +17,7 @@ public final class LogLinks {
   private final BitSet all = new BitSet();
   private final BitSet lastOfRecord = new BitSet();
   private final BitSet needsTwoEntities = new BitSet();
+  private final Set<NameKind> titles = EnumSet.noneOf(NameKind.class);
 
   LogLinks(Supplier<Assets> assets) {
     this.assets = assets;
@@ -24,6 +29,19 @@ public final class LogLinks {
       lastOfRecord.set(end - 1);
       needsTwoEntities.set(first, end, !keepsSelfLinks);
     }
+  }
+
+  void addTitle(NameKind title) {
+    titles.add(title);
+  }
+
+  public boolean isEmpty() {
+    return all.isEmpty();
+  }
+
+  /** Those of tables' columns under which some name got a prefix. */
+  public Set<NameKind> titles() {
+    return Collections.unmodifiableSet(titles);
   }
 
   /** Those by which the body was read. */

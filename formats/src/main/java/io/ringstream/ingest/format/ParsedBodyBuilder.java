@@ -15,6 +15,7 @@ import io.ringstream.ingest.format.field.EntityNameNormalizer;
 import io.ringstream.ingest.format.field.LinkFieldBuffer;
 import io.ringstream.ingest.format.field.SkipReason;
 import io.ringstream.ingest.format.field.TimestampParser;
+import io.ringstream.ingest.format.table.NameKind;
 import io.ringstream.model.Chunk;
 import io.ringstream.model.ChunkBuilder;
 import io.ringstream.model.PackedChunk;
@@ -144,6 +145,11 @@ final class ParsedBodyBuilder implements RecordFaults {
   /** The last {@code count} links were those of one record of a log. */
   void endLogRecord(int count, boolean keepsSelfLinks) {
     ofLogs.addRecord(links - count, links, keepsSelfLinks);
+  }
+
+  /** A name got its prefix from a column's title. */
+  void noteTitle(NameKind title) {
+    ofLogs.addTitle(title);
   }
 
   boolean awaitsSite() {

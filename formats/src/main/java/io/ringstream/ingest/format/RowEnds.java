@@ -81,12 +81,16 @@ final class RowEnds {
   private List<String> namesIn(TableLayout layout, Field end, String cell)
       throws BadRecordException {
     var names = new ArrayList<String>(1);
+    NameKind kind = kindOf(layout, end);
     for (String written : isVerbatim ? List.of(cell) : NameCell.names(end, cell, packer::warn)) {
-      String name = SharedNames.contains(written) ? null : kindOf(layout, end).entityOf(written);
+      String name = SharedNames.contains(written) ? null : kind.entityOf(written);
       if (name == null) {
         packer.warn(SHARED_NAME_WARNING);
       } else {
         names.add(name);
+        if (kind != NameKind.ADDRESS && !name.equals(written)) {
+          packer.noteTitle(kind);
+        }
       }
     }
     return names;

@@ -1,7 +1,5 @@
 package io.ringstream.controller.client;
 
-import io.ringstream.watch.FollowedNames;
-import java.util.Map;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.api.Alert;
@@ -22,6 +20,7 @@ import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ReplyMemory;
 import io.ringstream.watch.AlertPaths;
+import io.ringstream.watch.FollowedNames;
 import io.ringstream.watch.LinkLookup;
 import io.ringstream.watch.PackedNameList;
 import io.ringstream.watch.WatchLists;
@@ -29,6 +28,7 @@ import io.ringstream.watch.Webhook;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -53,18 +53,20 @@ public record WatchService(
           PackedNameList a = PackedNameList.of(watch.a());
           var lists =
               new WatchLists(
-                  a,
-                  b == null ? null : PackedNameList.of(b),
-                  watch.view(),
-                  watch.eachNeighbor()
-                      ? Objects.requireNonNullElse(watch.maxAlerts(), Watch.DEFAULT_MAX_ALERTS)
-                      : null,
-                  watch.expires().isEmpty()
-                      ? null
-                      : a.toList().stream()
-                          .map(watch.expires()::get)
-                          .mapToLong(time -> time == null ? WatchLists.NEVER : time.toEpochMilli())
-                          .toArray()).following(watch.follows());
+                      a,
+                      b == null ? null : PackedNameList.of(b),
+                      watch.view(),
+                      watch.eachNeighbor()
+                          ? Objects.requireNonNullElse(watch.maxAlerts(), Watch.DEFAULT_MAX_ALERTS)
+                          : null,
+                      watch.expires().isEmpty()
+                          ? null
+                          : a.toList().stream()
+                              .map(watch.expires()::get)
+                              .mapToLong(
+                                  time -> time == null ? WatchLists.NEVER : time.toEpochMilli())
+                              .toArray())
+                  .following(watch.follows());
           if (lists.bytes() > Watch.MAX_BYTES) {
             throw new Refusal(Code.TOO_LARGE, "The names of one watch may have 12 MiB in all.");
           }

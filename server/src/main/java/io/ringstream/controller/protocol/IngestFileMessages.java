@@ -2,8 +2,10 @@ package io.ringstream.controller.protocol;
 
 import io.ringstream.controller.protocol.ControllerMessages.Change;
 import io.ringstream.metadata.IngestFile;
+import io.ringstream.metadata.Spellings.Spelling;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.service.Author;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The requests about mappings and assets. Each is idempotent. */
@@ -13,6 +15,9 @@ public final class IngestFileMessages {
   /** Asks the controller to store a file, or to remove it if {@code file} is null. */
   public record SetIngestFile(String key, @Nullable IngestFile file, Author author)
       implements Change<MetadataVersion> {}
+
+  /** Tells the controller of spellings that a batch is about to use. */
+  public record NoteSpellings(List<Spelling> used) implements RpcRequest<MetadataVersion> {}
 
   /** Asks the controller for its newest version. */
   public record ReadMetadataVersion() implements RpcRequest<MetadataVersion> {}

@@ -1,11 +1,11 @@
 package io.ringstream.controller.rename;
 
-import io.ringstream.watch.FollowedNames;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.collect.MapMaker;
 import io.ringstream.metadata.Renaming;
+import io.ringstream.watch.FollowedNames;
 import io.ringstream.watch.PackedNameList;
 import io.ringstream.watch.WatchLists;
 import java.util.ArrayList;
@@ -54,7 +54,9 @@ final class MissedNames {
     Set<String> added = lists.followed() == null ? Set.of() : lists.followed().added();
     for (PackedNameList list : lists.each()) {
       List<String> names = list.toList();
-      FollowedNames.pairsIn(renaming.newNames(names, names)).stream()
+      // An address that was only followed to one site must be followed to the next too.
+      List<String> stated = names.stream().filter(name -> !added.contains(name)).toList();
+      FollowedNames.pairsIn(renaming.newNames(names, stated)).stream()
           .filter(pair -> !list.contains(pair.getValue()))
           .filter(pair -> !list.contains(pair.getValue() + "/32"))
           // The name that brought such a machine in goes on matching by itself.

@@ -3,11 +3,16 @@ package io.ringstream.controller.rename;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Restore;
+import io.ringstream.api.Token;
+import io.ringstream.controller.protocol.ControllerMessages.SetHold;
 import io.ringstream.controller.state.AuditEntryBuilder;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.IngestFile;
 import io.ringstream.metadata.Renaming;
+import io.ringstream.metadata.Spellings;
+import io.ringstream.metadata.StoredHold;
 import io.ringstream.metadata.StoredRestore;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.loop.EventLoop;
@@ -19,6 +24,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
@@ -43,6 +50,9 @@ public final class RenamingGuard {
   private static final int MAX_NAMED = 10;
   private static final String REMEDY =
       "Set each again with both the old and the new names. For a mute, order another with the new ones. In a predicate, write a name such as account:root@* as startsWith('account:root@')";
+
+  private static final String UNTRACEABLE_REMEDY =
+      "Set it again so that it compares names only with fixed texts, or tag its links and hold the tag";
 
   private final Renaming.Source source;
   private final BiPredicate<WatchState, String> fits;
@@ -90,11 +100,59 @@ public final class RenamingGuard {
     Renaming renaming = source.between(metadata, metadata.withFeatureLevel(FeatureLevels.THIRD));
     List<String> misses =
         StandingPredicate.misses(StandingPredicate.in(metadata), renaming, renaming::examples);
-    return misses.isEmpty()
-        ? List.of()
-        : List.of(
-            "Local accounts will get their machines as realms, and addresses in tables may get a prefix. These would miss the new names: %s. %s."
-                .formatted(listed(misses), REMEDY));
+    var sentences = new ArrayList<String>();
+    if (!misses.isEmpty()) {
+      sentences.add(
+          "Local accounts will get their machines as realms, and addresses in tables may get a prefix. These would miss the new names: %s. %s."
+              .formatted(listed(misses), REMEDY));
+    }
+    if (!renaming.isEmpty()) {
+      untraceableHolds(metadata).ifPresent(sentences::add);
+    }
+    return sentences;
+  }
+
+  private static Optional<String> untraceableHolds(ClusterMetadata metadata) {
+    List<String> ids = StandingPredicate.untraceableHolds(metadata);
+    return ids.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "New links would get other names, and nobody can tell whether a hold keeps those if it tests a name's length, or joins or compares it with other fields, as these do: %s. %s."
+                .formatted(listed(ids), UNTRACEABLE_REMEDY));
+  }
+
+  /** Like {@link #prepare}, for {@link #requireNewNames}. */
+  public CompletableFuture<?> prepareHold(ClusterMetadata metadata, SetHold hold) {
+    StandingPredicate predicate = StandingPredicate.of(hold);
+    return predicate.readsNames() && !isRestored(metadata, hold)
+        ? inBackground(() -> missed.by(List.of(predicate), source.inLogs(metadata)))
+        : CompletableFuture.completedFuture(true);
+  }
+
+  /** Refuses a new or changed hold that singles out a name which logs no longer give. */
+  public void requireNewNames(ClusterMetadata metadata, SetHold hold) {
+    StandingPredicate predicate = StandingPredicate.of(hold);
+    StoredHold known = metadata.retention().holds().get(hold.id());
+    if (!predicate.readsNames()
+        || isRestored(metadata, hold)
+        || (known != null && known.keep().equals(hold.keep()))) {
+      return;
+    }
+    List<String> misses = missed.by(List.of(predicate), source.inLogs(metadata));
+    if (!misses.isEmpty()) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "Nothing was changed, because new links have names that %s would miss. Write both names, as in [src, dst].exists(e, e in ['OLD', 'NEW']), and a name such as account:root@* as e.startsWith('account:root@'). Or tag the stored links, and hold the tag."
+              .formatted(misses.getFirst()));
+    }
+  }
+
+  /** A backup's holds come back whatever they miss, and the status then warns. */
+  private static boolean isRestored(ClusterMetadata metadata, SetHold hold) {
+    StoredRestore restore = metadata.restore();
+    return restore != null
+        && restore.progress().step() != Restore.Step.FINISHED
+        && hold.author().role() == Token.Role.ADMIN;
   }
 
   /**
@@ -116,16 +174,22 @@ public final class RenamingGuard {
     if (renaming.isEmpty() || (predicates.isEmpty() && state.watches().watches().isEmpty())) {
       return CompletableFuture.completedFuture(true);
     }
+    return inBackground(
+        () -> {
+          missed.by(predicates, renaming);
+          for (StoredWatch watch : state.watches().watches().values()) {
+            missed.by(watch.lists(), renaming);
+            missed.by(watch.lists(), source.since(next, watch.setAtMillis()));
+          }
+        });
+  }
+
+  private CompletableFuture<?> inBackground(Runnable work) {
     var done = new CompletableFuture<Boolean>();
     loop.when(
         background.submit(
             () -> {
-              missed.by(predicates, renaming);
-              Renaming later = source.inForce(next);
-              for (StoredWatch watch : state.watches().watches().values()) {
-                missed.by(watch.lists(), renaming);
-                missed.by(watch.lists(), later);
-              }
+              work.run();
               return CompletableFuture.completedFuture(true);
             }),
         done::complete,
@@ -152,6 +216,10 @@ public final class RenamingGuard {
         || (restore != null && restore.progress().step() == Restore.Step.PREPARING)) {
       change.run();
       return;
+    }
+    Optional<String> untraceable = untraceableHolds(metadata);
+    if (untraceable.isPresent()) {
+      throw new Refusal(Code.CONFLICT, "Nothing was changed. " + untraceable.get());
     }
     var missing = new ArrayList<>(missed.by(StandingPredicate.in(metadata), renaming));
     var records = new ArrayList<WatchLogRecord.Followed>();
@@ -185,7 +253,8 @@ public final class RenamingGuard {
 
   /**
    * Call it after the requests of every round. It covers what cannot be refused: a new watch, a
-   * realm's first logon, a token's creation or revocation, and the end of an upgrade.
+   * realm's first logon, a request's new spelling, a token's creation or revocation, and the end of
+   * an upgrade.
    */
   public void reconcile(NextControllerState pendingState) {
     ClusterMetadata metadata = pendingState.metadata();
@@ -196,7 +265,9 @@ public final class RenamingGuard {
     if (metadata != seen || inForce == null) {
       Renaming earlier = inForce == null ? source.inForce(seen) : inForce;
       inForce = source.inForce(metadata);
-      if (!inForce.equals(earlier) || metadata.featureLevel() != seen.featureLevel()) {
+      if (!inForce.equals(earlier)
+          || metadata.featureLevel() != seen.featureLevel()
+          || !Objects.equals(spellingsIn(metadata), spellingsIn(seen))) {
         checked.clear();
         watchRevision = -1;
       }
@@ -213,7 +284,7 @@ public final class RenamingGuard {
         // A change of another watch may have made room.
         checked.keySet().removeAll(deaf.keySet());
       }
-      followInForce(pendingState, inForce);
+      followInForce(pendingState);
     }
   }
 
@@ -224,6 +295,12 @@ public final class RenamingGuard {
       warnings.add(
           "New links have names that these miss: %s. Add those names. A watch gets them by itself if it has room, and no upgrade is under way."
               .formatted(listed(List.copyOf(deaf.values()))));
+    }
+    List<String> senders = Spellings.in(metadata).sendersWithoutRoom();
+    if (!senders.isEmpty()) {
+      warnings.add(
+          "Watches follow no further sites and realms in the requests of %s, which have stated too many. State them on tokens."
+              .formatted(listed(senders)));
     }
     List<StandingPredicate> predicates = StandingPredicate.in(metadata);
     if (!predicates.isEmpty()) {
@@ -241,7 +318,11 @@ public final class RenamingGuard {
     return warnings;
   }
 
-  private void followInForce(NextControllerState pendingState, Renaming renaming) {
+  private static @Nullable IngestFile spellingsIn(ClusterMetadata metadata) {
+    return metadata.naming().ingestFiles().get(IngestFile.SPELLINGS);
+  }
+
+  private void followInForce(NextControllerState pendingState) {
     Map<String, StoredWatch> watches = pendingState.watches().watches();
     checked.keySet().retainAll(watches.keySet());
     deaf.keySet().retainAll(watches.keySet());
@@ -257,6 +338,7 @@ public final class RenamingGuard {
       }
       checked.put(watch.id(), watch.revision());
       deaf.remove(watch.id());
+      Renaming renaming = source.since(pendingState.metadata(), watch.setAtMillis());
       names += renaming.isEmpty() ? 0 : watch.lists().names();
       List<Map.Entry<String, String>> lacking = missed.by(watch.lists(), renaming);
       if (lacking.isEmpty()) {

@@ -1,9 +1,9 @@
 package io.ringstream.controller.rename;
 
-import io.ringstream.watch.FollowedNames;
 import io.ringstream.api.Job;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Refusal;
+import io.ringstream.controller.protocol.ControllerMessages.SetHold;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.Renaming;
@@ -11,6 +11,7 @@ import io.ringstream.model.search.AnyRealm;
 import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.compile.PredicateCompiler;
 import io.ringstream.predicate.eval.NameTests;
+import io.ringstream.watch.FollowedNames;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
 
 /** The predicate of a hold, a policy, a view or a mute, which is tested on links yet to come. */
 record StandingPredicate(String kind, String id, String text, long setMillis) {
+  private static final String HOLD = "hold";
   private static final String MUTE = "mute";
   private static final int NAMES_SHOWN = 3;
 
@@ -34,8 +36,7 @@ record StandingPredicate(String kind, String id, String text, long setMillis) {
     metadata
         .retention()
         .holds()
-        .forEach(
-            (id, it) -> all.add(new StandingPredicate("hold", id, it.keep(), it.sinceMillis())));
+        .forEach((id, it) -> all.add(new StandingPredicate(HOLD, id, it.keep(), it.sinceMillis())));
     metadata
         .retention()
         .policies()
@@ -57,8 +58,24 @@ record StandingPredicate(String kind, String id, String text, long setMillis) {
         .map(JobRecord::spec)
         .forEach(
             it -> all.add(new StandingPredicate(MUTE, it.id(), it.predicate(), it.atMillis())));
-    all.removeIf(it -> !it.text().contains("src") && !it.text().contains("dst"));
+    all.removeIf(it -> !it.readsNames());
     return all;
+  }
+
+  static StandingPredicate of(SetHold hold) {
+    return new StandingPredicate(HOLD, hold.id(), hold.keep(), hold.atMillis());
+  }
+
+  /** The ids of the holds of which no example can show whether they survive a renaming. */
+  static List<String> untraceableHolds(ClusterMetadata metadata) {
+    return in(metadata).stream()
+        .filter(it -> it.kind().equals(HOLD) && !new NameTests(it.outline()).areTraceable())
+        .map(StandingPredicate::id)
+        .toList();
+  }
+
+  boolean readsNames() {
+    return text.contains("src") || text.contains("dst");
   }
 
   /**
@@ -116,7 +133,8 @@ record StandingPredicate(String kind, String id, String text, long setMillis) {
 
   private static Optional<String> missed(
       NameTests own, NameTests together, Map<String, List<String>> renamed) {
-    List<Map.Entry<String, String>> escaping = where(own, FollowedNames.pairsIn(renamed), own::escapes);
+    List<Map.Entry<String, String>> escaping =
+        where(own, FollowedNames.pairsIn(renamed), own::escapes);
     List<Map.Entry<String, String>> missed =
         where(together, escaping, (old, next) -> !together.treatsAlike(old, next));
     return missed.isEmpty() ? Optional.empty() : Optional.of(shown(missed));

@@ -51,7 +51,7 @@ public final class IngestEndpoint implements AutoCloseable {
           Declarations.TIME_ZONE,
           Declarations.COLUMNS,
           Declarations.REALM,
- Declarations.DEFAULT_FORMAT);
+          Declarations.DEFAULT_FORMAT);
 
   private final ClusterApi cluster;
   private final IngestPipeline pipeline;

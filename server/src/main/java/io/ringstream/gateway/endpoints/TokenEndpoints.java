@@ -63,7 +63,7 @@ public final class TokenEndpoints {
                 "time_zone",
                 "columns",
                 "realm",
-"default_format",
+                "default_format",
                 "expires_at");
     String previous = body.has("previous_sha256") ? sha256(body, "previous_sha256") : null;
     return cluster

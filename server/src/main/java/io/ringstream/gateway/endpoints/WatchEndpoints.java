@@ -1,8 +1,5 @@
 package io.ringstream.gateway.endpoints;
 
-import io.ringstream.platform.codec.FeatureLevels;
-import java.util.stream.Stream;
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.ringstream.api.Alert;
 import io.ringstream.api.Link;
@@ -10,6 +7,7 @@ import io.ringstream.api.Watch;
 import io.ringstream.gateway.request.AdmittedRequest;
 import io.ringstream.gateway.request.JsonBody;
 import io.ringstream.gateway.request.StrictDecoding;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.watch.Webhook;
 import java.time.Instant;
@@ -17,8 +15,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves watches, their alerts, and the prefixes that webhooks must have. */
@@ -51,7 +51,7 @@ public record WatchEndpoints(ClusterApi cluster) {
 
   public CompletableFuture<Watch.Saved> put(AdmittedRequest call) {
     long bytes = call.body().heldBytes();
-    call.claim().growTo(2 * bytes + Math.min(bytes / 4, 5 * Watch.MAX_NAMES) * BYTES_PER_NAME);
+    call.claim().growTo(2 * bytes + Math.min(bytes / 4, 7 * Watch.MAX_NAMES) * BYTES_PER_NAME);
     JsonBody body =
         JsonBody.readLong(call.body())
             .only(
@@ -65,7 +65,8 @@ public record WatchEndpoints(ClusterApi cluster) {
                 "each_neighbor",
                 "max_alerts",
                 "expires",
-                "owner", "follows");
+                "owner",
+                "follows");
     boolean eachNeighbor = body.isOn("each_neighbor");
     if (body.has("view") && !body.has("b")) {
       throw StrictDecoding.invalid("view", "needs targets in 'b'");
@@ -93,8 +94,8 @@ public record WatchEndpoints(ClusterApi cluster) {
             body.has("expires") ? body.times("expires") : Map.of(),
             format == null ? null : Watch.Format.valueOf(format.toUpperCase(Locale.ROOT)),
             OwnerField.of(body),
- body.has("follows") ? body.textsByKey("follows") : Map.of());
- requireListed(watch);
+            body.has("follows") ? body.textsByKey("follows") : Map.of());
+    requireListed(watch);
     if (!watch.expires().isEmpty()
         && !new HashSet<>(watch.a()).containsAll(watch.expires().keySet())) {
       throw StrictDecoding.invalid("expires", "has a name that is not in 'a'");

@@ -18,6 +18,7 @@ import io.ringstream.ingest.format.AgentBody;
 import io.ringstream.ingest.format.BodyParser;
 import io.ringstream.ingest.format.ParsedBody;
 import io.ringstream.ingest.format.RealmNames;
+import io.ringstream.metadata.Spellings.Spelling;
 import io.ringstream.model.Batch;
 import io.ringstream.model.PackedChunk;
 import io.ringstream.platform.fair.ClientKey;
@@ -261,6 +262,13 @@ public final class IngestPipeline implements AutoCloseable {
       if (batch.isStrict() && !body.firstProblems().isEmpty()) {
         return recall(body.refusalOfFirstProblem(), OptionalLong.of(body.hash()));
       }
+      List<Spelling> used = UsedSpellings.of(batch.reading(), body.ofLogs());
+      return used.isEmpty()
+          ? reserveAndSave(body)
+          : cluster.ingestFiles().noteSpellings(used).thenCompose(_ -> reserveAndSave(body));
+    }
+
+    private CompletableFuture<Receipt> reserveAndSave(ParsedBody body) {
       if (body.newRealms().isEmpty()) {
         return save(body);
       }

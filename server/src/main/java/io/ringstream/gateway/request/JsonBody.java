@@ -1,7 +1,5 @@
 package io.ringstream.gateway.request;
 
-import com.google.common.collect.Streams;
-import com.google.common.collect.Iterables;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
@@ -10,6 +8,8 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import io.ringstream.api.Code;
 import io.ringstream.api.Json;
 import io.ringstream.api.Refusal;
@@ -28,7 +28,7 @@ public final class JsonBody {
   private static final int MAX_STRING_CHARS = 64 << 10;
 
   private static final JsonFactory PARSERS = parsers(ClusterApi.Questions.MAX_LOOKUP);
-  private static final JsonFactory LONG_PARSERS = parsers(3 * Watch.MAX_NAMES);
+  private static final JsonFactory LONG_PARSERS = parsers(7 * Watch.MAX_NAMES);
 
   private final JsonNode object;
 

@@ -56,6 +56,33 @@ public final class NameTests {
         .toList();
   }
 
+  /**
+   * Whether the predicate only ever compares a whole name with fixed texts, or with the other end
+   * for equality. Otherwise its texts do not show which names it singles out.
+   */
+  public boolean areTraceable() {
+    return isTraceable(formula);
+  }
+
+  private static boolean isTraceable(FormulaNode node) {
+    return switch (node) {
+      case Formula.Related it
+          when (isEnd(it.left()) && it.right() instanceof StringExpr.Literal)
+              || (isEnd(it.right())
+                  && it.left() instanceof StringExpr.Literal
+                  && (isOfWholeNames(it) || isBound(it)))
+              || (isEnd(it.left()) && isEnd(it.right()) && isOfWholeNames(it)) ->
+          true;
+      case Formula.OneOf it when isEnd(it.text()) -> true;
+      case Formula.Matches it when isEnd(it.text()) -> true;
+      default -> !isEnd(node) && FormulaTree.of(node).stream().allMatch(NameTests::isTraceable);
+    };
+  }
+
+  private static boolean isEnd(FormulaNode node) {
+    return node instanceof StringExpr.Field && ENDS.containsAll(LinkColumn.readBy(node));
+  }
+
   /** For each of those names, a bit for each test that is true of it. */
   public List<BitSet> outcomes(List<String> names) {
     List<LinkPredicate> tests = numbers.keySet().stream().map(LinkPredicate::of).toList();

@@ -1,0 +1,74 @@
+package io.ringstream.metadata;
+
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.codec.StoredFormat;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * The ways in which requests have had their names spelled, beyond what their tokens state. Each is
+ * noted before the first batch that uses it is saved, so that watches can follow it.
+ */
+@StoredFormat
+public record Spellings(List<Use> uses) {
+  public static final int MAX_USES = 512;
+  public static final int MAX_USES_OF_A_SENDER = 64;
+
+  public enum Kind {
+    SITE,
+    REALM,
+    /** The value is what a column's title says that its names are. */
+    TITLE
+  }
+
+  public record Spelling(String sender, Kind kind, String value) {}
+
+  public record Use(Spelling spelling, long sinceMillis) {}
+
+  public static Spellings in(ClusterMetadata metadata) {
+    IngestFile file = metadata.naming().ingestFiles().get(IngestFile.SPELLINGS);
+    return file == null
+        ? new Spellings(List.of())
+        : CborCodec.decodeStored(file.bytes(), Spellings.class);
+  }
+
+  public ClusterMetadata storedIn(ClusterMetadata metadata) {
+    var files = new TreeMap<>(metadata.naming().ingestFiles());
+    files.put(IngestFile.SPELLINGS, IngestFile.of(CborCodec.encode(this)));
+    return metadata.withIngestFiles(files);
+  }
+
+  /** With those that are new, as far as there is room. */
+  public Spellings with(Collection<Spelling> used, long nowMillis) {
+    Spellings next = this;
+    for (Spelling spelling : used) {
+      if (next.wouldAdd(spelling)) {
+        var all = new ArrayList<>(next.uses);
+        all.add(new Use(spelling, nowMillis));
+        next = new Spellings(List.copyOf(all));
+      }
+    }
+    return next;
+  }
+
+  public boolean wouldAdd(Spelling spelling) {
+    return uses.stream().noneMatch(use -> use.spelling().equals(spelling))
+        && hasRoomFor(spelling.sender());
+  }
+
+  public List<String> sendersWithoutRoom() {
+    return uses.stream()
+        .map(use -> use.spelling().sender())
+        .distinct()
+        .filter(sender -> !hasRoomFor(sender))
+        .toList();
+  }
+
+  private boolean hasRoomFor(String sender) {
+    return uses.size() < MAX_USES
+        && uses.stream().filter(use -> use.spelling().sender().equals(sender)).count()
+            < MAX_USES_OF_A_SENDER;
+  }
+}
