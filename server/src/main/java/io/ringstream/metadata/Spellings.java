@@ -2,6 +2,7 @@ package io.ringstream.metadata;
 
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.codec.StoredFormat;
+import io.ringstream.service.Spelling;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -15,15 +16,6 @@ import java.util.TreeMap;
 public record Spellings(List<Use> uses) {
   public static final int MAX_USES = 512;
   public static final int MAX_USES_OF_A_SENDER = 64;
-
-  public enum Kind {
-    SITE,
-    REALM,
-    /** The value is what a column's title says that its names are. */
-    TITLE
-  }
-
-  public record Spelling(String sender, Kind kind, String value) {}
 
   public record Use(Spelling spelling, long sinceMillis) {}
 

@@ -24,7 +24,6 @@ import io.ringstream.api.Token;
 import io.ringstream.api.Upgrade;
 import io.ringstream.api.View;
 import io.ringstream.api.Watch;
-import io.ringstream.metadata.Spellings.Spelling;
 import io.ringstream.model.Batch;
 import io.ringstream.platform.fair.ClientKey;
 import java.time.Instant;

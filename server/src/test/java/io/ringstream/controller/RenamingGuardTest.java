@@ -18,7 +18,6 @@ import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.RealmTable;
 import io.ringstream.metadata.Spellings;
-import io.ringstream.metadata.Spellings.Spelling;
 import io.ringstream.metadata.StoredHold;
 import io.ringstream.metadata.StoredPolicy;
 import io.ringstream.metadata.StoredView;
@@ -26,6 +25,7 @@ import io.ringstream.metadata.ViewSelection;
 import io.ringstream.model.Label;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.predicate.compile.PredicateCompiler;
+import io.ringstream.service.Spelling;
 import io.ringstream.watch.PackedNameList;
 import io.ringstream.watch.WatchLists;
 import java.time.Instant;
@@ -359,24 +359,24 @@ class RenamingGuardTest extends WatchCoordinatorFixture {
   void siteOrRealmOfARequestIsFollowedByTheWatchesFromBeforeIt() {
     put("w", lists("host:10.0.0.7", "account:ann@corp"));
     long setMillis = rounds.state().watches().watches().get("w").setAtMillis();
-    use(new Spelling("other", Spellings.Kind.SITE, "rome"), setMillis - 1);
-    use(new Spelling("other", Spellings.Kind.REALM, "corp.one.example"), setMillis - 1);
+    use(new Spelling("other", Spelling.Kind.SITE, "rome"), setMillis - 1);
+    use(new Spelling("other", Spelling.Kind.REALM, "corp.one.example"), setMillis - 1);
     assertThat(names("w")).hasSize(2);
 
-    use(new Spelling("other", Spellings.Kind.SITE, "oslo"), setMillis);
-    use(new Spelling("other", Spellings.Kind.REALM, "corp.two.example"), setMillis);
+    use(new Spelling("other", Spelling.Kind.SITE, "oslo"), setMillis);
+    use(new Spelling("other", Spelling.Kind.REALM, "corp.two.example"), setMillis);
     assertThat(names("w"))
         .hasSize(4)
         .contains("host:oslo/10.0.0.7", "account:ann@corp.two.example");
 
-    use(new Spelling("zeek", Spellings.Kind.SITE, "bergen"), setMillis - 1);
+    use(new Spelling("zeek", Spelling.Kind.SITE, "bergen"), setMillis - 1);
     assertThat(names("w")).contains("host:bergen/10.0.0.7", "host:rome/10.0.0.7");
   }
 
   @Test
   void statusSaysWhoseRequestsStateTooManySites() {
     for (int site = 0; site <= Spellings.MAX_USES_OF_A_SENDER; site++) {
-      use(new Spelling("zeek", Spellings.Kind.SITE, "s" + site), 0);
+      use(new Spelling("zeek", Spelling.Kind.SITE, "s" + site), 0);
     }
 
     assertThat(Spellings.in(rounds.state().metadata()).uses())

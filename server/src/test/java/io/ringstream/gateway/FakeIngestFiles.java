@@ -2,9 +2,9 @@ package io.ringstream.gateway;
 
 import io.ringstream.api.SenderFact;
 import io.ringstream.api.Token;
-import io.ringstream.metadata.Spellings.Spelling;
 import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
+import io.ringstream.service.Spelling;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -2,9 +2,9 @@ package io.ringstream.controller.protocol;
 
 import io.ringstream.controller.protocol.ControllerMessages.Change;
 import io.ringstream.metadata.IngestFile;
-import io.ringstream.metadata.Spellings.Spelling;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.service.Author;
+import io.ringstream.service.Spelling;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

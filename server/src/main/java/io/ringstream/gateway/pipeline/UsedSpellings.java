@@ -5,8 +5,8 @@ import io.ringstream.ingest.format.Declarations;
 import io.ringstream.ingest.format.LogLinks;
 import io.ringstream.ingest.format.Naming;
 import io.ringstream.ingest.format.ParseOptions;
-import io.ringstream.metadata.Spellings.Kind;
-import io.ringstream.metadata.Spellings.Spelling;
+import io.ringstream.service.Spelling;
+import io.ringstream.service.Spelling.Kind;
 import java.util.ArrayList;
 import java.util.List;
 
