@@ -111,7 +111,8 @@ class WatchingIT {
         "the view",
         () -> client.send(Request.get("/v1/views/all")).as(View.class),
         view -> view.state() == View.State.READY);
-    client.send(Request.get("/v1/summary"));
+    assertThat(client.send(Request.get("/v1/summary")).headers().values())
+        .anyMatch(timing -> timing.matches("total;dur=\\d+, read;dur=\\d+, .*stages;dur=\\d+, .*"));
   }
 
   private static String metrics(Endpoint node) {

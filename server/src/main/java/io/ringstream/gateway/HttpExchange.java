@@ -26,6 +26,7 @@ import io.ringstream.gateway.request.Route;
 import io.ringstream.gateway.request.RoutePermission;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.ClusterApi.RefusedBatches;
+import io.ringstream.service.QuestionTimeline;
 import io.ringstream.service.SeenHistory;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
@@ -385,6 +386,7 @@ final class HttpExchange {
             (value, failure) -> {
               call.revision().ifPresent(this::tellRevision);
               if (failure == null) {
+                call.timeline().ifPresent(this::tellTimeline);
                 watermark = value instanceof Answer found ? Long.valueOf(found.watermark()) : null;
                 writeOnceLogged(call, answer(call, value), deadline);
               } else {
@@ -426,6 +428,13 @@ final class HttpExchange {
           .response()
           .putHeader(HttpHeaders.ETAG, revision.etag())
           .putHeader(HttpHeaders.CACHE_CONTROL, "no-store");
+    }
+  }
+
+  private void tellTimeline(QuestionTimeline timeline) {
+    if (written == null) {
+      long totalMillis = Duration.ofNanos(System.nanoTime() - beganNanos).toMillis();
+      request.response().putHeader("Server-Timing", timeline.serverTiming(totalMillis));
     }
   }
 

@@ -18,13 +18,13 @@ import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.metrics.Counters;
-import io.ringstream.platform.metrics.Metric;
 import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest.Done;
 import io.ringstream.ring.head.HomeNameResolver;
 import io.ringstream.ring.head.PendingQueries;
 import io.ringstream.ring.head.RingHead;
+import io.ringstream.ring.head.RingTimeline;
 import io.ringstream.ring.protocol.RingContext;
 import io.ringstream.ring.protocol.RingMessages.LookUpInGeneration;
 import io.ringstream.ring.protocol.RingMessages.LookUpInView;
@@ -79,8 +79,7 @@ public final class RingNode {
       DirectoryServer directory,
       DiskLedger ledger,
       Counters counters) {
-    // A node that has never run a head exports this counter too.
-    counters.add(Metric.LINKS_ENTERED_TOTAL, 0);
+    new RingTimeline(counters).declareMetrics(peers.self());
     var endpoint = new LoopRpc(peers, loops.ring());
     var folders = new ForestFolders(config.data());
     this.context =

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -148,6 +149,11 @@ public interface ClusterApi extends GraphQueries {
      * The same questions, within that token's share of the head's queue, and within that memory.
      */
     Questions askedBy(String token, ReplyMemory memory);
+
+    /** The same questions. Each tells the listener where its time went, if that is known. */
+    default Questions timedBy(Consumer<QuestionTimeline> listener) {
+      return this;
+    }
 
     CompletableFuture<Answer.Connected> connected(String a, String b, Freshness freshness);
 

@@ -13,6 +13,7 @@ import io.ringstream.gateway.admission.AdmissionControl;
 import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.service.Author;
 import io.ringstream.service.FencingToken;
+import io.ringstream.service.QuestionTimeline;
 import io.ringstream.service.ReplyMemory;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.HashMap;
@@ -54,6 +55,7 @@ public final class AdmittedRequest {
   private @Nullable FencingToken fence;
   private String contentsHash = "";
   private volatile @Nullable Revision revision;
+  private volatile @Nullable QuestionTimeline timeline;
 
   /** Judges a request by its head alone, and throws the refusal if it can go no further. */
   public AdmittedRequest(
@@ -231,6 +233,15 @@ public final class AdmittedRequest {
 
   public Optional<Revision> revision() {
     return Optional.ofNullable(revision);
+  }
+
+  /** Makes the answer say where its time went. Any thread may call. */
+  public void timed(QuestionTimeline atHead) {
+    timeline = atHead;
+  }
+
+  public Optional<QuestionTimeline> timeline() {
+    return Optional.ofNullable(timeline);
   }
 
   /** What the token may send, as of the request's end. */

@@ -30,11 +30,26 @@ public final class Counters {
         .inc(amount);
   }
 
+  /** For a counter of seconds. */
+  public void add(Metric metric, Duration time, Object... labels) {
+    counters
+        .computeIfAbsent(metric, this::registerCounter)
+        .labelValues(Metric.spellAll(labels))
+        .inc(time.toNanos() / 1e9);
+  }
+
   public void observe(Metric metric, Duration time, Object... labels) {
     histograms
         .computeIfAbsent(metric, this::registerHistogram)
         .labelValues(Metric.spellAll(labels))
         .observe(time.toNanos() / 1e9);
+  }
+
+  /** Exports that histogram even while it is empty. */
+  public void declareHistogram(Metric metric, Object... labels) {
+    histograms
+        .computeIfAbsent(metric, this::registerHistogram)
+        .initLabelValues(Metric.spellAll(labels));
   }
 
   /** Each scrape calls {@code value}, on any thread. */

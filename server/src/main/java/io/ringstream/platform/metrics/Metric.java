@@ -25,6 +25,13 @@ public enum Metric {
       "Requests that this node has sent through a third, because the direct connection is broken."),
   LINKS_ENTERED_TOTAL(
       "Links that this node's heads have put into a ring: those that the directory did not drop."),
+  QUESTION_PHASE_SECONDS(
+      "The time that questions spent in each phase at this node's heads.", "phase"),
+  ROUND_PHASE_SECONDS(
+      "The time of the serving forest's rounds, if this node is its head, and of their phases.",
+      "phase"),
+  ROUNDS_HELD_UP_TOTAL("Those rounds, by the node for which they waited last.", "node"),
+  ROUNDS_HELD_UP_SECONDS_TOTAL("How long they waited for that node alone.", "node"),
   INDEX_LAG_LINKS("Links in this node's replicas that are not indexed, which questions must scan."),
   PRODUCER_FILL_RATIO(
       "The share of its limit of producer names that this node's fullest shard has used."),

@@ -2,9 +2,11 @@ package io.ringstream.query.groups;
 
 import io.ringstream.api.Answer;
 import io.ringstream.api.Freshness;
+import io.ringstream.service.QuestionTimeline;
 import io.ringstream.service.ReplyMemory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +19,12 @@ import org.jspecify.annotations.Nullable;
  */
 public interface ForestReader {
   /** What every question has. {@code token} is limited to a fair share of the forest's time. */
-  record Attempt(Freshness freshness, String token, ReplyMemory memory, long timeoutMillis) {}
+  record Attempt(
+      Freshness freshness,
+      String token,
+      ReplyMemory memory,
+      Consumer<QuestionTimeline> timed,
+      long timeoutMillis) {}
 
   /** A chain of tree links, and where the shards' links end at its watermark. */
   record TreePath(Answer.Chain chain, QuerySnapshot snapshot) {}

@@ -8,9 +8,11 @@ import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.ClusterApi;
+import io.ringstream.service.QuestionTimeline;
 import io.ringstream.service.ReplyMemory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -24,23 +26,34 @@ public final class GroupQueryService implements ClusterApi.Questions {
   private final ForestReader forest;
   private final String token;
   private final ReplyMemory memory;
+  private final Consumer<QuestionTimeline> timed;
 
   /** {@code token} stands for the questions that nodes ask by themselves. */
   public GroupQueryService(LoopRpc endpoint, ForestReader forest, String token) {
-    this(endpoint, forest, token, ReplyMemory.unlimited());
+    this(endpoint, forest, token, ReplyMemory.unlimited(), _ -> {});
   }
 
   private GroupQueryService(
-      LoopRpc endpoint, ForestReader forest, String token, ReplyMemory memory) {
+      LoopRpc endpoint,
+      ForestReader forest,
+      String token,
+      ReplyMemory memory,
+      Consumer<QuestionTimeline> timed) {
     this.endpoint = endpoint;
     this.forest = forest;
     this.token = token;
     this.memory = memory;
+    this.timed = timed;
   }
 
   @Override
   public GroupQueryService askedBy(String token, ReplyMemory memory) {
-    return new GroupQueryService(endpoint, forest, token, memory);
+    return new GroupQueryService(endpoint, forest, token, memory, timed);
+  }
+
+  @Override
+  public GroupQueryService timedBy(Consumer<QuestionTimeline> listener) {
+    return new GroupQueryService(endpoint, forest, token, memory, listener);
   }
 
   @Override
@@ -149,7 +162,7 @@ public final class GroupQueryService implements ClusterApi.Questions {
       Freshness freshness, Function<ForestReader.Attempt, CompletableFuture<T>> question) {
     return retry(
         leftMillis ->
-            question.apply(new ForestReader.Attempt(freshness, token, memory, leftMillis)),
+            question.apply(new ForestReader.Attempt(freshness, token, memory, timed, leftMillis)),
         endpoint.loop().nowMillis() + TIMEOUT_MILLIS);
   }
 

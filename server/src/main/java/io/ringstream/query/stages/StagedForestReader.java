@@ -19,6 +19,7 @@ import io.ringstream.ring.protocol.RingMessages.LookupResponse;
 import io.ringstream.ring.protocol.RingMessages.ReadView;
 import io.ringstream.ring.protocol.RingMessages.Shape;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -191,8 +192,18 @@ public record StagedForestReader(
             freshness,
             attempt.timeoutMillis() - MARGIN_MILLIS,
             attempt.token());
+    return callHead(metadata, request, attempt.timeoutMillis())
+        .thenApply(
+            seen -> {
+              Optional.ofNullable(seen.timeline()).ifPresent(attempt.timed());
+              return seen;
+            });
+  }
+
+  private CompletableFuture<LookupResponse> callHead(
+      ClusterMetadata metadata, LookupRequest request, long timeoutMillis) {
     if (viewGeneration == null) {
-      return endpoint.call(metadata.forests().serving().head(), request, attempt.timeoutMillis());
+      return endpoint.call(metadata.forests().serving().head(), request, timeoutMillis);
     }
     int head =
         metadata
@@ -200,7 +211,7 @@ public record StagedForestReader(
             .generation(viewGeneration)
             .orElseThrow(() -> Refusal.unavailable("The view has just changed. Ask again."))
             .head();
-    return endpoint.call(head, new LookUpInView(viewGeneration, request), attempt.timeoutMillis());
+    return endpoint.call(head, new LookUpInView(viewGeneration, request), timeoutMillis);
   }
 
   /**

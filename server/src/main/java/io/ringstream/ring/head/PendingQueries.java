@@ -67,7 +67,7 @@ public final class PendingQueries {
 
     final LookupRequest ask;
     final boolean mustServe;
-    final long sinceMillis;
+    final RingTimeline.Stamps stamps;
     final CompletableFuture<LookupResponse> reply = new CompletableFuture<>();
     long freshAt;
     long metadataVersion;
@@ -83,7 +83,7 @@ public final class PendingQueries {
     Question(LookupRequest ask, boolean mustServe, long sinceMillis) {
       this.ask = ask;
       this.mustServe = mustServe;
-      this.sinceMillis = sinceMillis;
+      this.stamps = new RingTimeline.Stamps(sinceMillis);
     }
 
     List<EntityLookup> entityLookups() {
@@ -173,6 +173,7 @@ public final class PendingQueries {
         // The rings are frozen for the watches' lookups, which must therefore not wait for a thaw.
         question.freshAt =
             question.mustServe ? watermarkResponse.freshAt() : watermarkResponse.watermark();
+        question.stamps.readMillis = loop.nowMillis();
         question.metadataVersion = watermarkResponse.metadataVersion();
         question.lowest = Math.max(wanted, watermarkResponse.floor());
       }
@@ -190,7 +191,7 @@ public final class PendingQueries {
       Question question = all.next();
       boolean acceptsStale =
           question.ask.freshness().allowStale()
-              && nowMillis - question.sinceMillis >= question.ask.timeoutMillis() / 2;
+              && nowMillis - question.stamps.arrivedMillis >= question.ask.timeoutMillis() / 2;
       if (question.resolved != null
           && watermark >= question.lowest
           && (watermark >= question.freshAt || acceptsStale)) {
@@ -232,7 +233,7 @@ public final class PendingQueries {
   /** Refuses the questions that have timed out. */
   void expire(long nowMillis) {
     for (Question question : List.copyOf(waiting)) {
-      if (nowMillis - question.sinceMillis >= question.ask.timeoutMillis()) {
+      if (nowMillis - question.stamps.arrivedMillis >= question.ask.timeoutMillis()) {
         question.reply.completeExceptionally(
             question.resolved == null
                 ? Refusal.unavailable(

@@ -17,6 +17,7 @@ import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.GenerationPurpose;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.RingEpochId;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.rpc.Futures;
 import io.ringstream.ring.head.PendingQueries.Question;
 import io.ringstream.ring.protocol.RingContext;
@@ -28,6 +29,7 @@ import io.ringstream.ring.protocol.RingMessages.RingResult;
 import io.ringstream.ring.protocol.RingMessages.Shape;
 import io.ringstream.ring.protocol.RingMessages.WaitingForStage;
 import io.ringstream.ring.protocol.RingSender;
+import io.ringstream.service.QuestionTimeline;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -264,6 +266,7 @@ public final class RingHead {
     lastSent = load.point().startingAfter(totalsBefore(firstStage));
     underway.put(sequence, new Underway(lastSent, load.bytes(), load.sealsBefore(), boarding));
     underwayBytes += load.bytes();
+    boarding.forEach(question -> question.stamps.round = runner.lastRound());
     int host = generation.ring().assignment(firstStage).host();
     Futures.all(
             boarding.stream()
@@ -272,20 +275,22 @@ public final class RingHead {
                         questions.finalLookups(question, firstStage, load.point().watermark()))
                 .toList())
         .thenAccept(
-            lookups ->
-                sender.send(
-                    host,
-                    new RingMessage(
-                        ringEpoch,
-                        metadataVersion,
-                        sequence,
-                        firstStage,
-                        sequence == 0,
-                        load.bundles(),
-                        load.sealsBefore(),
-                        lookups.stream().flatMap(List::stream).toList(),
-                        boarding.stream().anyMatch(question -> question.ask.wantsShape()),
-                        List.of())));
+            lookups -> {
+              boarding.forEach(question -> question.stamps.sentMillis = context.loop().nowMillis());
+              sender.send(
+                  host,
+                  new RingMessage(
+                      ringEpoch,
+                      metadataVersion,
+                      sequence,
+                      firstStage,
+                      sequence == 0,
+                      load.bundles(),
+                      load.sealsBefore(),
+                      lookups.stream().flatMap(List::stream).toList(),
+                      boarding.stream().anyMatch(question -> question.ask.wantsShape()),
+                      List.of()));
+            });
   }
 
   /** A stage is retired only after a checkpoint from this head, or its base, had it as sealed. */
@@ -302,8 +307,13 @@ public final class RingHead {
         Math.max(
             newest == null ? 0 : newest.metadataVersion(),
             context.metadataCache().metadata().version());
+    boolean tellsTimeline =
+        context.metadataCache().metadata().featureLevel() >= FeatureLevels.THIRD;
     int from = 0;
     for (Question question : answered) {
+      QuestionTimeline timeline =
+          new RingTimeline(context.counters())
+              .answered(question.stamps, context.loop().nowMillis());
       int to = from + question.ask.entityLookups().size();
       var readView =
           new ReadView(
@@ -325,7 +335,8 @@ public final class RingHead {
                   ? new Shape(
                       GroupSizeHistogram.of(totals, requireNonNull(moment)), point.positions())
                   : null,
-              point.endStage()));
+              point.endStage(),
+              tellsTimeline ? timeline : null));
       from = to;
     }
   }

@@ -119,6 +119,10 @@ final class Round {
     return Optional.of(rest);
   }
 
+  boolean servesMainForest() {
+    return answersQuestions && policy.mayReadLive();
+  }
+
   boolean isComplete() {
     return open.isEmpty();
   }

@@ -55,6 +55,7 @@ final class RoundRunner {
 
   private List<Integer> avoided;
   private RoundLog log;
+  private RoundTimes lastRound = RoundTimes.NONE;
   private long gridRounds;
   private long lastPullMillis;
   private boolean closed;
@@ -100,6 +101,10 @@ final class RoundRunner {
       planner.endEraEarly();
       requestStage();
     }
+  }
+
+  RoundTimes lastRound() {
+    return lastRound;
   }
 
   /** See {@link RoundPlanner#aimAt}. */
@@ -231,6 +236,12 @@ final class RoundRunner {
     rest.ifPresent(range -> feedUnlessClosed(round, range, order.refusals()));
     if (round.isComplete()) {
       log = log.roundEnded(round.beganMillis(), now, round.era(), outcome.steps());
+      lastRound =
+          new RoundTimes(
+              round.beganMillis(), now, outcome.steps(), outcome.lastHome(), outcome.lateMillis());
+      if (round.servesMainForest()) {
+        new RingTimeline(context.counters()).roundEnded(lastRound);
+      }
       slowHomes.roundEnded();
       requestStage();
       if (now < planner.pace().nextStartMillis()) {

@@ -9,8 +9,11 @@ import io.ringstream.forest.StageSetPage;
 import io.ringstream.forest.StageSetScanner;
 import io.ringstream.forest.StageStats;
 import io.ringstream.metadata.RingEpochId;
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.platform.rpc.RpcRequest.Done;
+import io.ringstream.service.QuestionTimeline;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -166,7 +169,8 @@ public final class RingMessages {
       long groups,
       long largest,
       @Nullable Shape shape,
-      int endStage) {}
+      int endStage,
+      @Since(FeatureLevels.THIRD) @Nullable QuestionTimeline timeline) {}
 
   /** The whole graph at an answer's watermark: its groups, and how far each shard's links reach. */
   public record Shape(GroupSizeHistogram histogram, long[] positions) {}

@@ -1,0 +1,48 @@
+package io.ringstream.service;
+
+import java.util.Locale;
+import java.util.StringJoiner;
+
+/**
+ * Where a question's time went at the head of its ring.
+ *
+ * @param millis for each {@link Phase}, in their order
+ * @param lastNode the node for which the question's round waited last; negative if there is none
+ */
+public record QuestionTimeline(int[] millis, int lastNode) {
+  /** The first five follow each other. The rest divide the whole of the question's own round. */
+  public enum Phase {
+    /** Reading the newest watermark from the controller. */
+    READ,
+    /** Waiting for earlier rounds to end, and for its own to begin. */
+    EARLIER,
+    /** What was then left of the round that reached its watermark. */
+    ROUND,
+    /** What was then left of finding its names' sets. */
+    LOOKUP,
+    STAGES,
+    /** Handing out the windows, reading their links, and bringing their bundles back. */
+    FEED,
+    CLAIM,
+    BIND,
+    RESOLVE
+  }
+
+  @SuppressWarnings("EnumOrdinal") // Every answer carries this, and names would double its size.
+  public int millis(Phase phase) {
+    return millis[phase.ordinal()];
+  }
+
+  /** The value of a {@code Server-Timing} header, for a reply that took that long in all. */
+  public String serverTiming(long totalMillis) {
+    var header = new StringJoiner(", ").add("total;dur=" + totalMillis);
+    for (Phase phase : Phase.values()) {
+      String entry = phase.name().toLowerCase(Locale.ROOT) + ";dur=" + millis(phase);
+      header.add(
+          phase == Phase.ROUND && lastNode >= 0
+              ? entry + ";desc=\"node " + lastNode + "\""
+              : entry);
+    }
+    return header.toString();
+  }
+}
