@@ -1,5 +1,10 @@
 # Where the time goes on 64 machines
 
+- **Decision:** The machines mostly wait, so change how they coordinate before making anything cheaper. A cut's catching up is the worst part by far.
+- **Stands:** yes.
+- **Evidence:** Single runs on virtual machines. Every answer was checked, and none was wrong.
+- **Repeat it:** `bin/bench flood --trace` on five load machines, `harness/machines/record.py` beside each node, and then `harness/machines/report.py`.
+
 ## The questions
 
 One machine cannot answer these, since its nodes share a disk and their pauses, and their messages cross no network.
@@ -8,3 +13,55 @@ One machine cannot answer these, since its nodes share a disk and their pauses, 
 2. Are the machines computing, sending, on disk or waiting meanwhile, and which of them do the others wait for?
 3. How long is the tail of each step of a cut?
 4. Do the changes that those figures lead to gain on real machines what they gain on one?
+
+## The method
+
+Each of 64 machines had one core and 2 GB, page cache included. All traffic used TLS. Sixty analysts asked throughout, and 100 batches a second were followed by a question about one of their links.
+The store had 2 billion links and 0.2 billion entities at the start. That is far from the brief's 93 billion, which these machines' 24 GB of disk cannot hold.
+
+The shares of a machine's time are the kernel's own counts, taken each second. "Network" is all CPU outside the node's process: mostly the tunnel that carries its packets, and the recorder itself.
+"Stolen" is time in which the machine wanted to run and its host ran something else. A machine has finished a step of a cut when its build's thread has done 98% of its work in that step.
+
+## Before the work on speed, at `96f4163b`
+
+| Run | Took | Limit | Half | 90% | Last | Computing, % | Network | Stolen | Disk | Waiting | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| **Scan at 900,000/s,** send to answer, ms | | 37 | 648 | | p99 1,427 | 33 | 17 | 7 | 1 | 43 | Waiting for others: the slowest 1% of questions began in 14 of 100 seconds, and on no node in particular. |
+| … its acknowledgement | | 20 | 316 | | p99 623 | | | | | | The controller had 10% of its core left. |
+| … an analyst's question | | 17 | 230 | | p99 917 | | | | | | Rounds, of which there were 4.5 a second. |
+| **30,000/s,** a question, ms | | 17 | 112 | | p99 352 | 11 | 10 | 6 | 0 | 72 | The controller was 80% busy even here. Three quarters of the slowest fell into two seconds. |
+| **A weekly cut** beside that scan, s | 207 | 31 | | | | | | | | | |
+| … reading | 36 | | 11 | 19 | 35 | 55 | 16 | 9 | 0 | 20 | The controller's node, with no idle time. |
+| … settling | 25 | | 14 | 17 | 24 | 48 | 22 | 13 | 0 | 17 | The same. |
+| … joining | 17 | | 16 | 16 | 16 | 32 | 20 | 8 | 0 | 39 | One task joins, and all others wait for it. |
+| … writing | 29 | | 15 | 17 | 28 | 44 | 18 | 8 | 1 | 29 | The controller's node again. |
+| … copying | 12 | | | | | 33 | 29 | 15 | 0 | 23 | Not measured: the build's thread has no part in it. |
+| … catching up | 86 | | | | | 38 | 21 | 9 | 0 | 31 | All wait for each other, in the rounds of two forests. A machine was destroyed 50 s into it. |
+| **Send to answer during the cut,** up to its writing, ms | | 37 | 700 to 2,500 | | p99 2,500 to 7,100 | | | | | | |
+| … while it caught up | | 37 | **5,500 to 28,700** | | **p99 39,000** | | | | | | Senders were slowed to half their rate, with a third of every core idle. |
+| **A machine destroyed** in that step: no fresh answer, s | 10.3 | 0.1 | | | | 38 | 21 | 10 | 0 | 32 | A fault. Both forests replayed their eras. |
+| **Scan at 2 million/s,** send to answer, ms | | 37 | 1,622 | | p99 4,775 | 38 | 19 | 9 | 1 | 34 | Waiting for others, during a repair. |
+| **Mixed scan at 900,000/s,** ms | | 37 | 1,791 | | p99 7,643 | 33 | 15 | 10 | 1 | 40 | The same, and a slow home was moved. |
+
+The cut dropped 375 million links, and its run had 40,000 connections. Its ranges are over periods of 20 s. The last two rows ran on 63 machines. No node had more than 1,311 MiB resident.
+
+### How the limits were counted
+
+- **A request.** A message takes 1 ms on these machines' network, and about 0.45 ms of CPU at its two ends. An acknowledgement needs ten in a row: to the gateway, the leader, its followers and back, the controller, its followers and back, and three to return.
+  With 5 ms of work on the batch, that is 20 ms. A question needs twelve: two to reach the head, six for a round, two for the builder and two to return. No design with rounds reaches that under load, since a link also waits for the round before its own.
+- **The cut.** The builds' threads ran for 11.8 s on the mean node. The scan leaves 43% of a core, so that takes 27 s if it is spread evenly. The 25 million links that arrive meanwhile cost 4.6 µs each in the feed and the directory, which adds 4 s.
+- **A loss.** No node can be called silent sooner than the usual pauses of a healthy one, which are about 0.1 s here.
+
+### What the machines did
+
+In the plain scan the mean node's threads ran for these milliseconds a second: calls between nodes 86, Ratis 45, the index 35, the feed 32, the directory 32, upkeep 25, HTTP 19, the main loop 15, the parser 13 and the compiler 13.
+It sent 200 requests a second and served as many, in 1,600 packets. With the tunnel, a request cost each end 0.64 ms.
+
+**Three requests in five were a round's letters:** 26 from each node in each round. Raft's were 22 a second, and batches 14. The active controller sent 195 a second only to confirm that it still led.
+
+**The host steals up to a third of a machine's time,** and the node's own probes hardly see that. Among 64 machines some node is therefore always held up, and every round waits for it.
+
+### What we had guessed wrong
+
+- We took the ends of eras for the main obstacle to the goal. They set the p99 of a plain scan, but the catching up of a cut costs thirty times as much. The [earlier run](sixty-four-machines.md) had missed that, because its scan ended before that step.
+- We expected slower processors to make the tails. In every step with a tail, the last machine was the active controller, whose processor was ordinary.
