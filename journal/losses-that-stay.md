@@ -43,6 +43,7 @@ It could ask for `despite-loss` there, which would make the operator accept a lo
 | Attempt | Outcome |
 |---|---|
 | A sole member whose log is a copy, and that lists only itself, waits for `trust-disk` (`SoleMemberGuard.passes`) | `anImageFromBeforeTheGrowthDoesNotLeadWhileItIsCutOff` passed, and `aCopyThatListsOnlyItselfLeadsIfNobodyCalls` failed: no cluster of one would start after its folder was moved. An image of a volume is not known as a copy, so it would still lead. |
+| Every sole member whose folder is below feature level 3 waits for `trust-disk`, copy or not | This covers a volume's image, since no such image has been finalized. But `aClusterOfOneAsksNobody` and two more of `SoleMemberGuardTest` failed: no cluster of one would start after its upgrade without the operator, who must then say the same for the image. And an image of a whole machine runs its own, earlier program. Not kept. |
 | Evidence that clients carry | [It exists already](clients-as-witnesses.md). On real processes, the image refused a batch with 503 if its client had a mark of the grown cluster. It acknowledged the same batch without that header, as a shipper sends it. |
 
 Evidence in the settings cannot help if the image includes them, since it brings back its own.
@@ -56,6 +57,8 @@ The node's files and the request are the same in both runs. So it acknowledges i
 The request would differ only if growing made every sender take a new address or token. Every shipper would then be refused until somebody had changed it, and one that was not changed would still be served by the image.
 
 [A cluster of one therefore no longer grows](no-growth-from-one.md).
+In a cluster that has grown already, the operator can make the requests differ: once every older token has been rotated and retired, no sender has a secret that the image knows.
+That is reasoned, and was not run. The cluster cannot do it by itself, since it would stop every sender.
 
 A record outside the image could tell the runs apart, such as one in the backups' store. Not every cluster has one, and a cluster of one would need it at each start. That was not tried.
 

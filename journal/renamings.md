@@ -85,7 +85,9 @@ The third miss had another cause, and is one more rule in `NameRenaming`: a watc
 **What the test found.** A watch gained only the first of two sites. An address that the watch has at some site is not sought at others, and the name that it had just gained counted as such.
 Tokens had the same fault, if they were created one after the other. Now only the names that were set count.
 
-**Still only a warning or nothing:** a hold, mute or view is not checked against a site or realm that a request states, unless every sensor has a site, when the status warns. Refusing would stop a sender.
+**What stays.** Holds, mutes and views are not checked against a realm that only a request states. For such a site, the status warns only if every sensor has or states one. Refusing the request would stop its sender.
+
+**A weak test.** The first test on real processes looked for the new names anywhere in the alerts. With the fix taken out, two were still there: one as a neighbour, and one because the realm had taken the short name.
 
 ## What it costs
 

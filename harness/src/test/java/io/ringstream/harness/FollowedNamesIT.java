@@ -57,7 +57,8 @@ class FollowedNamesIT {
   void aWatchAlertsOnNamesThatOnlyARequestOrATitleGives() {
     LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(1));
     run(cluster, "watch add w --name host:10.0.0.7 --name PC1.Corp.Example --name CORP\\Ann");
-    run(cluster, "watch add realm --name account:bob@corp");
+    run(cluster, "realm set corp.one.example corp");
+    run(cluster, "watch add w2 --name account:bob@corp");
 
     Request logons =
         Request.links("src_user,dst_host\nCORP\\Ann,PC1.Corp.Example\nCORP\\Bob,10.0.0.7\n")
@@ -67,7 +68,12 @@ class FollowedNamesIT {
             .with("realm", "corp.two.example");
     assertThat(cluster.client().send(logons).isSuccess()).isTrue();
 
-    for (String name : List.of("oslo/10.0.0.7", "host:pc1.corp.example", "account:ann@", "bob@")) {
+    for (String name :
+        List.of(
+            "w: host:oslo/10.0.0.7",
+            "w: host:pc1.corp.example",
+            "w: account:ann@corp.two.example",
+            "w2: account:bob@corp.two.example")) {
       Await.until("an alert on " + name, () -> run(cluster, "alerts"), it -> it.contains(name));
     }
   }
