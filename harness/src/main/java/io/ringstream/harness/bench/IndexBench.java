@@ -47,7 +47,7 @@ final class IndexBench implements Callable<Integer> {
   private static final int LOADERS = 96;
 
   /** Three replicas' newest links, which wait to be indexed together. */
-  private static final long CAUGHT_UP_LINKS = 150_000;
+  private static final long CAUGHT_UP_LINKS = 600_000;
 
   @Mixin final ClusterOptions cluster = new ClusterOptions();
 

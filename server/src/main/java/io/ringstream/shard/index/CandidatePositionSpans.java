@@ -108,7 +108,12 @@ public final class CandidatePositionSpans {
   /** Tells of a chunk that has been read, so that later scans may skip it until it is indexed. */
   public void noteRead(PositionRange chunk, StringDictionary names) {
     IndexRun current = run;
-    if (canSkipUnindexed() && (current == null || !current.span().covers(chunk))) {
+    if ((current != null && current.span().covers(chunk))
+        || index.sourceAt(chunk.to() - 1).run() != null) {
+      return;
+    }
+    index.unindexedChunks().countRead(chunk);
+    if (canSkipUnindexed()) {
       index.unindexedChunks().note(chunk, () -> sets.getFirst().hashesOf(names));
     }
   }

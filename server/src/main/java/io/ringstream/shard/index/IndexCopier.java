@@ -104,7 +104,7 @@ public final class IndexCopier implements Indexer.Copies {
             .toList();
     boolean leads = sources.isEmpty() || sources.getFirst() == rpc.self();
     reviewAwaited(leads, nowMillis);
-    if (lag > 4 * settings.tailLinks()) {
+    if (lag > 3 * settings.unreadTailLinks()) {
       list(sources.stream().filter(node -> node != rpc.self()).toList(), !leads, false);
     } else if (leads) {
       settle(false, List.of());

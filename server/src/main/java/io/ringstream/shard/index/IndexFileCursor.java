@@ -20,8 +20,8 @@ final class IndexFileCursor {
   private int bucket;
 
   private static final class Block {
-    final byte[] entries = new byte[IndexRunFile.MAX_BLOCK_BYTES];
-    final byte[] key = new byte[IndexRunFile.MAX_KEY_BYTES];
+    final byte[] entries = new byte[IndexRunFile.BLOCK_ARRAY_BYTES];
+    final byte[] key = new byte[IndexRunFile.KEY_ARRAY_BYTES];
     int length;
     int keyLength;
 
@@ -36,7 +36,12 @@ final class IndexFileCursor {
     boolean first(int entryBytes) {
       length = entryBytes;
       valueEnd = 0;
-      return next();
+      // A block's first key is stored whole, whatever it shares with the last of the block before.
+      byte[] before = Arrays.copyOf(key, keyLength);
+      boolean hasEntry = next();
+      int differsAt = Arrays.mismatch(before, 0, before.length, key, 0, keyLength);
+      shared = differsAt < 0 ? keyLength : differsAt;
+      return hasEntry;
     }
 
     boolean next() {
@@ -47,7 +52,7 @@ final class IndexFileCursor {
       shared = varint();
       int rest = varint();
       int valueLength = varint();
-      System.arraycopy(entries, at, key, shared, rest);
+      ShortKeys.copy(entries, at, key, shared, rest);
       keyLength = shared + rest;
       at += rest;
       valueEnd = at + valueLength;
@@ -77,8 +82,13 @@ final class IndexFileCursor {
     }
 
     int varint() {
-      int number = 0;
-      for (int shift = 0; ; shift += 7) {
+      int first = entries[at++];
+      return first >= 0 ? first : restOfVarint(first & 0x7f);
+    }
+
+    private int restOfVarint(int lowBits) {
+      int number = lowBits;
+      for (int shift = 7; ; shift += 7) {
         byte next = entries[at++];
         number |= (next & 0x7f) << shift;
         if (next >= 0) {
@@ -137,7 +147,12 @@ final class IndexFileCursor {
 
   /** Moves to the next entry, which may have the same key. False if there is none. */
   boolean next() throws IOException {
-    int level = path.length - 1;
+    bucket = 0;
+    return leaf.next() || nextLeaf();
+  }
+
+  private boolean nextLeaf() throws IOException {
+    int level = path.length - 2;
     while (level >= 0 && !path[level].next()) {
       level--;
     }
@@ -145,7 +160,6 @@ final class IndexFileCursor {
     while (!ended && ++level < path.length) {
       descendTo(level);
     }
-    bucket = 0;
     return !ended;
   }
 
@@ -169,6 +183,11 @@ final class IndexFileCursor {
 
   int compareKeyTo(IndexFileCursor other) {
     return leaf.compareTo(other.leaf.key, 0, other.leaf.keyLength);
+  }
+
+  /** After {@link #next}, how many bytes the key shares with that of the entry before. */
+  int sharedBytes() {
+    return leaf.shared;
   }
 
   /** The array that holds the current key until the cursor moves. */

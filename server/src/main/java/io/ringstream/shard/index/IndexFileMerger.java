@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Merges files of the index into one, a few thousand entries at a time. */
 final class IndexFileMerger implements AutoCloseable {
@@ -14,12 +15,9 @@ final class IndexFileMerger implements AutoCloseable {
   private final IndexRunWriter writer;
   private final List<IndexRunFile> files = new ArrayList<>();
 
-  /** A binary heap, by key and then by order of adding, of the inputs that have entries left. */
-  private Input[] heap = new Input[0];
-
-  private int heapSize;
-  private final byte[] key = new byte[IndexRunFile.MAX_KEY_BYTES];
-  private int keyLength;
+  private final List<Input> inputs = new ArrayList<>();
+  private @Nullable CursorTournament tournament;
+  private final byte[] key = new byte[IndexRunFile.KEY_ARRAY_BYTES];
   private int[] buckets = new int[1024];
 
   /** What an input's keys mean for the result. */
@@ -31,13 +29,7 @@ final class IndexFileMerger implements AutoCloseable {
     DELETES
   }
 
-  private record Input(
-      IndexFileCursor cursor, int order, Role role, int firstBucket, BitSet leftOut) {
-    boolean precedes(Input other) {
-      int byKey = cursor.compareKeyTo(other.cursor);
-      return byKey != 0 ? byKey < 0 : order < other.order;
-    }
-  }
+  private record Input(IndexFileCursor cursor, Role role, int firstBucket, BitSet leftOut) {}
 
   IndexFileMerger(IndexRunWriter writer) {
     this.writer = writer;
@@ -52,11 +44,8 @@ final class IndexFileMerger implements AutoCloseable {
   void add(IndexRunFile file, Role role, int firstBucket, BitSet leftOut) throws IOException {
     files.add(file);
     var cursor = new IndexFileCursor(file);
-    if (cursor.seek(new byte[0], 0, 0)) {
-      heap = Arrays.copyOf(heap, ++heapSize);
-      heap[heapSize - 1] = new Input(cursor, files.size(), role, firstBucket, leftOut);
-      Arrays.sort(heap, (one, other) -> one.precedes(other) ? -1 : 1);
-    }
+    cursor.seek(new byte[0], 0, 0);
+    inputs.add(new Input(cursor, role, firstBucket, leftOut));
   }
 
   long writtenBytes() {
@@ -65,13 +54,16 @@ final class IndexFileMerger implements AutoCloseable {
 
   /** Does some more of the work. True once the file is finished. */
   boolean step() throws IOException {
-    for (int entries = 0; entries < STEP_ENTRIES && heapSize > 0; ) {
-      entries += mergeNextKey();
+    if (tournament == null) {
+      tournament = new CursorTournament(inputs.stream().map(Input::cursor).toList());
     }
-    if (heapSize == 0) {
+    for (int entries = 0; entries < STEP_ENTRIES && !tournament.hasEnded(); ) {
+      entries += mergeNextKey(tournament);
+    }
+    if (tournament.hasEnded()) {
       writer.finish();
     }
-    return heapSize == 0;
+    return tournament.hasEnded();
   }
 
   @Override
@@ -83,27 +75,23 @@ final class IndexFileMerger implements AutoCloseable {
   }
 
   /** Returns how many entries the key had. A name that is left without buckets is not written. */
-  private int mergeNextKey() throws IOException {
-    keyLength = heap[0].cursor().keyLength();
-    System.arraycopy(heap[0].cursor().keyBytes(), 0, key, 0, keyLength);
+  private int mergeNextKey(CursorTournament lowest) throws IOException {
+    IndexFileCursor first = inputs.get(lowest.input()).cursor();
+    int keyLength = first.keyLength();
+    ShortKeys.copy(first.keyBytes(), 0, key, 0, keyLength);
     int entries = 0;
     int count = 0;
     boolean isAdded = false;
     boolean isDeleted = false;
     do {
-      Input input = heap[0];
+      Input input = inputs.get(lowest.input());
       isAdded |= input.role() == Role.ADDS;
       isDeleted |= input.role() == Role.DELETES;
       count = takeBuckets(input, count);
-      if (!input.cursor().next()) {
-        heap[0] = heap[--heapSize];
-      }
-      siftDown();
       entries++;
-    } while (heapSize > 0 && heap[0].cursor().compareKeyTo(key, 0, keyLength) == 0);
+    } while (lowest.next());
     if (count > 0 || (SearchKeys.isSecondKey(key) && (isAdded || !isDeleted))) {
-      writer.addKey(key, 0, keyLength);
-      writer.addBuckets(buckets, 0, count);
+      writer.add(key, 0, keyLength, buckets, 0, count);
     }
     return entries;
   }
@@ -119,21 +107,5 @@ final class IndexFileMerger implements AutoCloseable {
       }
     }
     return count;
-  }
-
-  private void siftDown() {
-    Input moving = heap[0];
-    int at = 0;
-    for (int child = 1; child < heapSize; child = 2 * at + 1) {
-      if (child + 1 < heapSize && heap[child + 1].precedes(heap[child])) {
-        child++;
-      }
-      if (!heap[child].precedes(moving)) {
-        break;
-      }
-      heap[at] = heap[child];
-      at = child;
-    }
-    heap[at] = moving;
   }
 }

@@ -2,7 +2,6 @@ package io.ringstream.shard.index;
 
 import static io.ringstream.shard.index.IndexRunFile.BLOCK_BYTES;
 import static io.ringstream.shard.index.IndexRunFile.MAX_BLOCK_BYTES;
-import static io.ringstream.shard.index.IndexRunFile.MAX_KEY_BYTES;
 import static io.ringstream.shard.index.IndexRunFile.MAX_VALUE_BYTES;
 
 import io.ringstream.platform.disk.FileIo;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a {@link IndexRunFile} from keys in ascending order, with one block of each level in
- * memory.
+ * memory. A key's array must have the slack that {@link ShortKeys} needs.
  */
 final class IndexRunWriter implements AutoCloseable {
   private static final int MAX_VARINT_BYTES = 5;
@@ -30,30 +29,28 @@ final class IndexRunWriter implements AutoCloseable {
   private final List<Block> levels = new ArrayList<>(List.of(new Block()));
   private long flushedBytes;
 
-  private final byte[] key = new byte[MAX_KEY_BYTES];
-  private final byte[] buckets = new byte[MAX_VALUE_BYTES];
-  private int keyLength;
-  private int bucketBytes;
-  private int lastBucket;
+  private final byte[] value = new byte[MAX_VALUE_BYTES + ShortKeys.SLACK];
 
   private static final class Block {
-    final byte[] entries = new byte[MAX_BLOCK_BYTES];
-    final byte[] lastKey = new byte[MAX_KEY_BYTES];
+    final byte[] entries = new byte[IndexRunFile.BLOCK_ARRAY_BYTES];
+    final byte[] lastKey = new byte[IndexRunFile.KEY_ARRAY_BYTES];
     int length;
     int lastKeyLength;
 
-    void add(byte[] key, int keyLength, byte[] value, int valueLength) {
-      int shared = Arrays.mismatch(lastKey, 0, length == 0 ? 0 : lastKeyLength, key, 0, keyLength);
-      shared = shared < 0 ? keyLength : shared;
-      int rest = keyLength - shared;
-      length = putVarint(entries, length, shared);
-      length = putVarint(entries, length, rest);
-      length = putVarint(entries, length, valueLength);
-      System.arraycopy(key, shared, entries, length, rest);
-      System.arraycopy(value, 0, entries, length + rest, valueLength);
-      length += rest + valueLength;
-      System.arraycopy(key, shared, lastKey, shared, rest);
-      lastKeyLength = keyLength;
+    void add(byte[] key, int from, int to, byte[] value, int valueLength) {
+      int shared =
+          length == 0
+              ? 0
+              : ShortKeys.shared(lastKey, 0, key, from, Math.min(lastKeyLength, to - from));
+      int rest = to - from - shared;
+      int at = putVarint(entries, length, shared);
+      at = putVarint(entries, at, rest);
+      at = putVarint(entries, at, valueLength);
+      ShortKeys.copy(key, from + shared, entries, at, rest);
+      ShortKeys.copy(value, 0, entries, at + rest, valueLength);
+      length = at + rest + valueLength;
+      ShortKeys.copy(key, from, lastKey, 0, to - from);
+      lastKeyLength = to - from;
     }
   }
 
@@ -74,39 +71,39 @@ final class IndexRunWriter implements AutoCloseable {
     return flushedBytes;
   }
 
-  /** Starts the entry of the next key, which must not be empty. */
-  void addKey(byte[] bytes, int from, int to) throws IOException {
-    endEntry();
-    keyLength = to - from;
-    System.arraycopy(bytes, from, key, 0, keyLength);
+  /** Adds the next key, which must not be empty, without buckets. */
+  void add(byte[] key, int from, int to) throws IOException {
+    blockWithRoom(0).add(key, from, to, value, 0);
   }
 
-  /** Gives the last key its buckets, which are sorted first if need be. A repeat is ignored. */
-  void addBuckets(int[] all, int from, int to) throws IOException {
-    for (int i = from + 1; i < to; i++) {
-      if (all[i - 1] > all[i]) {
-        Arrays.sort(all, from, to);
+  /**
+   * Adds the next key with some buckets, which are sorted first if need be. Repeats are left out.
+   */
+  void add(byte[] key, int from, int to, int[] buckets, int firstBucket, int endBucket)
+      throws IOException {
+    for (int i = firstBucket + 1; i < endBucket; i++) {
+      if (buckets[i - 1] > buckets[i]) {
+        Arrays.sort(buckets, firstBucket, endBucket);
       }
     }
-    for (int i = from; i < to; i++) {
-      addBucket(all[i]);
+    int length = 0;
+    int last = 0;
+    for (int i = firstBucket; i < endBucket; i++) {
+      if (length == 0 || buckets[i] != last) {
+        if (length + MAX_VARINT_BYTES > MAX_VALUE_BYTES) {
+          blockWithRoom(0).add(key, from, to, value, length);
+          length = 0;
+          last = 0;
+        }
+        length = putVarint(value, length, buckets[i] - last);
+        last = buckets[i];
+      }
     }
-  }
-
-  private void addBucket(int bucket) throws IOException {
-    if (bucketBytes > 0 && bucket == lastBucket) {
-      return;
-    }
-    if (bucketBytes + MAX_VARINT_BYTES > MAX_VALUE_BYTES) {
-      endEntry();
-    }
-    bucketBytes = putVarint(buckets, bucketBytes, bucketBytes == 0 ? bucket : bucket - lastBucket);
-    lastBucket = bucket;
+    blockWithRoom(0).add(key, from, to, value, length);
   }
 
   /** Writes the rest of the file, and syncs it. */
   void finish() throws IOException {
-    endEntry();
     for (int level = 0; level < levels.size() - 1; level++) {
       endBlock(level);
     }
@@ -133,31 +130,24 @@ final class IndexRunWriter implements AutoCloseable {
     channel.close();
   }
 
-  private void endEntry() throws IOException {
-    if (keyLength > 0) {
-      add(0, key, keyLength, buckets, bucketBytes);
-    }
-    bucketBytes = 0;
-  }
-
   /** A full block is written only when another entry follows, so none is left empty. */
-  private void add(int level, byte[] entryKey, int length, byte[] value, int valueLength)
-      throws IOException {
+  private Block blockWithRoom(int level) throws IOException {
     if (level == levels.size()) {
       levels.add(new Block());
     } else if (levels.get(level).length >= BLOCK_BYTES) {
       endBlock(level);
     }
-    levels.get(level).add(entryKey, length, value, valueLength);
+    return levels.get(level);
   }
 
   private void endBlock(int level) throws IOException {
     Block block = levels.get(level);
     long offset = write(block);
     int storedBytes = (int) (flushedBytes + out.position() - offset);
-    byte[] child = ByteBuffer.allocate(12).putLong(offset).putInt(storedBytes).array();
+    ByteBuffer child = ByteBuffer.allocate(ShortKeys.SLACK).putLong(offset).putInt(storedBytes);
     block.length = 0;
-    add(level + 1, block.lastKey, block.lastKeyLength, child, child.length);
+    blockWithRoom(level + 1)
+        .add(block.lastKey, 0, block.lastKeyLength, child.array(), child.position());
   }
 
   private long write(Block block) throws IOException {

@@ -56,6 +56,11 @@ public final class Indexer {
       return new Settings(
           seed, builderBytes, builderBytes / 512, builderBytes < 1 << 20 ? 500 : 15_000);
     }
+
+    /** How many of the newest links may wait while hardly any question reads them. */
+    long unreadTailLinks() {
+      return 4 * tailLinks;
+    }
   }
 
   /** What other replicas supply. Any thread may ask. */
@@ -151,7 +156,7 @@ public final class Indexer {
     var wanted = new ArrayList<PositionRange>();
     if (indexedEnd == end) {
       tailSinceMillis = loop.nowMillis();
-    } else if (end - indexedEnd >= settings.tailLinks()
+    } else if (isLongEnough(end - indexedEnd)
         || loop.nowMillis() - tailSinceMillis >= settings.tailMillis()) {
       tailSinceMillis = loop.nowMillis();
       wanted.add(new PositionRange(indexedEnd, end));
@@ -164,6 +169,16 @@ public final class Indexer {
             .sorted(Comparator.comparingLong(PositionRange::from))
             .toList();
     return wanted.stream().flatMap(span -> firstStoredPart(span, gaps).stream()).findFirst();
+  }
+
+  /**
+   * A longer first run spares its links a merge, which costs about as much as scanning them twice.
+   * So the newest links wait longer until readers have spent that much on them.
+   */
+  private boolean isLongEnough(long tailLinks) {
+    return tailLinks >= settings.unreadTailLinks()
+        || (tailLinks >= settings.tailLinks()
+            && index.unindexedChunks().linksRead() >= 2 * tailLinks);
   }
 
   private static Optional<PositionRange> firstStoredPart(

@@ -10,6 +10,14 @@ final class MergePolicy {
   /** A merged run is at least this many times as long as any input, so a link is merged rarely. */
   private static final int GROWTH = 7;
 
+  /**
+   * Merging 24 runs costs hardly more a link than merging 7, and runs of this length come only
+   * under a load at which that cost matters. So they wait for more, unless no more would fit.
+   */
+  private static final long WIDELY_MERGED_POSITIONS = 1L << 16;
+
+  private static final int WIDE_GROWTH = 24;
+
   /** About 1.5 GB. It bounds the disk that a merge needs, and a reader's set of buckets. */
   static final long MAX_POSITIONS = 1L << 28;
 
@@ -34,7 +42,7 @@ final class MergePolicy {
    * @param closedEnd where the replica's closed segments end
    */
   static List<IndexRun> next(List<IndexRun> runs, long closedEnd, long storedLinks) {
-    long maxPositions = Math.max(SOON_FILTERED_POSITIONS, storedLinks / 3);
+    long maxPositions = Math.clamp(storedLinks / 3, SOON_FILTERED_POSITIONS, MAX_POSITIONS);
     for (int first = 0; first < runs.size(); first++) {
       int best = first;
       long from = runs.get(first).span().from();
@@ -49,7 +57,11 @@ final class MergePolicy {
         }
         to = run.span().to();
         longest = Math.max(longest, run.span().length());
-        if (to - from >= GROWTH * longest) {
+        boolean isFull =
+            to - from + longest > maxPositions
+                || (last + 1 - first == MAX_INPUTS && GROWTH * run.span().length() >= longest);
+        int growth = isFull || longest < WIDELY_MERGED_POSITIONS ? GROWTH : WIDE_GROWTH;
+        if (to - from >= growth * longest) {
           best = last;
         }
       }

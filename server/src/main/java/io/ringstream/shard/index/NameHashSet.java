@@ -9,6 +9,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * A hash set of byte strings, numbered from 0 in the order of their arrival. It works on the bytes
@@ -21,10 +22,11 @@ public final class NameHashSet {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long ODD = 0x9e3779b97f4a7c15L;
 
+  /** A set with fewer names stays in the processor's cache by itself. */
+  private static final int CACHED_NAMES = 4096;
+
   private final long seed;
-  private byte[] bytes = new byte[256];
-  private int[] starts = new int[16];
-  private int size;
+  private final KeyList keys = new KeyList();
 
   /** The high half of a slot is part of the name's hash, and the low half its number plus one. */
   private long[] slots = new long[32];
@@ -64,143 +66,119 @@ public final class NameHashSet {
   }
 
   public int size() {
-    return size;
+    return keys.size();
   }
 
   /** The number of a name, which is added if it is new. */
   public int add(byte[] name, int from, int to) {
-    int hash = (int) hash(seed, name, from, to);
-    int slot = slotOf(hash, name, from, to);
-    if (slots[slot] != 0) {
-      return (int) slots[slot] - 1;
+    return add((int) hash(seed, name, from, to), name, from, to);
+  }
+
+  /** Adds some words of a dictionary. Returns their numbers, and anything for the other words. */
+  int[] addAll(StringDictionary words, IntPredicate isWanted) {
+    int[] hashes = hashesOf(words);
+    int[] numbers = guess(hashes);
+    for (int word = 0; word < numbers.length; word++) {
+      if (isWanted.test(word)) {
+        numbers[word] = add(hashes[word], words.bytes(), words.start(word), words.end(word));
+      }
     }
-    int number = append(name, from, to);
-    slots[slot] = (long) hash << Integer.SIZE | (number + 1);
-    if (2 * size > slots.length) {
-      rehash();
-    }
-    return number;
+    return numbers;
   }
 
   /** A new set of the names that have those numbers. */
   public NameHashSet only(BitSet numbers) {
     var some = new NameHashSet(seed);
-    numbers.stream().forEach(number -> some.add(bytes, start(number), end(number)));
+    numbers.stream().forEach(number -> some.add(bytes(), start(number), end(number)));
     return some;
   }
 
   /** For each word of a dictionary, its number here, or {@link #ABSENT}. */
   public int[] find(StringDictionary words) {
-    int[] numbers = new int[words.size()];
+    int[] hashes = hashesOf(words);
+    int[] numbers = guess(hashes);
     for (int word = 0; word < numbers.length; word++) {
-      int from = words.start(word);
-      int to = words.end(word);
-      int hash = (int) hash(seed, words.bytes(), from, to);
-      numbers[word] = (int) slots[slotOf(hash, words.bytes(), from, to)] - 1;
+      int slot = slotOf(hashes[word], words.bytes(), words.start(word), words.end(word));
+      numbers[word] = (int) slots[slot] - 1;
     }
     return numbers;
   }
 
   int[] hashes() {
-    int[] hashes = new int[size];
-    Arrays.setAll(hashes, number -> (int) hash(seed, bytes, start(number), end(number)));
+    int[] hashes = new int[size()];
+    Arrays.setAll(hashes, number -> (int) hash(seed, bytes(), start(number), end(number)));
     return hashes;
   }
 
   /** The hashes that a dictionary's words would have here. */
   int[] hashesOf(StringDictionary words) {
     int[] hashes = new int[words.size()];
-    Arrays.setAll(
-        hashes, word -> (int) hash(seed, words.bytes(), words.start(word), words.end(word)));
+    for (int word = 0; word < hashes.length; word++) {
+      hashes[word] = (int) hash(seed, words.bytes(), words.start(word), words.end(word));
+    }
     return hashes;
   }
 
-  /** Adds a string that is known to be new, and will never be looked up. */
-  int append(byte[] name, int from, int to) {
-    int start = starts[size];
-    int end = start + to - from;
-    if (end > bytes.length) {
-      bytes = Arrays.copyOf(bytes, end + end / 2);
-    }
-    if (size + 2 > starts.length) {
-      starts = Arrays.copyOf(starts, 2 * starts.length);
-    }
-    System.arraycopy(name, from, bytes, start, to - from);
-    starts[size + 1] = end;
-    return size++;
+  /** The names, by their numbers. Nothing may be added to the list. */
+  KeyList keys() {
+    return keys;
   }
 
   /** The array that {@link #start} and {@link #end} point into, until the next addition. */
   byte[] bytes() {
-    return bytes;
+    return keys.bytes();
   }
 
   int start(int number) {
-    return starts[number];
+    return keys.start(number);
   }
 
   int end(int number) {
-    return starts[number + 1];
+    return keys.end(number);
   }
 
-  /** All numbers, in the unsigned order of their strings. There must be fewer than 2^23. */
+  /** All numbers, in the unsigned order of their names. */
   int[] sorted() {
-    long[] entries = new long[size];
-    Arrays.setAll(entries, number -> number);
-    sort(entries, 0, size, 0);
-    int[] numbers = new int[size];
-    Arrays.setAll(numbers, i -> numberIn(entries[i]));
-    return numbers;
+    return keys.sorted();
   }
 
   /**
-   * A most-significant-digit sort of strings that agree on their first {@code depth} bytes. An
-   * entry holds a string's next five bytes above its number, so each pass sorts plain longs.
+   * For each hash, the number in its first slot if the hashes agree. This brings the slots and the
+   * names of a large set into the processor's cache, many at once.
    */
-  private void sort(long[] entries, int from, int to, int depth) {
-    boolean anyLonger = false;
-    for (int i = from; i < to; i++) {
-      int number = numberIn(entries[i]);
-      int at = start(number) + depth;
-      int end = end(number);
-      long digit = 0;
-      for (int next = at; next < at + 5; next++) {
-        digit = digit << Byte.SIZE | (next < end ? bytes[next] & 0xff : 0);
+  private int[] guess(int[] hashes) {
+    int[] numbers = new int[hashes.length];
+    if (size() >= CACHED_NAMES) {
+      for (int i = 0; i < hashes.length; i++) {
+        long entry = slots[hashes[i] & (slots.length - 1)];
+        long differing = (entry >>> Integer.SIZE) ^ Integer.toUnsignedLong(hashes[i]);
+        numbers[i] = ((int) entry - 1) | (int) (-differing >> (Long.SIZE - 1));
       }
-      entries[i] = digit << 23 | number;
-      anyLonger |= at < end;
+      keys.prefetch(numbers, 0, numbers.length);
     }
-    if (!anyLonger) {
-      // They differ only in how many zeros they end with, and the shorter comes first.
-      for (int i = from; i < to; i++) {
-        int number = numberIn(entries[i]);
-        entries[i] = (long) (end(number) - start(number)) << 23 | number;
-      }
-    }
-    Arrays.sort(entries, from, to);
-    for (int first = from, next; anyLonger && first < to; first = next) {
-      next = first + 1;
-      while (next < to && entries[next] >>> 23 == entries[first] >>> 23) {
-        next++;
-      }
-      if (next - first > 1) {
-        sort(entries, first, next, depth + 5);
-      }
-    }
+    return numbers;
   }
 
-  private static int numberIn(long entry) {
-    return (int) entry & ((1 << 23) - 1);
+  private int add(int hash, byte[] name, int from, int to) {
+    int slot = slotOf(hash, name, from, to);
+    if (slots[slot] != 0) {
+      return (int) slots[slot] - 1;
+    }
+    int number = keys.add(name, from, to);
+    slots[slot] = (long) hash << Integer.SIZE | (number + 1);
+    if (2 * size() > slots.length) {
+      rehash();
+    }
+    return number;
   }
 
   private int slotOf(int hash, byte[] name, int from, int to) {
     int mask = slots.length - 1;
     for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
       long entry = slots[slot];
-      int number = (int) entry - 1;
       if (entry == 0
           || ((int) (entry >>> Integer.SIZE) == hash
-              && Arrays.equals(bytes, start(number), end(number), name, from, to))) {
+              && keys.isEqual((int) entry - 1, name, from, to))) {
         return slot;
       }
     }

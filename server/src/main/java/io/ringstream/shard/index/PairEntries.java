@@ -31,7 +31,7 @@ final class PairEntries {
 
   private final IndexRunWriter writer;
   private final NameHashSet names;
-  private final ByteBuffer key = ByteBuffer.allocate(IndexRunFile.MAX_KEY_BYTES);
+  private final ByteBuffer key = ByteBuffer.allocate(IndexRunFile.KEY_ARRAY_BYTES);
 
   /** Writes entries, which must come in order, about the members of {@code names}. */
   PairEntries(IndexRunWriter writer, NameHashSet names) {
@@ -42,8 +42,7 @@ final class PairEntries {
   void addName(int name) throws IOException {
     key.clear().put(NAME);
     putText(name);
-    writer.addKey(key.array(), 0, key.position());
-    writer.addBuckets(new int[] {name}, 0, 1);
+    writer.add(key.array(), 0, key.position(), new int[] {name}, 0, 1);
   }
 
   void addPair(int number, int neighbor, boolean isOutgoing, int links, long first, long duration)
@@ -52,7 +51,7 @@ final class PairEntries {
     putText(neighbor);
     key.put((byte) 0).put((byte) (isOutgoing ? 1 : 0));
     key.putInt(links).putLong(first).putLong(duration);
-    writer.addKey(key.array(), 0, key.position());
+    writer.add(key.array(), 0, key.position());
   }
 
   static void readNames(IndexRunCursor cursor, NameHashSet into) throws IOException {

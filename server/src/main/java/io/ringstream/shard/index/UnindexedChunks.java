@@ -20,8 +20,18 @@ final class UnindexedChunks {
 
   private final TreeMap<Long, Noted> byStart = new TreeMap<>();
   private int hashes;
+  private long linksRead;
 
   private record Noted(PositionRange span, int[] sortedHashes) {}
+
+  /** How many unindexed links readers have gone through since a run was last added. */
+  synchronized long linksRead() {
+    return linksRead;
+  }
+
+  synchronized void countRead(PositionRange span) {
+    linksRead += span.length();
+  }
 
   synchronized void note(PositionRange span, Supplier<int[]> names) {
     if (hashes < MAX_HASHES && !byStart.containsKey(span.from())) {
@@ -53,6 +63,7 @@ final class UnindexedChunks {
   }
 
   synchronized void forget(PositionRange span) {
+    linksRead = 0;
     byStart.values().removeIf(chunk -> chunk.span().overlaps(span));
     hashes =
         byStart.values().stream().mapToInt(it -> CHUNK_OVERHEAD + it.sortedHashes().length).sum();

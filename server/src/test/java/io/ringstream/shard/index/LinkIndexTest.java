@@ -68,6 +68,30 @@ class LinkIndexTest {
   }
 
   @Test
+  void theNewestLinksAreIndexedSoonerIfQuestionsReadThem() {
+    index.close();
+    index = new LinkIndex(folder.resolve("index"), 0, 0);
+    var patient = new Indexer.Settings(1, 2_000_000, 1_000, 60_000);
+    new Indexer(loop, store, index, patient, DiskLedger.unlimited(), new Indexer.Copies() {});
+    append(2_000, i -> "name-" + i);
+    loop.runFor(2_000);
+    assertThat(index.runs()).isEmpty();
+
+    for (int question = 0; question < 2; question++) {
+      var scan = new CandidatePositionSpans(index, List.of(), _ -> true);
+      store
+          .read(new PositionRange(0, 2_000), 2_000)
+          .forEach(chunk -> scan.noteRead(chunk.span(), chunk.chunk().unpack().names()));
+    }
+    loop.runFor(2_000);
+    assertThat(index.unindexed(store.end())).isZero();
+
+    append(4_000, i -> "name-" + i);
+    loop.runFor(2_000);
+    assertThat(index.unindexed(store.end())).isZero();
+  }
+
+  @Test
   void aLongListOfBucketsSpansEntries() {
     append(1_200_000, _ -> "leaf");
     loop.runFor(2_000);
