@@ -223,12 +223,17 @@ final class ActiveController implements CommitBatcher.Listener {
   }
 
   CompletableFuture<HeartbeatResponse> heartbeat(Heartbeat beat) {
+    hear(beat);
+    return polls.hold(state -> Heartbeats.hasNews(beat, state), state -> reply(beat, state));
+  }
+
+  void hear(Heartbeat beat) {
     heartbeats.heard(beat, rounds.state().metadata());
-    return polls.hold(
-        state -> Heartbeats.hasNews(beat, state),
-        state ->
-            heartbeats.reply(
-                beat, state, log.lastCommitted().orElse(beat.testimony().mark().entry())));
+  }
+
+  HeartbeatResponse reply(Heartbeat beat, ControllerState state) {
+    return heartbeats.reply(
+        beat, state, log.lastCommitted().orElse(beat.testimony().mark().entry()));
   }
 
   CompletableFuture<ConfirmedTime> confirmTime(ConfirmTime request) {

@@ -41,6 +41,7 @@ final class CommitBatcher {
   private final Listener listener;
   private List<PendingRequest<?>> pendingRequests = new ArrayList<>();
   private List<PendingRequest<?>> reads = new ArrayList<>();
+  private int gatheredRequests;
   private Phase round = Phase.IDLE;
   private Phase confirmation = Phase.IDLE;
   private boolean ended;
@@ -142,6 +143,20 @@ final class CommitBatcher {
     return pendingRequest(_ -> {}, answer);
   }
 
+  /** The same for a gatherer's request. That is timed for the round, which need not linger. */
+  <R> CompletableFuture<R> gathered(Function<ControllerState, R> answer) {
+    var pendingRequest = new PendingRequest<>(_ -> {}, answer);
+    pendingRequests.add(pendingRequest);
+    gatheredRequests++;
+    schedule();
+    return pendingRequest.reply;
+  }
+
+  /** How long the pace still forbids the next round. */
+  long millisToNextRound() {
+    return pacer.delayMillis(loop.nowMillis(), loop.isShortOfCpu());
+  }
+
   /**
    * A linearizable read: {@code answer} sees everything that any leader had acknowledged when this
    * was called.
@@ -173,7 +188,7 @@ final class CommitBatcher {
   private void schedule() {
     if (round == Phase.IDLE) {
       round = Phase.SCHEDULED;
-      loop.after(pacer.delayMillis(loop.nowMillis(), loop.isShortOfCpu()), this::run);
+      loop.after(millisToNextRound(), this::run);
     }
   }
 
@@ -184,6 +199,9 @@ final class CommitBatcher {
     round = Phase.IN_PROGRESS;
     List<PendingRequest<?>> batch = pendingRequests;
     pendingRequests = new ArrayList<>();
+    int direct = batch.size() - gatheredRequests;
+    long intervalMillis = MinAppendInterval.afterRoundMillis(direct, gatheredRequests);
+    gatheredRequests = 0;
     var pendingState = new NextControllerState(state());
     listener.beforePendingRequests(pendingState);
     batch.forEach(pendingRequest -> pendingRequest.decide(pendingState));
@@ -197,8 +215,8 @@ final class CommitBatcher {
       }
       return;
     }
-    pacer.setInterval(Math.max(paceMillis, MinAppendInterval.afterRoundMillis(batch.size())));
-    pacer.noteAppend(loop.nowMillis(), batch.size());
+    pacer.setInterval(Math.max(paceMillis, intervalMillis));
+    pacer.noteAppend(loop.nowMillis(), direct);
     loop.when(
         log.append(CborCodec.encode(pendingState.toRound())),
         applied -> finish(batch, applied),

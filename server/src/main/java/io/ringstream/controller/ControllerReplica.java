@@ -128,6 +128,7 @@ public final class ControllerReplica {
   private void serveAsLeader() {
     var leader = new LeaderEndpoint(endpoint, this::activeController);
     ShardReports.serve(leader);
+    new GatheredRequests(leader, witnesses).serve();
     RingRequests.serve(leader);
     JobRequests.serve(leader);
     RetentionRequests.serve(leader);

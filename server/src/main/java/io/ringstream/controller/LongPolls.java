@@ -14,6 +14,9 @@ import java.util.function.Supplier;
 final class LongPolls {
   private static final long HOLD_MILLIS = 250;
 
+  /** It spreads the gatherers' replies over the period. */
+  private static final long PHASE_STEP_MILLIS = 97;
+
   private final EventLoop loop;
   private final Supplier<ControllerState> committed;
   private final BuildPace pace;
@@ -36,12 +39,28 @@ final class LongPolls {
 
   <R> CompletableFuture<R> hold(
       Predicate<ControllerState> isDue, Function<ControllerState, R> answer) {
+    return hold(pace.waitMillis(HOLD_MILLIS), isDue, answer);
+  }
+
+  /**
+   * The same, but all holds for one gatherer end at the same moments. So the nodes of its row fall
+   * into step, and their next heartbeats share a request.
+   */
+  <R> CompletableFuture<R> holdInPhase(
+      int gatherer, Predicate<ControllerState> isDue, Function<ControllerState, R> answer) {
+    long period = pace.waitMillis(HOLD_MILLIS);
+    long phase = Math.floorMod(loop.nowMillis() + PHASE_STEP_MILLIS * gatherer, period);
+    return hold(period - phase, isDue, answer);
+  }
+
+  private <R> CompletableFuture<R> hold(
+      long millis, Predicate<ControllerState> isDue, Function<ControllerState, R> answer) {
     var waiting = new Held<>(isDue, answer, new CompletableFuture<>());
     if (isDue.test(committed.get())) {
       waiting.send(committed.get());
     } else {
       held.add(waiting);
-      loop.after(pace.waitMillis(HOLD_MILLIS), () -> release(waiting));
+      loop.after(millis, () -> release(waiting));
     }
     return waiting.reply();
   }

@@ -15,9 +15,10 @@ public final class MinAppendInterval {
 
   /**
    * Each reply brings that shard's next report. So after a round of many requests, the controller
-   * waits long enough to keep them to 400 a second, on up to 160 shards.
+   * waits long enough to keep them to 400 a second, on up to 160 shards. A gatherer's request
+   * counts twice, since it has a row's reports. That is 40 ms on 64 nodes, and 80 on 256.
    */
-  static long afterRoundMillis(int requests) {
-    return Math.min(requests * 5L / 2, 400);
+  static long afterRoundMillis(int direct, int gathered) {
+    return Math.min((direct + 2L * gathered) * 5 / 2, 400);
   }
 }

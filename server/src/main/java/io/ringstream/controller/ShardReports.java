@@ -23,6 +23,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +80,11 @@ final class ShardReports {
   }
 
   CompletableFuture<ShardProgressResponse> reached(ReportShardProgress report) {
+    return rounds.afterNextRound(note(report));
+  }
+
+  /** Takes in a report, and returns how to answer it after the next round. */
+  Function<ControllerState, ShardProgressResponse> note(ReportShardProgress report) {
     int shard = report.shard();
     if (shard >= reported.size()) {
       // Only a later leader can have added that shard.
@@ -93,27 +99,26 @@ final class ShardReports {
     throttle.waiting(shard, report.waitingLinks());
     liveness.noteSize(new NodeReport.ShardSize(shard, report.end(), report.storedBytes(), 0));
     diskRoom = null;
-    return rounds.afterNextRound(
-        state -> {
-          if (report.entry().epoch()
-              != state.metadata().placements().placement(shard).epoch().number()) {
-            // The watermark ranges may describe other links, which a newer epoch stored at this
-            // leader's positions.
-            throw Refusal.unavailable("the shard has gone on in a new epoch");
-          }
-          DiskRoom room = diskRoom(state);
-          long credit = Math.min(MAX_CREDIT_LINKS, throttle.creditOf(shard));
-          return new ShardProgressResponse(
-              state.ledger().positions()[shard],
-              state.ledger().stamps().get(shard),
-              credit,
-              room.isFull(shard),
-              liveness.largeBatches().credit(room, shard, report.end(), report.demand()),
-              room.greatestCredit(shard),
-              token,
-              state.metadata().placements().routing().version(),
-              refused.given(room));
-        });
+    return state -> {
+      if (report.entry().epoch()
+          != state.metadata().placements().placement(shard).epoch().number()) {
+        // The watermark ranges may describe other links, which a newer epoch stored at this
+        // leader's positions.
+        throw Refusal.unavailable("the shard has gone on in a new epoch");
+      }
+      DiskRoom room = diskRoom(state);
+      long credit = Math.min(MAX_CREDIT_LINKS, throttle.creditOf(shard));
+      return new ShardProgressResponse(
+          state.ledger().positions()[shard],
+          state.ledger().stamps().get(shard),
+          credit,
+          room.isFull(shard),
+          liveness.largeBatches().credit(room, shard, report.end(), report.demand()),
+          room.greatestCredit(shard),
+          token,
+          state.metadata().placements().routing().version(),
+          refused.given(room));
+    };
   }
 
   /** The floor includes the reports that have been counted, and are yet to be committed. */

@@ -29,6 +29,7 @@ import io.ringstream.controller.client.ArchiveFollower;
 import io.ringstream.controller.client.ClientMarks;
 import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.client.ControllerClient;
+import io.ringstream.controller.client.Gatherer;
 import io.ringstream.controller.client.WatchService;
 import io.ringstream.controller.protocol.ControllerMessages.CurrentRevision;
 import io.ringstream.controller.protocol.ControllerMessages.GetStatus;
@@ -145,6 +146,8 @@ public final class Node implements ClusterApi {
             config.data().resolve("plan"), loops.main(), world.newBlockingLoop().apply("metadata"));
     this.clock = world.calendar();
     this.controller = new ControllerClient(config, main, metadataCache);
+    // In a large cluster, a node that gathers has nothing else on this high-priority loop.
+    new Gatherer(new LoopRpc(world.peers(), loops.ring()));
     this.clientMarks = new ClientMarks(controller, metadataCache, loops.main());
     world.peers().identify(metadataCache::clusterId, this::refuseFolder);
     metadataCache.watch(loops.main(), it -> world.peers().requireFeatureLevel(it.featureLevel()));

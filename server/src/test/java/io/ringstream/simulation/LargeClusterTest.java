@@ -4,10 +4,18 @@ import static io.ringstream.simulation.World.MILLI;
 import static io.ringstream.simulation.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import io.ringstream.api.Link;
 import io.ringstream.api.Status;
+import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
+import io.ringstream.controller.protocol.ControllerMessages.ReportShardProgress;
+import io.ringstream.controller.protocol.GatherMessages.GatheredHeartbeats;
+import io.ringstream.controller.protocol.GatherMessages.GatheredReports;
+import io.ringstream.controller.protocol.GatherMessages.PassHeartbeat;
+import io.ringstream.controller.protocol.GatherMessages.PassReport;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.MetadataCache;
@@ -25,6 +33,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,6 +78,58 @@ class LargeClusterTest {
     }
   }
 
+  @Test
+  void theControllerHearsFromRowsAndNotFromEveryNode() {
+    int active = status().controlLeader();
+    sendFor(SECOND);
+    Multiset<Class<?>> requests = HashMultiset.create();
+    fleet
+        .network()
+        .listen((_, to, request) -> requests.add(request.getClass(), to == active ? 1 : 0));
+
+    List<Long> waits = sendFor(4 * SECOND);
+
+    assertThat(requests.count(ReportShardProgress.class)).isZero();
+    assertThat(requests.count(Heartbeat.class) + requests.count(GatheredHeartbeats.class))
+        .as("heartbeats, of which each node sends 16")
+        .isLessThan(NODES * 16 / 2);
+    assertThat(requests.count(GatheredReports.class)).isBetween(100, 4 * 210);
+    assertThat(waits.getLast()).isLessThan(150);
+  }
+
+  /** The gatherers' disks and logs go on, so that nothing but the gathering is held up. */
+  @Test
+  void gatherersThatHangCostOneShortWaitAndNoNodeCountsAsSilent() throws IOException {
+    var gatherers = new HashSet<Integer>();
+    fleet
+        .network()
+        .listen(
+            (_, to, request) -> {
+              if (request instanceof PassReport) {
+                gatherers.add(to);
+              }
+            });
+    sendFor(SECOND);
+    long ringEpoch = metadata().forests().serving().ringEpoch();
+    assertThat(gatherers).hasSizeGreaterThan(4);
+
+    for (int node : gatherers) {
+      Port port = fleet.hosts().get(node).port();
+      port.serve(PassReport.class, _ -> new CompletableFuture<>());
+      port.serve(PassHeartbeat.class, _ -> new CompletableFuture<>());
+    }
+
+    assertThat(sendFor(SECOND).getLast()).isBetween(150L, 300L);
+    assertThat(sendFor(3 * SECOND).getLast()).isLessThan(150);
+    assertThat(status().whole()).isTrue();
+    assertThat(metadata().forests().serving().ringEpoch()).isEqualTo(ringEpoch);
+  }
+
+  private ClusterMetadata metadata() throws IOException {
+    Host active = fleet.hosts().get(status().controlLeader());
+    return MetadataCache.read(active.disk().data().resolve("plan"));
+  }
+
   private void assertThatNodesAreReserved() throws IOException {
     var feeders = new HashSet<Integer>();
     fleet
@@ -81,8 +142,7 @@ class LargeClusterTest {
             });
     sendFor(2 * SECOND);
     Status status = status();
-    ClusterMetadata metadata =
-        MetadataCache.read(fleet.hosts().get(status.controlLeader()).disk().data().resolve("plan"));
+    ClusterMetadata metadata = metadata();
     Set<Integer> reserved = Set.copyOf(metadata.placements().control().members());
     ForestGeneration serving = metadata.forests().serving();
 

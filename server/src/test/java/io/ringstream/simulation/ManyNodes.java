@@ -85,8 +85,10 @@ final class ManyNodes {
     measure("Ordinary load", () -> load(5, 1));
     measure("Scan", () -> load(scanSeconds, SCAN_ATTACKS_PER_BATCH));
     check(false);
-    measure("Cut", this::cut);
-    check(true);
+    if (!Boolean.getBoolean("without.cut")) {
+      measure("Cut", this::cut);
+      check(true);
+    }
     System.out.println("Every answer was right.");
   }
 
@@ -109,7 +111,7 @@ final class ManyNodes {
     System.out.printf(
         "  %d links, %.2f s, %d refusals; head and controller: %s%n",
         links, seconds, refusals, fleet.network().headAndLeader());
-    traffic.print(seconds, links);
+    traffic.print(seconds, links, fleet.network().headAndLeader());
   }
 
   private long idle() {
@@ -121,15 +123,17 @@ final class ManyNodes {
     int before = scan.links();
     var saveMillis = new ArrayList<Long>();
     var answerMillis = new ArrayList<Long>();
+    var sendToAnswerMillis = new ArrayList<Long>();
     scatter(
         seconds,
         BATCHES_PER_NODE_SECOND * nodes,
-        () -> save(scan.next(attacksPerBatch), saveMillis));
-    scatter(seconds, QUESTIONS_PER_SECOND, () -> askConnected(answerMillis));
+        () -> save(scan.next(attacksPerBatch), saveMillis, sendToAnswerMillis));
+    scatter(seconds, QUESTIONS_PER_SECOND, () -> askConnected(world.nowMicros(), answerMillis));
     world.runFor(seconds * SECOND);
     assertThat(world.runUntil(() -> unanswered == 0, PATIENCE_MICROS)).isTrue();
     printWaits("saves", saveMillis);
     printWaits("fresh answers", answerMillis);
+    printWaits("send to answer", sendToAnswerMillis);
     return scan.links() - before;
   }
 
@@ -149,17 +153,21 @@ final class ManyNodes {
     }
   }
 
-  private void save(WormScan.Pending pending, List<Long> saveMillis) {
+  private void save(
+      WormScan.Pending pending, List<Long> saveMillis, List<Long> sendToAnswerMillis) {
     long start = world.nowMicros();
     retry(
         node -> node.links().save(pending.batch()),
         _ -> {
           pending.onSaved().run();
           saveMillis.add((world.nowMicros() - start) / MILLI);
+          if (world.chance(QUESTIONS_PER_SECOND / (double) (BATCHES_PER_NODE_SECOND * nodes))) {
+            askConnected(start, sendToAnswerMillis);
+          }
         });
   }
 
-  private void askConnected(List<Long> answerMillis) {
+  private void askConnected(long start, List<Long> answerMillis) {
     int one = world.between(0, WormScan.NETWORKS - 1);
     int other = world.chance(0.5) ? one : world.between(0, WormScan.NETWORKS - 1);
     if (!scan.hasSaved(one)) {
@@ -167,7 +175,6 @@ final class ManyNodes {
     }
     String a = WormScan.name(scan.savedHost(one));
     String b = WormScan.name(scan.savedHost(other));
-    long start = world.nowMicros();
     retry(
         node -> node.questions().connected(a, b, Freshness.FRESH),
         answer -> {

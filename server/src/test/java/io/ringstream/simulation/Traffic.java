@@ -66,8 +66,9 @@ final class Traffic implements Network.Meter {
     nodes.get(to).kinds().merge(kind, count, Count::plus);
   }
 
-  /** {@code links} are those of the whole cluster. */
-  void print(double seconds, long links) {
+  /** {@code links} are those of the whole cluster. The {@code central} nodes are always shown. */
+  void print(double seconds, long links, List<Integer> central) {
+    central.forEach(node -> nodes.get(node).print("central", seconds, links));
     List<NodeTraffic> ranked =
         nodes.stream()
             .sorted(Comparator.comparingDouble(node -> -node.total().cpuSeconds()))

@@ -9,6 +9,8 @@ import io.ringstream.controller.protocol.ControllerMessages.GetMetadata;
 import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
 import io.ringstream.controller.protocol.ControllerMessages.HeartbeatResponse;
 import io.ringstream.controller.protocol.ControllerMessages.MetadataResponse;
+import io.ringstream.controller.protocol.ControllerMessages.ReportShardProgress;
+import io.ringstream.controller.protocol.ControllerMessages.ShardProgressResponse;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
@@ -48,6 +50,7 @@ public final class ControllerClient {
   private final LoopRpc endpoint;
   private final MetadataCache metadataCache;
   private final LeaderClient search;
+  private final GatheredCalls gathered;
   private final PeerAddresses addresses;
   private final MetadataOffers offers;
   private final Witness witness;
@@ -76,6 +79,7 @@ public final class ControllerClient {
     this.olderDisks = new OlderDisksWarning(endpoint);
     this.sinceMillis = endpoint.loop().nowMillis();
     this.search = new LeaderClient(endpoint, this::candidates);
+    this.gathered = new GatheredCalls(endpoint, metadataCache, search);
     this.addresses = new PeerAddresses(endpoint, config.self(), config.members());
     metadataCache.watch(endpoint.loop(), addresses::adopt);
   }
@@ -83,6 +87,12 @@ public final class ControllerClient {
   /** Any thread may call. The future completes on the main loop. */
   public <R> CompletableFuture<R> call(RpcRequest<R> request, long timeoutMillis) {
     return endpoint.loop().submit(() -> search.call(request, timeoutMillis));
+  }
+
+  /** Like {@link #call}, but through a gatherer in a large cluster. */
+  public CompletableFuture<ShardProgressResponse> report(
+      ReportShardProgress report, long timeoutMillis) {
+    return endpoint.loop().submit(() -> gathered.report(report, timeoutMillis));
   }
 
   public void startHeartbeats(Supplier<NodeReport> nodeReport, ClusterClock clock) {
@@ -267,7 +277,7 @@ public final class ControllerClient {
     endpoint
         .loop()
         .when(
-            search.call(beat, HEARTBEAT_TIMEOUT_MILLIS).thenCompose(this::adoptMetadataOf),
+            gathered.heartbeat(beat, HEARTBEAT_TIMEOUT_MILLIS).thenCompose(this::adoptMetadataOf),
             heartbeatResponse -> {
               // A reply that this node reads after a pause has the time at which the pause began.
               if (endpoint.loop().nowMillis() - sentMillis <= 2 * HEARTBEAT_TIMEOUT_MILLIS

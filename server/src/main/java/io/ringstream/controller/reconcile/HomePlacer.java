@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  * costs only a replay of the unretired eras.
  */
 final class HomePlacer {
-  static final long SILENT_MILLIS = 1_200;
+  static final long SILENT_MILLIS = NodeLiveness.QUIET_MILLIS;
 
   /**
    * A move that only evens out the load waits until the same move has been the best for this long.

@@ -487,7 +487,7 @@ public final class ShardLeader {
             fence,
             reportedBehind.isEmpty() ? null : reportedBehind);
     loop.when(
-        controller.call(report, REPORT_TIMEOUT_MILLIS),
+        controller.report(report, REPORT_TIMEOUT_MILLIS),
         covered -> {
           disk.grant(covered.room(), progress.stored(), loop.nowMillis());
           covered(covered, linksBefore);
