@@ -2,7 +2,6 @@ package io.ringstream.simulation;
 
 import static io.ringstream.simulation.World.MILLI;
 
-import io.ringstream.platform.disk.SyncGuard;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.EventLoops;
 import java.util.ArrayDeque;
@@ -98,7 +97,7 @@ final class Life {
     private void takeTurn() {
       if (isAwake()) {
         try {
-          SyncGuard.strictly(() -> EventLoops.runGuarded(loopName, ready.element()));
+          EventLoops.runGuarded(loopName, ready.element());
         } catch (RuntimeException failure) {
           world.violated(
               name + " stopped, because a task failed on its " + loopName + " loop", failure);

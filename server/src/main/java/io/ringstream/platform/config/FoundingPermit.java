@@ -52,7 +52,7 @@ public record FoundingPermit(Path folder) {
 
   public void useUp() {
     if (isValid()) {
-      SyncGuard.whileStarting(() -> DurableFiles.deleteTree(folder.resolve(FILE)));
+      SyncGuard.rarely(() -> DurableFiles.deleteTree(folder.resolve(FILE)));
     }
   }
 }

@@ -31,8 +31,8 @@ public final class SyncGuard {
     return ScopedValue.where(PLACE, place).call(work::get);
   }
 
-  /** Runs work that may sync anywhere, because it happens once, before the node serves anybody. */
-  public static void whileStarting(Runnable work) {
+  /** Runs work that may sync anywhere, because it is as rare as a founding or a damaged file. */
+  public static void rarely(Runnable work) {
     ScopedValue.where(PLACE, ANYWHERE).run(work);
   }
 

@@ -3,6 +3,7 @@ package io.ringstream.shard.store;
 import static java.util.Objects.requireNonNull;
 
 import io.ringstream.platform.disk.CorruptFileException;
+import io.ringstream.platform.disk.SyncGuard;
 import io.ringstream.platform.os.PageCache;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -167,7 +168,7 @@ final class SegmentSet {
       bytes = bytesOf(segments);
       // Under the lock, so that the file is gone before anyone sees the gap and fills it.
       directory.condemn(segment, damage);
-      directory.sync();
+      SyncGuard.rarely(directory::sync);
     }
   }
 
