@@ -41,7 +41,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [A node's reason for stopping was not always its last line](refusal-was-not-the-last-line.md)
 - [No node was ready while a lost node's replicas were copied](no-node-is-ready-while-a-lost-nodes-replicas-are-copied.md)
 - [After an accepted gap, most lost batches are too old to send again](lost-batches-are-too-old-to-send-again.md)
-- [A misspelled tag in text that a cut computes spares nothing (open)](a-misspelled-tag-in-computed-text-spares-nothing.md)
+- [A misspelled tag in text that a cut computes spared nothing](a-misspelled-tag-in-computed-text-spares-nothing.md)
 
 ## Older and copied disks
 
@@ -260,7 +260,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [A small view kept aging from making room for a batch](small-view-keeps-aging-from-making-room-for-a-batch.md)
 - [A node without room for a replica turns aging off](node-without-room-turns-aging-off.md)
 - [Aging refused a steady token whose quota fitted](aging-refuses-a-steady-token.md)
-- [A flood that outruns aging's count stops steady senders (open)](fast-flood-stops-steady-senders.md)
+- [A flood that outran aging's count stopped steady senders](fast-flood-stops-steady-senders.md)
 
 ## Clocks and time zones
 
@@ -782,7 +782,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [The documented rsyslog dropped the batch that it was retrying when it was stopped](rsyslog-drops-its-batch-at-a-stop.md)
 - [A mapping got no link from the fields that Filebeat had decoded](own-mapping-loses-filebeats-decoded-documents.md)
 - [rsyslog lost the rotations that it fell behind](rsyslog-loses-the-rotations-that-it-falls-behind.md)
-- [Splunk's route acknowledges an event of an unknown format (open)](an-event-of-an-unknown-format-is-acknowledged.md)
+- [Splunk's route acknowledged an event of an unknown format](an-event-of-an-unknown-format-is-acknowledged.md)
 
 ## The Java and Python clients
 
