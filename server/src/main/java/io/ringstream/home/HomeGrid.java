@@ -1,12 +1,10 @@
 package io.ringstream.home;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Maps;
-import com.google.common.collect.Multiset;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import io.ringstream.metadata.HomeAssignment;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Arranges the homes in rows and columns. A letter goes along its sender's row to the <i>relay</i>
@@ -27,24 +25,17 @@ public final class HomeGrid {
     return columns;
   }
 
-  /** Takes the node of each of a round's windows, and returns a route for each such node. */
-  public Map<Integer, GridRoute> routes(long round, boolean bindsTwice, List<Integer> feeders) {
-    Multiset<Integer> windows = HashMultiset.create(feeders);
-    Multiset<Integer> rows =
-        HashMultiset.create(windows.elementSet().stream().map(this::rowOf).toList());
-    return Maps.toMap(
-        windows.elementSet(),
-        node ->
-            new GridRoute(round, bindsTwice ? 3 : 2, windows.count(node), rows.count(rowOf(node))));
+  int homes() {
+    return nodes.length;
   }
 
-  /** The node that hands out the windows of that feeder's row. A row's nodes take turns. */
-  public int rowLeader(int feeder, long round) {
-    return nodes[rowOf(feeder) * columns + (int) (round % columns)];
+  /** The last one may be incomplete. */
+  List<List<Integer>> rows() {
+    return Lists.partition(Ints.asList(nodes), columns);
   }
 
   /** A node that is no home, or is in an incomplete last row, sends along some complete row. */
-  private int rowOf(int node) {
+  int rowOf(int node) {
     int place = Arrays.binarySearch(nodes, node);
     int rows = nodes.length / columns;
     return place >= 0 && place / columns < rows ? place / columns : node % rows;

@@ -3,6 +3,8 @@ package io.ringstream.home;
 import static java.util.Objects.requireNonNull;
 
 import io.ringstream.metadata.RingEpochId;
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
 import java.util.List;
@@ -104,26 +106,85 @@ public final class HomeMessages {
     }
   }
 
+  /** The places where letters are gathered, in the order of their way. */
+  public enum Stop {
+    FEEDER(4),
+    /** A relay of the grid, or a sending hub. */
+    RELAY(3),
+    RECEIVING_HUB(2),
+    HOME(1);
+
+    /** At most, with the one that leads there. */
+    final int hopsLeft;
+
+    Stop(int hopsLeft) {
+      this.hopsLeft = hopsLeft;
+    }
+  }
+
+  /**
+   * The way of some letters from one stop to the next.
+   *
+   * @param count how many windows they are from; without a plan, how many nodes
+   * @param expected the sum of the counts that the stop awaits
+   */
+  public record Leg(
+      RoundStep step, @Nullable RoundPlan plan, int from, Stop to, int count, int expected) {}
+
+  /**
+   * Brings letters to any stop, from feature level 3 on. {@code LetterCodec} packs them, and their
+   * replies.
+   */
+  public record CarryLetters(Leg leg, byte[] letters) implements RpcRequest<CarriedReplies> {
+    @Override
+    public boolean resumable() {
+      return true;
+    }
+
+    @Override
+    public boolean bulk() {
+      return true;
+    }
+  }
+
+  public record CarriedReplies(byte[] replies) {}
+
   /**
    * A reply for each letter, unless one failed.
    *
    * @param lastNode the node that failed, or else the one that answered last, or {@code NOBODY}
    * @param lateMillis how long after all others that one answered
+   * @param lastSender the node for whose letters a stop on the way waited longest
    */
   public record LetterReplies(
-      boolean failed, List<NameStates> states, int lastNode, long lateMillis) {
+      boolean failed,
+      List<NameStates> states,
+      int lastNode,
+      long lateMillis,
+      @Since(FeatureLevels.THIRD) @Nullable Straggler lastSender) {
     static LetterReplies of(List<NameStates> states) {
-      return new LetterReplies(false, states, RpcException.NOBODY, 0);
+      return new LetterReplies(false, states, RpcException.NOBODY, 0, null);
     }
 
     static LetterReplies failedAt(int node) {
-      return new LetterReplies(true, List.of(), node, 0);
+      return new LetterReplies(true, List.of(), node, 0, null);
+    }
+
+    Straggler sender() {
+      return lastSender == null ? Straggler.NONE : lastSender;
+    }
+
+    LetterReplies afterSender(Straggler other) {
+      return failed || other.equals(Straggler.NONE)
+          ? this
+          : new LetterReplies(false, states, lastNode, lateMillis, sender().orLater(other));
     }
 
     LetterReplies between(int from, int to) {
       return failed
           ? this
-          : new LetterReplies(false, List.copyOf(states.subList(from, to)), lastNode, lateMillis);
+          : new LetterReplies(
+              false, List.copyOf(states.subList(from, to)), lastNode, lateMillis, lastSender);
     }
   }
 

@@ -1,52 +1,47 @@
 package io.ringstream.home;
 
+import io.ringstream.home.HomeMessages.CarryLetters;
 import io.ringstream.home.HomeMessages.DeliverLetters;
+import io.ringstream.home.HomeMessages.Leg;
 import io.ringstream.home.HomeMessages.Letter;
 import io.ringstream.home.HomeMessages.LetterReplies;
 import io.ringstream.home.HomeMessages.NameStates;
 import io.ringstream.home.HomeMessages.RelayLetters;
 import io.ringstream.home.HomeMessages.RoundStep;
+import io.ringstream.home.HomeMessages.Stop;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.RpcException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 
 /**
- * Carries the requests of a round's windows over the {@link HomeGrid}. For each step of the round,
- * it combines first the letters of a node's windows, and then those of a row's nodes. Letters of
- * different steps never share a request, because the reply to a later step may wait for an earlier.
+ * Carries the requests of a round's windows to the homes, over the {@link HomeGrid} or through
+ * {@linkplain RoundPlan.Hubs hubs}. At each {@link Stop} it gathers the letters of one step, and
+ * sends one request to each of the next stops.
  */
 final class HomeRelay {
-  /** A sender may never come, if its window has moved to another replica. */
-  private static final long COMMON_WAIT_MILLIS = 150;
-
-  private static final long LATER_WAIT_MILLIS = 10;
-
   /** Each hop gives up before the one that called it, so that the right node is blamed. */
   private static final long HOP_TIMEOUT_MILLIS = 2_000;
 
   private final LoopRpc endpoint;
-  private final Map<RoundStep, Gathering> gatherings = new HashMap<>();
+  private final Gatherings passing;
 
-  /** One instance either sends for a node's windows, or serves its row. */
   HomeRelay(LoopRpc endpoint) {
     this.endpoint = endpoint;
+    this.passing = new Gatherings(endpoint.loop());
   }
 
   /** Sends each letter straight to its home, at once. */
   CompletableFuture<LetterReplies> sendDirectly(List<Letter> letters) {
     return scatter(
         letters,
-        place -> letters.get(place).home(),
-        false,
+        IntUnaryOperator.identity(),
+        Reach.NEEDED_NODES,
         (home, one) ->
             endpoint
                 .peers()
@@ -54,68 +49,89 @@ final class HomeRelay {
                 .thenApply(states -> LetterReplies.of(List.of(states))));
   }
 
-  /** There must be a letter for every home, though it may be empty. */
+  /** Sends the letters of one window. There must be one for every home, though it may be empty. */
   CompletableFuture<LetterReplies> send(
       HomeGrid grid, GridRoute route, RoundStep step, List<Letter> letters) {
-    return gather(
-        step,
-        route.nodeWindows(),
+    RoundPlan plan = route.plan();
+    RoundPlan.Hubs hubs = plan == null ? null : plan.hubs();
+    int self = endpoint.self();
+    return passing.add(
+        new Leg(step, plan, self, Stop.FEEDER, 1, route.nodeWindows()),
         letters,
-        all ->
-            scatter(
+        (windows, all) ->
+            sendTo(
+                plan == null
+                    ? new Leg(step, null, self, Stop.RELAY, 1, route.rowNodes())
+                    : new Leg(step, plan, self, Stop.RELAY, windows, plan.rowWindows()),
                 all,
-                place -> grid.relay(endpoint.self(), all.get(place).home()),
-                step.isCommon(),
-                (relay, some) ->
-                    endpoint
-                        .peers()
-                        .call(
-                            relay,
-                            new RelayLetters(step, route.rowNodes(), some),
-                            WindowFeeder.TIMEOUT_MILLIS + 2 * HOP_TIMEOUT_MILLIS)));
+                home -> hubs == null ? grid.relay(self, home) : hubs.sending()));
   }
 
   CompletableFuture<LetterReplies> relay(RelayLetters request) {
-    return gather(
-        request.step(),
-        request.senders(),
-        request.letters(),
-        all ->
-            scatter(
-                all,
-                place -> all.get(place).home(),
-                false,
-                (home, some) ->
-                    endpoint
-                        .peers()
-                        .call(
-                            home,
-                            new DeliverLetters(some),
-                            WindowFeeder.TIMEOUT_MILLIS + HOP_TIMEOUT_MILLIS)));
+    return relay(
+        new Leg(request.step(), null, RpcException.NOBODY, Stop.RELAY, 1, request.senders()),
+        request.letters());
   }
 
-  private CompletableFuture<LetterReplies> gather(
-      RoundStep step,
-      int senders,
-      List<Letter> letters,
-      Function<List<Letter>, CompletableFuture<LetterReplies>> onward) {
-    return gatherings.computeIfAbsent(step, _ -> new Gathering(step, senders, onward)).add(letters);
+  /** Passes on letters that have reached a relay or a hub. */
+  CompletableFuture<LetterReplies> relay(Leg leg, List<Letter> letters) {
+    RoundPlan plan = leg.plan();
+    RoundPlan.Hubs hubs = plan == null || leg.to() == Stop.RECEIVING_HUB ? null : plan.hubs();
+    return passing.add(
+        leg,
+        letters,
+        (count, all) ->
+            sendTo(
+                new Leg(
+                    leg.step(),
+                    plan,
+                    endpoint.self(),
+                    hubs == null ? Stop.HOME : Stop.RECEIVING_HUB,
+                    count,
+                    plan == null ? count : plan.windows()),
+                all,
+                hubs == null ? IntUnaryOperator.identity() : hubs::receivingFor));
+  }
+
+  private CompletableFuture<LetterReplies> sendTo(
+      Leg leg, List<Letter> letters, IntUnaryOperator nodeForHome) {
+    return scatter(letters, nodeForHome, Reach.of(leg), (node, some) -> call(node, leg, some));
+  }
+
+  private CompletableFuture<LetterReplies> call(int node, Leg leg, List<Letter> letters) {
+    long timeoutMillis = WindowFeeder.TIMEOUT_MILLIS + HOP_TIMEOUT_MILLIS * leg.to().hopsLeft;
+    if (leg.plan() != null) {
+      return endpoint
+          .peers()
+          .call(node, new CarryLetters(leg, LetterCodec.encode(letters)), timeoutMillis)
+          .thenApply(reply -> LetterCodec.decodeReplies(reply.replies()));
+    }
+    return endpoint
+        .peers()
+        .call(
+            node,
+            leg.to() == Stop.HOME
+                ? new DeliverLetters(letters)
+                : new RelayLetters(leg.step(), leg.expected(), letters),
+            timeoutMillis);
   }
 
   private CompletableFuture<LetterReplies> scatter(
       List<Letter> letters,
-      IntUnaryOperator nodeOfPlace,
-      boolean evenIfEmpty,
+      IntUnaryOperator nodeForHome,
+      Reach reach,
       BiFunction<Integer, List<Letter>, CompletableFuture<LetterReplies>> call) {
     var placesByNode = new TreeMap<Integer, List<Integer>>();
     for (int place = 0; place < letters.size(); place++) {
+      Letter letter = letters.get(place);
       List<Integer> places =
-          placesByNode.computeIfAbsent(nodeOfPlace.applyAsInt(place), _ -> new ArrayList<>());
-      if (!letters.get(place).hasNothing()) {
+          placesByNode.computeIfAbsent(
+              nodeForHome.applyAsInt(letter.home()), _ -> new ArrayList<>());
+      if (reach == Reach.ALL_HOMES || !letter.hasNothing()) {
         places.add(place);
       }
     }
-    placesByNode.values().removeIf(places -> places.isEmpty() && !evenIfEmpty);
+    placesByNode.values().removeIf(places -> places.isEmpty() && reach == Reach.NEEDED_NODES);
     var replies = new AwaitedReplies(letters.size(), placesByNode.size());
     placesByNode.forEach(
         (node, places) ->
@@ -129,54 +145,23 @@ final class HomeRelay {
     return replies.all;
   }
 
-  /** The letters of one step, while more senders are expected. */
-  private final class Gathering {
-    private final RoundStep step;
-    private final Function<List<Letter>, CompletableFuture<LetterReplies>> onward;
-    private List<Letter> letters = new ArrayList<>();
-    private CompletableFuture<LetterReplies> replies = new CompletableFuture<>();
-    private int missing;
-    private boolean isWaiting;
+  /** Who must hear of a step, even if no letter has anything for it. */
+  private enum Reach {
+    NEEDED_NODES,
+    /** The next stops count their senders. */
+    NEXT_STOPS,
+    /** Empty letters travel too, since a later stop learns its next ones only from them. */
+    ALL_HOMES;
 
-    Gathering(
-        RoundStep step,
-        int senders,
-        Function<List<Letter>, CompletableFuture<LetterReplies>> onward) {
-      this.step = step;
-      this.missing = senders;
-      this.onward = onward;
-    }
-
-    CompletableFuture<LetterReplies> add(List<Letter> more) {
-      int from = letters.size();
-      letters.addAll(more);
-      int to = letters.size();
-      CompletableFuture<LetterReplies> own = replies.thenApply(all -> all.between(from, to));
-      if (--missing == 0) {
-        gatherings.remove(step);
-        sendOn();
-      } else if (!isWaiting) {
-        isWaiting = true;
-        endpoint
-            .loop()
-            .after(step.isCommon() ? COMMON_WAIT_MILLIS : LATER_WAIT_MILLIS, this::stopWaiting);
+    /** A home counts claims, so that it knows when a name that it lacks is not in the round. */
+    static Reach of(Leg leg) {
+      if (!leg.step().isCommon()) {
+        return NEEDED_NODES;
       }
-      return own;
-    }
-
-    /** It keeps the count for a while, so that the last sender need not wait as well. */
-    private void stopWaiting() {
-      if (isWaiting) {
-        sendOn();
-        endpoint.loop().after(HOP_TIMEOUT_MILLIS, () -> gatherings.remove(step, this));
+      if (leg.plan() == null) {
+        return leg.to() == Stop.HOME ? NEEDED_NODES : NEXT_STOPS;
       }
-    }
-
-    private void sendOn() {
-      onward.apply(letters).thenAccept(replies::complete);
-      letters = new ArrayList<>();
-      replies = new CompletableFuture<>();
-      isWaiting = false;
+      return leg.to() == Stop.HOME && leg.step().number() > 0 ? NEEDED_NODES : ALL_HOMES;
     }
   }
 
@@ -184,13 +169,15 @@ final class HomeRelay {
   private final class AwaitedReplies {
     final CompletableFuture<LetterReplies> all = new CompletableFuture<>();
     private final List<NameStates> states;
+    private final int nodes;
     private int missing;
-    private int lastNode = RpcException.NOBODY;
     private long lastMillis = endpoint.loop().nowMillis();
-    private long lateMillis;
+    private Straggler last = Straggler.NONE;
+    private Straggler lastSender = Straggler.NONE;
 
     AwaitedReplies(int letters, int nodes) {
       this.states = new ArrayList<>(Collections.nCopies(letters, NameStates.NONE));
+      this.nodes = nodes;
       this.missing = nodes;
     }
 
@@ -202,17 +189,26 @@ final class HomeRelay {
       for (int i = 0; i < places.size(); i++) {
         states.set(places.get(i), reply.states().get(i));
       }
-      lateMillis = endpoint.loop().nowMillis() - lastMillis;
+      long lateMillis = endpoint.loop().nowMillis() - lastMillis;
       lastMillis += lateMillis;
-      // A relay is not to blame for a home that it had to wait for.
-      lastNode = reply.lateMillis() > lateMillis / 2 ? reply.lastNode() : node;
+      // A relay is not to blame for a home that it had to wait for, or for being the only one.
+      if (nodes == 1 && reply.lastNode() != RpcException.NOBODY) {
+        last = new Straggler(reply.lastNode(), reply.lateMillis());
+      } else {
+        last =
+            new Straggler(
+                reply.lateMillis() > lateMillis / 2 ? reply.lastNode() : node, lateMillis);
+      }
+      lastSender = lastSender.orLater(reply.sender());
       missing--;
       finishIfComplete();
     }
 
     void finishIfComplete() {
       if (missing == 0) {
-        all.complete(new LetterReplies(false, states, lastNode, lateMillis));
+        all.complete(
+            new LetterReplies(false, states, last.node(), last.lateMillis(), null)
+                .afterSender(lastSender));
       }
     }
   }

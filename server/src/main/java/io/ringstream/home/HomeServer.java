@@ -7,13 +7,18 @@ import io.ringstream.directory.DirectoryServer;
 import io.ringstream.directory.ForestFolders;
 import io.ringstream.forest.StageLookupRange;
 import io.ringstream.home.HomeMessages.BindNames;
+import io.ringstream.home.HomeMessages.CarriedReplies;
+import io.ringstream.home.HomeMessages.CarryLetters;
 import io.ringstream.home.HomeMessages.ClaimNames;
 import io.ringstream.home.HomeMessages.DeliverLetters;
+import io.ringstream.home.HomeMessages.Leg;
+import io.ringstream.home.HomeMessages.Letter;
 import io.ringstream.home.HomeMessages.LetterReplies;
 import io.ringstream.home.HomeMessages.LookUpAtHome;
 import io.ringstream.home.HomeMessages.NameRecords;
 import io.ringstream.home.HomeMessages.NameStates;
 import io.ringstream.home.HomeMessages.RelayLetters;
+import io.ringstream.home.HomeMessages.Stop;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.HomeAssignment;
@@ -59,6 +64,7 @@ public final class HomeServer {
   private static final long REWRITE_AFTER_MILLIS = 10_000;
 
   private final LoopRpc endpoint;
+  private final HomeRelay relay;
   private final EventLoop directoryLoop;
   private final long incarnation;
   private final MetadataCache metadataCache;
@@ -74,6 +80,7 @@ public final class HomeServer {
       MetadataCache metadataCache,
       DirectoryServer directory) {
     this.endpoint = new LoopRpc(peers, loops.home());
+    this.relay = new HomeRelay(endpoint);
     this.directoryLoop = loops.directory();
     this.incarnation = incarnation;
     this.metadataCache = metadataCache;
@@ -84,8 +91,9 @@ public final class HomeServer {
     }
     endpoint.serve(ClaimNames.class, this::claim);
     endpoint.serve(BindNames.class, this::bind);
-    endpoint.serve(DeliverLetters.class, this::deliver);
-    endpoint.serve(RelayLetters.class, new HomeRelay(endpoint)::relay);
+    endpoint.serve(DeliverLetters.class, request -> deliver(request.letters()));
+    endpoint.serve(RelayLetters.class, relay::relay);
+    endpoint.serve(CarryLetters.class, this::carry);
     endpoint.serve(
         LookUpAtHome.class,
         ask ->
@@ -96,16 +104,22 @@ public final class HomeServer {
     metadataCache.watch(endpoint.loop(), this::arrange);
   }
 
-  private CompletableFuture<LetterReplies> deliver(DeliverLetters request) {
-    return Futures.all(
-            request.letters().stream()
-                .map(
-                    letter ->
-                        letter.claim() != null
-                            ? claim(letter.claim())
-                            : bind(requireNonNull(letter.bind())))
-                .toList())
-        .thenApply(LetterReplies::of);
+  private CompletableFuture<CarriedReplies> carry(CarryLetters request) {
+    Leg leg = request.leg();
+    List<Letter> letters = LetterCodec.decodeLetters(leg.step().ringEpoch(), request.letters());
+    return (leg.to() == Stop.HOME ? deliver(letters) : relay.relay(leg, letters))
+        .thenApply(replies -> new CarriedReplies(LetterCodec.encode(replies)));
+  }
+
+  private CompletableFuture<LetterReplies> deliver(List<Letter> letters) {
+    return Futures.all(letters.stream().map(this::answer).toList()).thenApply(LetterReplies::of);
+  }
+
+  private CompletableFuture<NameStates> answer(Letter letter) {
+    if (letter.hasNothing()) {
+      return completedFuture(NameStates.NONE);
+    }
+    return letter.claim() != null ? claim(letter.claim()) : bind(requireNonNull(letter.bind()));
   }
 
   private CompletableFuture<NameStates> claim(ClaimNames request) {

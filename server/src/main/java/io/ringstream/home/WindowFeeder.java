@@ -124,6 +124,7 @@ public final class WindowFeeder {
     private int requests;
     private int lastHome = RpcException.NOBODY;
     private long lateMillis;
+    private Straggler straggler = Straggler.NONE;
     private final long beganMillis = endpoint.loop().nowMillis();
     private long claimedMillis;
     private long boundMillis;
@@ -260,7 +261,8 @@ public final class WindowFeeder {
               boundTwice,
               lastHome,
               lateMillis,
-              took));
+              took,
+              route == null || route.plan() == null ? null : straggler));
     }
 
     private void exchange(IntFunction<Letter> letterFor, Consumer<LetterReplies> replied) {
@@ -273,7 +275,7 @@ public final class WindowFeeder {
         requests += homes;
         sent = relay.sendDirectly(letters);
       } else {
-        requests += 2 * grid.columns() / route.nodeWindows();
+        requests += requestsOfExchange(route);
         sent =
             relay.send(
                 grid,
@@ -286,6 +288,10 @@ public final class WindowFeeder {
             if (replies.failed()) {
               outcome.complete(WindowOutcome.failedAt(replies.lastNode()));
             }
+            straggler =
+                straggler
+                    .orLater(replies.sender())
+                    .orLater(new Straggler(replies.lastNode(), replies.lateMillis()));
             goOn(() -> replied.accept(replies));
           };
       if (sent.isDone()) {
@@ -293,6 +299,14 @@ public final class WindowFeeder {
       } else {
         endpoint.loop().when(sent, accept, outcome::completeExceptionally);
       }
+    }
+
+    /** This window's share of the requests that an exchange takes, over all nodes. */
+    private int requestsOfExchange(GridRoute way) {
+      RoundPlan plan = way.plan();
+      return plan == null || plan.hubs() == null
+          ? 2 * grid.columns() / way.nodeWindows()
+          : 1 + grid.columns() / plan.rowWindows() + grid.homes() / plan.windows();
     }
 
     private void goOn(Runnable step) {

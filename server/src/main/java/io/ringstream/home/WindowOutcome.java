@@ -1,5 +1,9 @@
 package io.ringstream.home;
 
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What became of a window.
  *
@@ -10,6 +14,7 @@ package io.ringstream.home;
  * @param lastHome the node whose reply failed, or else the one that was last to answer the claims;
  *     or {@code NOBODY}
  * @param lateMillis how long after all other homes that one answered
+ * @param straggler the node that held it up longest in any step, if its round had a plan
  */
 public record WindowOutcome(
     boolean failed,
@@ -21,12 +26,13 @@ public record WindowOutcome(
     boolean boundTwice,
     int lastHome,
     long lateMillis,
-    StepMillis steps) {
+    StepMillis steps,
+    @Since(FeatureLevels.THIRD) @Nullable Straggler straggler) {
   /** How long a window took to claim its names, to bind them, and to resolve the remaining sets. */
   public record StepMillis(long claim, long bind, long resolve) {}
 
   static WindowOutcome failedAt(int node) {
     return new WindowOutcome(
-        true, new byte[0], 0, 0, 0, 0, false, node, 0, new StepMillis(0, 0, 0));
+        true, new byte[0], 0, 0, 0, 0, false, node, 0, new StepMillis(0, 0, 0), null);
   }
 }

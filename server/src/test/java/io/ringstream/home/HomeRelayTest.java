@@ -1,14 +1,20 @@
 package io.ringstream.home;
 
+import static com.google.common.collect.MoreCollectors.onlyElement;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.home.HomeMessages.CarriedReplies;
+import io.ringstream.home.HomeMessages.CarryLetters;
 import io.ringstream.home.HomeMessages.ClaimNames;
 import io.ringstream.home.HomeMessages.DeliverLetters;
+import io.ringstream.home.HomeMessages.Leg;
 import io.ringstream.home.HomeMessages.Letter;
 import io.ringstream.home.HomeMessages.LetterReplies;
 import io.ringstream.home.HomeMessages.NameStates;
 import io.ringstream.home.HomeMessages.RelayLetters;
 import io.ringstream.home.HomeMessages.RoundStep;
+import io.ringstream.home.HomeMessages.Stop;
+import io.ringstream.home.RoundRouter.Way;
 import io.ringstream.metadata.HomeAssignment;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.config.NodeAddress;
@@ -20,11 +26,13 @@ import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.platform.rpc.RpcRequest.Done;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** 64 nodes with two windows each, whose homes echo the claims. */
 class HomeRelayTest {
@@ -42,13 +50,14 @@ class HomeRelayTest {
               1_000,
               500));
   private final List<Integer> feeders = IntStream.range(0, 2 * NODES).mapToObj(i -> i / 2).toList();
-  private final Map<Integer, GridRoute> routes = grid.routes(0, false, feeders);
+  private final RoundRouter router = new RoundRouter(grid);
   private final CompletableFuture<Done> victimAnswers = new CompletableFuture<>();
 
-  @Test
-  void aNodeSendsFourteenRequestsAndEveryWindowGetsItsOwnReplies() {
+  @ParameterizedTest
+  @EnumSource
+  void everyWindowGetsItsOwnReplies(Way way) {
     victimAnswers.complete(Done.DONE);
-    List<CompletableFuture<LetterReplies>> replies = send(feeders.size());
+    List<CompletableFuture<LetterReplies>> replies = send(way, feeders.size());
 
     for (int window = 0; window < feeders.size(); window++) {
       for (int home = 0; home < NODES; home++) {
@@ -56,13 +65,55 @@ class HomeRelayTest {
             .containsExactly(window, home);
       }
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"GRID_WITHOUT_PLAN", "GRID"})
+  void onTheGridANodeSendsFourteenRequests(Way way) {
+    send(way, feeders.size());
+
     assertThat(nodes).allMatch(node -> node.requests == 14);
   }
 
   @Test
-  void aWindowThatNeverComesOnlyDelaysTheOthers() {
+  void throughHubsAllNodesTogetherSendAFifthOfThat() {
+    send(Way.HUBS, feeders.size());
+
+    assertThat(nodes.stream().mapToInt(node -> node.requests).sum()).isEqualTo(56 + 64 + 56);
+    assertThat(nodes).filteredOn(node -> node.requests == 1).hasSize(48);
+  }
+
+  @Test
+  void aNodeThatHeldRoundsUpIsNoHub() {
+    router.roundEnded(List.of(new Straggler(24, 30), new Straggler(25, 1)));
+
+    for (int round = 0; round < 8; round++) {
+      for (RoundRouter.Row row : router.route(round, Way.HUBS, 2, feeders, node -> node == 26)) {
+        RoundPlan.Hubs hubs = row.routes().get(row.leader()).plan().hubs();
+        assertThat(hubs.sending()).isNotIn(24, 25, 26);
+        assertThat(hubs.receiving()).doesNotContain(24, 25, 26);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"GRID", "HUBS"})
+  void aWindowThatComesLateIsNamed(Way way) {
     victimAnswers.complete(Done.DONE);
-    List<CompletableFuture<LetterReplies>> replies = send(feeders.size() - 1);
+    List<CompletableFuture<LetterReplies>> replies = send(way, feeders.size() - 2);
+    loop.runFor(40);
+    sendWindow(way, feeders.size() - 2);
+    sendWindow(way, feeders.size() - 1);
+    loop.runFor(0);
+
+    assertThat(replies.getLast().resultNow().sender()).isEqualTo(new Straggler(NODES - 1, 40));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aWindowThatNeverComesOnlyDelaysTheOthers(Way way) {
+    victimAnswers.complete(Done.DONE);
+    List<CompletableFuture<LetterReplies>> replies = send(way, feeders.size() - 1);
     assertThat(replies.getLast()).isNotDone();
 
     loop.runFor(1_000);
@@ -70,18 +121,20 @@ class HomeRelayTest {
     assertThat(replies).noneMatch(reply -> reply.resultNow().failed());
   }
 
-  @Test
-  void aHomeThatFailsIsBlamedAndNotItsRelay() {
+  @ParameterizedTest
+  @EnumSource
+  void aHomeThatFailsIsBlamedAndNotItsRelay(Way way) {
     victimAnswers.completeExceptionally(RpcException.unknown("lost"));
 
-    assertThat(send(feeders.size()))
+    assertThat(send(way, feeders.size()))
         .map(CompletableFuture::resultNow)
         .containsOnly(LetterReplies.failedAt(VICTIM));
   }
 
-  @Test
-  void aHomeThatIsLateIsBlamedAndNotItsRelay() {
-    List<CompletableFuture<LetterReplies>> replies = send(feeders.size());
+  @ParameterizedTest
+  @EnumSource
+  void aHomeThatIsLateIsBlamedAndNotItsRelay(Way way) {
+    List<CompletableFuture<LetterReplies>> replies = send(way, feeders.size());
     loop.runFor(700);
     victimAnswers.complete(Done.DONE);
     loop.runFor(0);
@@ -91,18 +144,22 @@ class HomeRelayTest {
         .allMatch(reply -> reply.lastNode() == VICTIM && reply.lateMillis() == 700);
   }
 
-  private List<CompletableFuture<LetterReplies>> send(int windows) {
+  private List<CompletableFuture<LetterReplies>> send(Way way, int windows) {
     List<CompletableFuture<LetterReplies>> replies =
-        IntStream.range(0, windows).mapToObj(this::sendWindow).toList();
+        IntStream.range(0, windows).mapToObj(window -> sendWindow(way, window)).toList();
     loop.runFor(0);
     return replies;
   }
 
-  private CompletableFuture<LetterReplies> sendWindow(int window) {
+  private CompletableFuture<LetterReplies> sendWindow(Way way, int window) {
     List<Letter> letters =
         IntStream.range(0, NODES).mapToObj(home -> letter(window, home)).toList();
     int feeder = feeders.get(window);
-    return nodes.get(feeder).sender.send(grid, routes.get(feeder), STEP, letters);
+    GridRoute route =
+        router.route(0, way, 2, feeders, _ -> false).stream()
+            .flatMap(row -> Stream.ofNullable(row.routes().get(feeder)))
+            .collect(onlyElement());
+    return nodes.get(feeder).sender.send(grid, route, STEP, letters);
   }
 
   private static Letter letter(int window, int home) {
@@ -126,13 +183,21 @@ class HomeRelayTest {
     }
 
     @Override
-    @SuppressWarnings("unchecked") // Both requests have the same reply.
+    @SuppressWarnings("unchecked") // Each case has the reply of its request.
     public <R> CompletableFuture<R> call(int node, RpcRequest<R> request, long timeoutMillis) {
       requests += node == id ? 0 : 1;
       return (CompletableFuture<R>)
-          (request instanceof RelayLetters letters
-              ? nodes.get(node).relay.relay(letters)
-              : echo(node, (DeliverLetters) request));
+          switch (request) {
+            case RelayLetters letters -> nodes.get(node).relay.relay(letters);
+            case CarryLetters(Leg leg, byte[] packed) -> {
+              List<Letter> letters = LetterCodec.decodeLetters(STEP.ringEpoch(), packed);
+              yield (leg.to() == Stop.HOME
+                      ? echo(node, letters)
+                      : nodes.get(node).relay.relay(leg, letters))
+                  .thenApply(replies -> new CarriedReplies(LetterCodec.encode(replies)));
+            }
+            default -> echo(node, ((DeliverLetters) request).letters());
+          };
     }
 
     @Override
@@ -142,11 +207,11 @@ class HomeRelayTest {
     @Override
     public void meet(Collection<NodeAddress> members) {}
 
-    private CompletableFuture<LetterReplies> echo(int home, DeliverLetters request) {
-      assertThat(request.letters()).allMatch(letter -> letter.home() == home);
+    private CompletableFuture<LetterReplies> echo(int home, List<Letter> letters) {
+      assertThat(letters).allMatch(letter -> letter.home() == home);
       var replies =
           LetterReplies.of(
-              request.letters().stream()
+              letters.stream()
                   .map(letter -> new NameStates(letter.claim().claims(), null))
                   .toList());
       return home == VICTIM

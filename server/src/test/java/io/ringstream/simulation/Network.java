@@ -1,5 +1,7 @@
 package io.ringstream.simulation;
 
+import io.ringstream.shard.protocol.ShardMessages.FeedRow;
+import io.ringstream.home.GridRoute;
 import static io.ringstream.simulation.World.MILLI;
 
 import com.google.common.collect.HashMultimap;
@@ -155,6 +157,14 @@ final class Network {
     return meter;
   }
 
+  private void overhearRow(GridRoute route) {
+    if (route != null && route.plan() != null) {
+      world.happened(
+          route.plan().hubs() == null ? Event.ROUND_OVER_GRID : Event.ROUND_THROUGH_HUBS,
+          route.round());
+    }
+  }
+
   /** Counts what the nodes' own requests reveal. */
   void overhear(int from, int to, RpcRequest<?> request) {
     String name = request.getClass().getSimpleName();
@@ -197,6 +207,9 @@ final class Network {
       if (ringEpochsByEra.put(era, epoch) && ringEpochsByEra.get(era).size() > 1) {
         world.happened(Event.ERA_FED_AGAIN, era);
       }
+    }
+    if (request instanceof FeedRow row) {
+      overhearRow(row.windows().getFirst().route());
     }
     listener.heard(from, to, request);
     switch (name) {

@@ -17,6 +17,8 @@ class SimulationTest {
         EnumSet.of(
             Event.SEAL,
             Event.NEW_RING_EPOCH,
+            Event.ROUND_THROUGH_HUBS,
+            Event.ROUND_OVER_GRID,
             Event.STAGE_RETIRED,
             Event.REPLICA_REPAIRED,
             Event.PATH_ON_DISK,

@@ -41,12 +41,12 @@ public record RingTimeline(Counters counters) {
     observe(Metric.ROUND_PHASE_SECONDS, Phase.CLAIM, round.steps().claim());
     observe(Metric.ROUND_PHASE_SECONDS, Phase.BIND, round.steps().bind());
     observe(Metric.ROUND_PHASE_SECONDS, Phase.RESOLVE, round.steps().resolve());
-    if (round.lastNode() != RpcException.NOBODY) {
-      counters.add(Metric.ROUNDS_HELD_UP_TOTAL, 1, round.lastNode());
+    if (round.straggler().node() != RpcException.NOBODY) {
+      counters.add(Metric.ROUNDS_HELD_UP_TOTAL, 1, round.straggler().node());
       counters.add(
           Metric.ROUNDS_HELD_UP_SECONDS_TOTAL,
-          Duration.ofMillis(round.lateMillis()),
-          round.lastNode());
+          Duration.ofMillis(round.straggler().lateMillis()),
+          round.straggler().node());
     }
   }
 
@@ -69,7 +69,7 @@ public record RingTimeline(Counters counters) {
     var timeline =
         new QuestionTimeline(
             millis.mapToInt(it -> Math.clamp(it, 0, Integer.MAX_VALUE)).toArray(),
-            round.lastNode());
+            round.straggler().node());
     QUESTION_PHASES.forEach(
         phase -> observe(Metric.QUESTION_PHASE_SECONDS, phase, timeline.millis(phase)));
     return timeline;

@@ -1,9 +1,11 @@
 package io.ringstream.ring.head;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNullElse;
 
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
 import io.ringstream.home.GridRoute;
+import io.ringstream.home.Straggler;
 import io.ringstream.home.WindowFeeder;
 import io.ringstream.home.WindowOutcome;
 import io.ringstream.metadata.JobMatchCounts;
@@ -11,15 +13,20 @@ import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.shard.protocol.ShardMessages.Feed;
 import io.ringstream.shard.protocol.ShardMessages.FeedWindow;
 import io.ringstream.shard.protocol.ShardMessages.WindowResponse;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The windows of one round, and the sum of those that have come back. */
 final class Round {
+  private final long number;
   private final WindowFeeder.Context shared;
   private final WatermarkResponse goal;
   private final ReadPolicy policy;
@@ -29,6 +36,8 @@ final class Round {
   private final long beganMillis;
   private final long fedBefore;
   private final long[] ends;
+  private final Map<Integer, Straggler> stragglers = new TreeMap<>();
+  private boolean followsPlan;
   private long links;
   private JobMatchCounts counts;
   private int requests;
@@ -44,6 +53,7 @@ final class Round {
   record Range(int shard, long from, long to, int turn, boolean mayGoOn) {}
 
   Round(
+      long number,
       WindowFeeder.Context shared,
       RingCheckpoint start,
       WatermarkResponse goal,
@@ -52,6 +62,7 @@ final class Round {
       boolean answersQuestions,
       long nowMillis) {
     checkState(!ranges.isEmpty(), "a round without windows would never end");
+    this.number = number;
     this.shared = shared;
     this.goal = goal;
     this.policy = policy;
@@ -67,6 +78,41 @@ final class Round {
       checkState(range.from() == ends[range.shard()], "%s skips or repeats links", range);
       ends[range.shard()] = range.to();
     }
+  }
+
+  /** Rounds count from 1 in each ring epoch. */
+  long number() {
+    return number;
+  }
+
+  /** The watermark that it reaches, or is on the way to. */
+  long watermark() {
+    return goal.watermark();
+  }
+
+  /** Whether the ring comes to rest at its end. */
+  boolean reachesWatermark() {
+    return Arrays.equals(ends, goal.positions());
+  }
+
+  /** Notes that the homes will be told how many windows it has. */
+  void followPlan() {
+    followsPlan = true;
+  }
+
+  /** Notes a window that is fed apart from the others, so that the homes' count says nothing. */
+  void leavePlan() {
+    followsPlan = false;
+  }
+
+  /** Whether, so far, a home that has had the planned windows has had all. */
+  boolean followsPlan() {
+    return followsPlan;
+  }
+
+  /** The nodes for which its windows waited, each with the longest such wait. */
+  Collection<Straggler> stragglers() {
+    return stragglers.values();
   }
 
   /** The windows with which it began. */
@@ -106,6 +152,10 @@ final class Round {
         reached,
         reply.links());
     secondBindVotes += outcome.boundTwice() ? 1 : -1;
+    Straggler last =
+        requireNonNullElse(
+            outcome.straggler(), new Straggler(outcome.lastHome(), outcome.lateMillis()));
+    stragglers.merge(last.node(), last, Straggler::orLater);
     links += reply.links();
     counts = counts.plus(reply.counts());
     requests += outcome.requests();

@@ -49,6 +49,7 @@ final class RoundPlanner {
   /** The point at the end of the last round. */
   private RingCheckpoint reached;
 
+  private long rounds;
   private int era;
   private int lastRequestedStage;
   private List<byte[]> bundles = new ArrayList<>();
@@ -166,7 +167,8 @@ final class RoundPlanner {
     }
     var shared = new WindowFeeder.Context(ringEpoch, era, target.watermark(), retired);
     List<Range> ranges = rangesTowards(target.positions());
-    var round = new Round(shared, reached, target, ranges, policy, answersQuestions, nowMillis);
+    var round =
+        new Round(++rounds, shared, reached, target, ranges, policy, answersQuestions, nowMillis);
     state = new Feeding(target, round);
     return Optional.of(round);
   }
@@ -232,11 +234,11 @@ final class RoundPlanner {
   /** Cuts a long way into equal rounds, in which every shard gets the same fraction of its way. */
   private List<Range> rangesTowards(long[] goal) {
     long room = Math.min(pace.maxLinks(), eraFill.room());
-    long rounds = Math.ceilDiv(LongStream.of(goal).sum() - reached.fed(), room);
+    long roundsLeft = Math.ceilDiv(LongStream.of(goal).sum() - reached.fed(), room);
     var ranges = new ArrayList<Range>();
     for (int shard = 0; shard < goal.length; shard++) {
       long from = reached.positions()[shard];
-      long share = Math.min(room, Math.ceilDiv(goal[shard] - from, rounds));
+      long share = Math.min(room, Math.ceilDiv(goal[shard] - from, roundsLeft));
       room -= share;
       int parts = (int) Math.ceilDiv(share, Feed.MAX_LINKS);
       for (int part = 0; part < parts; part++) {

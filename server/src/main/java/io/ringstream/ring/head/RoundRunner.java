@@ -1,17 +1,19 @@
 package io.ringstream.ring.head;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
 
 import io.ringstream.controller.protocol.ControllerMessages.AddStage;
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
 import io.ringstream.home.GridRoute;
 import io.ringstream.home.HomeGrid;
+import io.ringstream.home.RoundRouter;
+import io.ringstream.home.RoundRouter.Way;
+import io.ringstream.home.Straggler;
 import io.ringstream.home.WindowOutcome;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.HomeAssignment;
 import io.ringstream.metadata.RingEpochId;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.metrics.Metric;
 import io.ringstream.ring.head.Round.Range;
 import io.ringstream.ring.protocol.RingContext;
@@ -23,9 +25,7 @@ import io.ringstream.shard.protocol.ShardMessages.WindowResponse;
 import io.ringstream.shard.read.RowFeedService;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +44,9 @@ final class RoundRunner {
    */
   private static final long MIN_EPOCH_MILLIS = 500;
 
+  /** In a larger round, a row's bytes would delay its hubs more than the grid's requests do. */
+  private static final long HUB_LINKS_PER_HOME = 4_096;
+
   private final RingContext context;
   private final RingEpochId ringEpoch;
   private final RoundPlanner planner;
@@ -51,12 +54,12 @@ final class RoundRunner {
   private final Runnable onProgress;
   private final long startMillis;
   private final SlowHomeDetector slowHomes = new SlowHomeDetector();
-  private final @Nullable HomeGrid grid;
+  private final @Nullable RoundRouter router;
+  private final long maxHubLinks;
 
   private List<Integer> avoided;
   private RoundLog log;
   private RoundTimes lastRound = RoundTimes.NONE;
-  private long gridRounds;
   private long lastPullMillis;
   private boolean closed;
 
@@ -80,7 +83,8 @@ final class RoundRunner {
     this.sender = sender;
     this.onProgress = onProgress;
     this.startMillis = context.loop().nowMillis();
-    this.grid = homes.usesGrid() ? new HomeGrid(homes) : null;
+    this.router = homes.usesGrid() ? new RoundRouter(new HomeGrid(homes)) : null;
+    this.maxHubLinks = Math.min(homes.roundLinks() / 2, homes.nodeCount() * HUB_LINKS_PER_HOME);
     this.avoided = homes.avoided();
     this.log = new RoundLog(generation.id(), startMillis);
   }
@@ -127,8 +131,8 @@ final class RoundRunner {
 
   private void start(Round round) {
     List<Order> orders = round.ranges().stream().map(range -> order(round, range, 0)).toList();
-    if (grid != null && planner.pace().gainsFrom(grid, round)) {
-      feedByRows(grid, orders);
+    if (router != null && planner.pace().gainsFrom(router.grid(), round)) {
+      feedByRows(router, round, orders);
     } else {
       orders.forEach(this::feedDirectly);
     }
@@ -153,6 +157,7 @@ final class RoundRunner {
   }
 
   private void feedUnlessClosed(Round round, Range range, int refusals) {
+    round.leavePlan();
     if (!closed) {
       feedDirectly(order(round, range, refusals));
     }
@@ -166,27 +171,36 @@ final class RoundRunner {
         new RowFeedService(context.endpoint().peers()).feed(request));
   }
 
-  private void feedByRows(HomeGrid homes, List<Order> orders) {
-    long number = gridRounds++;
-    Map<Integer, GridRoute> routes =
-        homes.routes(
-            number, planner.pace().bindsTwice(), orders.stream().map(Order::source).toList());
-    Map<Integer, List<Order>> rows =
-        orders.stream()
-            .collect(
-                groupingBy(
-                    order -> homes.rowLeader(order.source(), number), TreeMap::new, toList()));
-    rows.forEach(
-        (leader, row) -> {
-          var request =
-              new FeedRow(
-                  row.stream().map(Order::source).toList(),
-                  row.stream().map(order -> order.request(routes.get(order.source()))).toList());
-          await(
-              row,
-              leader,
-              context.endpoint().peers().call(leader, request, FeedWindow.TIMEOUT_MILLIS));
-        });
+  private void feedByRows(RoundRouter routes, Round round, List<Order> orders) {
+    Way way = wayOf(round);
+    if (way != Way.GRID_WITHOUT_PLAN) {
+      round.followPlan();
+    }
+    for (RoundRouter.Row row :
+        routes.route(
+            round.number(),
+            way,
+            planner.pace().bindsTwice() ? 3 : 2,
+            orders.stream().map(Order::source).toList(),
+            node -> node == context.endpoint().self() || avoided.contains(node))) {
+      List<Order> own =
+          orders.stream().filter(it -> row.routes().containsKey(it.source())).toList();
+      var request =
+          new FeedRow(
+              own.stream().map(Order::source).toList(),
+              own.stream().map(order -> order.request(row.routes().get(order.source()))).toList());
+      await(
+          own,
+          row.leader(),
+          context.endpoint().peers().call(row.leader(), request, FeedWindow.TIMEOUT_MILLIS));
+    }
+  }
+
+  private Way wayOf(Round round) {
+    if (context.metadataCache().metadata().featureLevel() < FeatureLevels.THIRD) {
+      return Way.GRID_WITHOUT_PLAN;
+    }
+    return round.size() <= maxHubLinks ? Way.HUBS : Way.GRID;
   }
 
   private void await(List<Order> orders, int node, CompletableFuture<RowResponse> response) {
@@ -238,7 +252,13 @@ final class RoundRunner {
       log = log.roundEnded(round.beganMillis(), now, round.era(), outcome.steps());
       lastRound =
           new RoundTimes(
-              round.beganMillis(), now, outcome.steps(), outcome.lastHome(), outcome.lateMillis());
+              round.beganMillis(),
+              now,
+              outcome.steps(),
+              round.stragglers().stream().reduce(Straggler.NONE, Straggler::orLater));
+      if (router != null) {
+        router.roundEnded(round.stragglers());
+      }
       if (round.servesMainForest()) {
         new RingTimeline(context.counters()).roundEnded(lastRound);
       }

@@ -1,20 +1,17 @@
 package io.ringstream.ring.head;
 
+import io.ringstream.home.Straggler;
 import io.ringstream.home.WindowOutcome.StepMillis;
-import io.ringstream.platform.rpc.RpcException;
 
 /**
  * Where the time of a round went.
  *
  * @param steps those of its last window
- * @param lastNode the node that answered last, or {@code NOBODY}
- * @param lateMillis how long after all others
+ * @param straggler the node that held it up longest
  */
-record RoundTimes(
-    long beganMillis, long endedMillis, StepMillis steps, int lastNode, long lateMillis) {
+record RoundTimes(long beganMillis, long endedMillis, StepMillis steps, Straggler straggler) {
   static final RoundTimes NONE =
-      new RoundTimes(
-          Long.MIN_VALUE, Long.MIN_VALUE, new StepMillis(0, 0, 0), RpcException.NOBODY, 0);
+      new RoundTimes(Long.MIN_VALUE, Long.MIN_VALUE, new StepMillis(0, 0, 0), Straggler.NONE);
 
   long millis() {
     return endedMillis - beganMillis;

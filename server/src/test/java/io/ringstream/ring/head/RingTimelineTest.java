@@ -2,6 +2,7 @@ package io.ringstream.ring.head;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.home.Straggler;
 import io.ringstream.home.WindowOutcome.StepMillis;
 import io.ringstream.platform.metrics.Counters;
 import org.junit.jupiter.api.Test;
@@ -13,7 +14,7 @@ class RingTimelineTest {
   @Test
   void thePhasesOfAQuestionAddUpToItsTimeAtTheHead() {
     question.readMillis = 104;
-    question.round = new RoundTimes(130, 190, new StepMillis(25, 20, 5), 7, 12);
+    question.round = new RoundTimes(130, 190, new StepMillis(25, 20, 5), new Straggler(7, 12));
     question.sentMillis = 198;
 
     assertThat(timeline.answered(question, 201).serverTiming(110))
@@ -25,7 +26,7 @@ class RingTimelineTest {
   @Test
   void aRoundThatEndedBeforeTheReadIsNotTheQuestionsOwn() {
     question.readMillis = 104;
-    question.round = new RoundTimes(40, 103, new StepMillis(25, 20, 5), 7, 12);
+    question.round = new RoundTimes(40, 103, new StepMillis(25, 20, 5), new Straggler(7, 12));
     question.sentMillis = 106;
 
     assertThat(timeline.answered(question, 107).serverTiming(9))

@@ -273,7 +273,8 @@ class RoundPlannerTest {
   private static WindowResponse reply(long reached, long links, int newNames, int bundleBytes) {
     var steps = new WindowOutcome.StepMillis(0, 0, 0);
     var outcome =
-        new WindowOutcome(false, new byte[bundleBytes], newNames, 0, 0, 4, false, 0, 0, steps);
+        new WindowOutcome(
+            false, new byte[bundleBytes], newNames, 0, 0, 4, false, 0, 0, steps, null);
     return new WindowResponse(reached, links, JobMatchCounts.NONE, outcome);
   }
 }
