@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Home {
   final Memtable memtable;
+  final RoundEnds rounds = new RoundEnds();
   private final NameRuns runs;
   private final List<Waiter> waiters = new ArrayList<>();
   private int erasOnDisk;
@@ -116,7 +117,14 @@ final class Home {
     var waiter = new Waiter(eraStart, request.awaited());
     waiters.add(waiter);
     waiters.removeIf(Waiter::replyIfBound);
+    endRoundIfBound();
     return waiter.reply;
+  }
+
+  /** See {@link RoundEnds#claimed}. */
+  void claimed(long round, int windows, int planned) {
+    rounds.claimed(round, windows, planned);
+    endRoundIfBound();
   }
 
   NameLookupResults find(LookUpAtHome request) {
@@ -163,6 +171,12 @@ final class Home {
     waiters.forEach(
         waiter ->
             waiter.reply.completeExceptionally(RpcException.unknown("the ring epoch has ended")));
+  }
+
+  private void endRoundIfBound() {
+    if (unbound == 0) {
+      rounds.allBound();
+    }
   }
 
   /** A home sees only some of the gaps between rounds: those at a new era or watermark. */

@@ -26,12 +26,15 @@ public record HomeClient(LoopRpc endpoint) {
    */
   public CompletableFuture<NameLookupResults> lookUpNames(
       ForestGeneration generation, long[] fingerprints, int fromEra) {
-    return lookUpNames(generation, fingerprints, fromEra, Long.MAX_VALUE);
+    return lookUpNames(generation, fingerprints, fromEra, Long.MAX_VALUE, 0);
   }
 
-  /** Leaves out the names of unretired eras that came after that watermark. */
+  /**
+   * Leaves out the names of unretired eras that came after that watermark. See {@link
+   * LookUpAtHome}.
+   */
   public CompletableFuture<NameLookupResults> lookUpNames(
-      ForestGeneration generation, long[] fingerprints, int fromEra, long watermark) {
+      ForestGeneration generation, long[] fingerprints, int fromEra, long watermark, long heldFor) {
     var router = new HomeRouter(requireNonNull(generation.ring().homes()));
     var found = new NameLookupResults(fingerprints.length / 2);
     int[][] byHome =
@@ -41,7 +44,7 @@ public record HomeClient(LoopRpc endpoint) {
       int[] places = byHome[home];
       if (places.length > 0) {
         long[] some = HomeRouter.select(fingerprints, places);
-        var request = new LookUpAtHome(generation.ringEpochId(), some, fromEra, watermark);
+        var request = new LookUpAtHome(generation.ringEpochId(), some, fromEra, watermark, heldFor);
         replies.add(
             endpoint
                 .call(router.node(home), request, TIMEOUT_MILLIS + places.length / NAMES_PER_MILLI)

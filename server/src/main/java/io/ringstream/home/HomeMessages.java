@@ -190,12 +190,18 @@ public final class HomeMessages {
 
   /**
    * Asks for the records of the names that a link up to {@code watermark} has. The reply is
-   * complete only if the head had fed that watermark when it was asked for.
+   * complete only if the head had fed that watermark when it was asked for, or if it is held for a
+   * round that reaches the watermark with only its planned windows.
    *
    * @param fromEra names of earlier eras may be left out
+   * @param heldFor if a name is missing, the reply waits until this round has ended; 0 for none
    */
   public record LookUpAtHome(
-      RingEpochId ringEpoch, long[] fingerprints, int fromEra, long watermark)
+      RingEpochId ringEpoch,
+      long[] fingerprints,
+      int fromEra,
+      long watermark,
+      @Since(FeatureLevels.THIRD) long heldFor)
       implements RpcRequest<NameRecords> {
     @Override
     public boolean bulk() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.directory.DirectoryServer;
 import io.ringstream.directory.ForestFolders;
+import io.ringstream.forest.NameLookupResults;
 import io.ringstream.forest.StageLookupRange;
 import io.ringstream.home.HomeMessages.BindNames;
 import io.ringstream.home.HomeMessages.CarriedReplies;
@@ -57,6 +58,9 @@ public final class HomeServer {
 
   private static final int AWAIT_TRIES = 300;
 
+  /** A held lookup gives up before its caller does. */
+  private static final long MAX_HOLD_MILLIS = 2_000;
+
   /**
    * An era that has not retired after this long may have lost a run to damage, so the runs are
    * written again.
@@ -96,19 +100,43 @@ public final class HomeServer {
     endpoint.serve(CarryLetters.class, this::carry);
     endpoint.serve(
         LookUpAtHome.class,
-        ask ->
-            withHome(
-                ask.ringEpoch(),
-                AWAIT_TRIES,
-                home -> completedFuture(new NameRecords(home.find(ask).encode()))));
+        ask -> withHome(ask.ringEpoch(), AWAIT_TRIES, home -> lookUp(home, ask)));
     metadataCache.watch(endpoint.loop(), this::arrange);
   }
 
   private CompletableFuture<CarriedReplies> carry(CarryLetters request) {
     Leg leg = request.leg();
     List<Letter> letters = LetterCodec.decodeLetters(leg.step().ringEpoch(), request.letters());
-    return (leg.to() == Stop.HOME ? deliver(letters) : relay.relay(leg, letters))
+    return (leg.to() == Stop.HOME ? deliver(leg, letters) : relay.relay(leg, letters))
         .thenApply(replies -> new CarriedReplies(LetterCodec.encode(replies)));
+  }
+
+  private CompletableFuture<NameRecords> lookUp(Home home, LookUpAtHome ask) {
+    NameLookupResults found = home.find(ask);
+    if (found.foundCount() == ask.fingerprints().length / 2
+        || home.rounds.hasEnded(ask.heldFor())) {
+      return completedFuture(new NameRecords(found.encode()));
+    }
+    endpoint.loop().after(MAX_HOLD_MILLIS, () -> home.rounds.giveUp(ask.heldFor()));
+    return home.rounds
+        .await(ask.heldFor())
+        .thenCompose(_ -> withHome(ask.ringEpoch(), 0, same -> lookUp(same, ask)));
+  }
+
+  private CompletableFuture<LetterReplies> deliver(Leg leg, List<Letter> letters) {
+    if (leg.step().number() > 0) {
+      return deliver(letters);
+    }
+    return deliver(letters)
+        .thenCompose(
+            replies ->
+                withHome(
+                    leg.step().ringEpoch(),
+                    AWAIT_TRIES,
+                    home -> {
+                      home.claimed(leg.step().round(), leg.count(), leg.expected());
+                      return completedFuture(replies);
+                    }));
   }
 
   private CompletableFuture<LetterReplies> deliver(List<Letter> letters) {

@@ -215,7 +215,7 @@ class WindowFeederTest {
 
   private NameLookupResults find(String name, long watermark) {
     long[] fingerprint = Label.flatten(List.of(fingerprints.of(name)));
-    return home.find(new LookUpAtHome(new RingEpochId(1, 1), fingerprint, 0, watermark));
+    return home.find(new LookUpAtHome(new RingEpochId(1, 1), fingerprint, 0, watermark, 0));
   }
 
   private NameRecord record(String name) {

@@ -1,7 +1,5 @@
 package io.ringstream.simulation;
 
-import io.ringstream.shard.protocol.ShardMessages.FeedRow;
-import io.ringstream.home.GridRoute;
 import static io.ringstream.simulation.World.MILLI;
 
 import com.google.common.collect.HashMultimap;
@@ -10,10 +8,13 @@ import io.ringstream.controller.protocol.BuildMessages.RunTask;
 import io.ringstream.controller.protocol.ControllerMessages.PollWatermark;
 import io.ringstream.directory.DirectoryMessages.LookUp;
 import io.ringstream.directory.DirectoryMessages.ReadPages;
+import io.ringstream.home.GridRoute;
+import io.ringstream.home.HomeMessages.LookUpAtHome;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.ring.protocol.StageReadMessages.FindPath;
 import io.ringstream.shard.index.IndexMessages.FetchIndexFile;
+import io.ringstream.shard.protocol.ShardMessages.FeedRow;
 import io.ringstream.shard.protocol.ShardMessages.FeedWindow;
 import io.ringstream.simulation.EventCounts.Event;
 import java.util.ArrayList;
@@ -207,6 +208,9 @@ final class Network {
       if (ringEpochsByEra.put(era, epoch) && ringEpochsByEra.get(era).size() > 1) {
         world.happened(Event.ERA_FED_AGAIN, era);
       }
+    }
+    if (request instanceof LookUpAtHome lookUp && lookUp.heldFor() > 0) {
+      world.happened(Event.HELD_LOOKUP, lookUp.heldFor());
     }
     if (request instanceof FeedRow row) {
       overhearRow(row.windows().getFirst().route());

@@ -19,6 +19,7 @@ class SimulationTest {
             Event.NEW_RING_EPOCH,
             Event.ROUND_THROUGH_HUBS,
             Event.ROUND_OVER_GRID,
+            Event.HELD_LOOKUP,
             Event.STAGE_RETIRED,
             Event.REPLICA_REPAIRED,
             Event.PATH_ON_DISK,

@@ -45,7 +45,11 @@ public record HomeNameResolver(HomeClient homes, ForestGeneration generation, En
             ask ->
                 awaitGeneration(context, ask, AWAIT_TRIES)
                     .thenApply(resolverOf)
-                    .thenCompose(it -> it.resolve(ask.names(), ask.retired(), ask.watermark()))
+                    .thenCompose(
+                        it ->
+                            it.resolve(
+                                ask.names(),
+                                new Look(ask.retired(), ask.watermark(), ask.heldFor())))
                     .thenApply(ResolvedNames::new));
   }
 
@@ -76,11 +80,10 @@ public record HomeNameResolver(HomeClient homes, ForestGeneration generation, En
   }
 
   @Override
-  public CompletableFuture<List<EntityLookup>> resolve(
-      List<EntityLookup> names, int retired, long watermark) {
+  public CompletableFuture<List<EntityLookup>> resolve(List<EntityLookup> names, Look look) {
     List<Label> labels = names.stream().map(EntityLookup::label).toList();
     return homes
-        .lookUpNames(generation, Label.flatten(labels), 0, watermark)
+        .lookUpNames(generation, Label.flatten(labels), 0, look.watermark(), look.heldFor())
         .thenCompose(
             records -> {
               int[] found = IntStream.range(0, names.size()).filter(records::isFound).toArray();
@@ -89,7 +92,7 @@ public record HomeNameResolver(HomeClient homes, ForestGeneration generation, En
                       .mapToObj(
                           i -> EntityLookup.ofFirstSet(records.record(i, labels.get(i)).set()))
                       .toList();
-              return sets.resolve(firstSets, retired)
+              return sets.resolve(firstSets, look.retired())
                   .thenApply(roots -> replaced(names, found, roots));
             });
   }

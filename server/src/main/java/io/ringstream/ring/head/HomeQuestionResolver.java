@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  * round that ends before the question can enter the ring. So only a name that was not found needs a
  * second look.
  */
-record HomeQuestionResolver(NameResolver names) implements QuestionResolver {
+record HomeQuestionResolver(NameResolver names) {
   HomeQuestionResolver(HomeClient homes, ForestGeneration generation, EntityResolver sets) {
     this(
         requireNonNull(generation.ring().homes()).usesGrid()
@@ -23,22 +23,17 @@ record HomeQuestionResolver(NameResolver names) implements QuestionResolver {
             : new HomeNameResolver(homes, generation, sets));
   }
 
-  @Override
-  public CompletableFuture<List<EntityLookup>> resolve(List<EntityLookup> entities, int retired) {
-    return resolveMissing(entities, entities, retired, Long.MAX_VALUE);
-  }
-
-  @Override
-  public boolean mayMiss(List<EntityLookup> entities, List<EntityLookup> resolved) {
+  /** Whether that result lacks an entity, which links may have brought since. */
+  static boolean mayMiss(List<EntityLookup> entities, List<EntityLookup> resolved) {
     return missing(entities, resolved).length > 0;
   }
 
-  @Override
-  public CompletableFuture<List<EntityLookup>> resolveMissing(
-      List<EntityLookup> entities, List<EntityLookup> resolved, int retired, long watermark) {
+  /** Looks for the entities that have not been found yet. At first, both lists are the same. */
+  CompletableFuture<List<EntityLookup>> resolveMissing(
+      List<EntityLookup> entities, List<EntityLookup> resolved, NameResolver.Look look) {
     int[] missing = missing(entities, resolved);
     return names
-        .resolve(IntStream.of(missing).mapToObj(entities::get).toList(), retired, watermark)
+        .resolve(IntStream.of(missing).mapToObj(entities::get).toList(), look)
         .thenApply(found -> HomeNameResolver.replaced(resolved, missing, found));
   }
 

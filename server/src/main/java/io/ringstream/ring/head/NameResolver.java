@@ -7,9 +7,13 @@ import java.util.concurrent.CompletableFuture;
 /** Finds the sets of names in a forest that has homes. */
 interface NameResolver {
   /**
-   * Goes through the first {@code retired} stages. A name that is unknown at that watermark comes
-   * back unchanged.
+   * How to look.
+   *
+   * @param retired it goes through this many stages
+   * @param watermark a name that is unknown there comes back unchanged
+   * @param heldFor the round that is to reach that watermark, or 0 if the homes need not wait
    */
-  CompletableFuture<List<EntityLookup>> resolve(
-      List<EntityLookup> names, int retired, long watermark);
+  record Look(int retired, long watermark, long heldFor) {}
+
+  CompletableFuture<List<EntityLookup>> resolve(List<EntityLookup> names, Look look);
 }

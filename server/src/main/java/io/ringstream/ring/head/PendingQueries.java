@@ -13,6 +13,7 @@ import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.platform.fair.FairShareLimiter;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.ring.head.NameResolver.Look;
 import io.ringstream.ring.protocol.RingMessages.LookupRequest;
 import io.ringstream.ring.protocol.RingMessages.LookupResponse;
 import java.util.ArrayList;
@@ -22,7 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  * things at once. One is a read of the controller that began after it arrived: that read names the
  * watermark that makes its answer fresh, and proves that this ring still serves, which a stale
  * answer needs too. The other is the directory's answer about its entities.
+ *
+ * <p>A name that was not found may come with a later round. So while a round is under way, the
+ * homes <i>hold</i> a small question's lookup until that round has ended there. Where they cannot,
+ * the missing names get a <i>second look</i> after the round.
  */
 public final class PendingQueries {
   private static final int MAX_ENTITY_LOOKUPS = 50_000;
@@ -37,8 +42,8 @@ public final class PendingQueries {
   private static final int MAX_QUESTIONS_PER_LOOKUP = 256;
 
   private final EventLoop loop;
-  private final QuestionResolver resolver;
-  private final LongSupplier fedWatermark;
+  private final HomeQuestionResolver resolver;
+  private final RoundPlanner planner;
   private final Runnable onResolved;
   private final List<Question> unread = new ArrayList<>();
 
@@ -55,16 +60,27 @@ public final class PendingQueries {
   private int watchedLookups;
 
   /**
-   * Entity lookups that the directory has resolved through that many stages.
+   * When a lookup was asked for.
    *
-   * @param fedWatermark the one at which the head rested when they were asked for, if any
+   * @param watermark the one at which the head rested, if any, or else the one that the round
+   *     reaches
+   * @param round the one for which the lookup was held
    */
-  private record Resolved(List<EntityLookup> entityLookups, int retired, long fedWatermark) {}
+  private record Moment(long watermark, @Nullable Round round) {
+    /** Whether the lookup finds every name that this watermark has. */
+    boolean covers(long wanted) {
+      return watermark == wanted && (round == null || round.followsPlan());
+    }
+  }
+
+  /** Entity lookups that the directory has resolved through that many stages. */
+  private record Resolved(List<EntityLookup> entityLookups, int retired, Moment moment) {}
+
+  private record Lookup(
+      CompletableFuture<List<EntityLookup>> entityLookups, int retired, Moment moment) {}
 
   /** One question, from its arrival to its reply. */
   static final class Question {
-    private static final int IDLE = Integer.MAX_VALUE;
-
     final LookupRequest ask;
     final boolean mustServe;
     final RingTimeline.Stamps stamps;
@@ -77,13 +93,21 @@ public final class PendingQueries {
 
     private @Nullable Resolved resolved;
 
-    /** The retired stages of the lookup that is under way, if one is. */
-    private int resolving = IDLE;
+    private @Nullable Lookup underway;
 
     Question(LookupRequest ask, boolean mustServe, long sinceMillis) {
       this.ask = ask;
       this.mustServe = mustServe;
       this.stamps = new RingTimeline.Stamps(sinceMillis);
+    }
+
+    boolean isSmall() {
+      return ask.entityLookups().size() <= 2;
+    }
+
+    /** Whether a lookup is under way that sees no name of a later round. */
+    boolean isHeld() {
+      return underway != null && underway.moment().round() != null;
     }
 
     List<EntityLookup> entityLookups() {
@@ -92,10 +116,10 @@ public final class PendingQueries {
   }
 
   PendingQueries(
-      EventLoop loop, QuestionResolver resolver, LongSupplier fedWatermark, Runnable onResolved) {
+      EventLoop loop, HomeQuestionResolver resolver, RoundPlanner planner, Runnable onResolved) {
     this.loop = loop;
     this.resolver = resolver;
-    this.fedWatermark = fedWatermark;
+    this.planner = planner;
     this.onResolved = onResolved;
   }
 
@@ -132,7 +156,9 @@ public final class PendingQueries {
     int oldest = retired;
     for (Question question : waiting) {
       Resolved resolved = question.resolved;
-      oldest = Math.min(oldest, resolved == null ? question.resolving : resolved.retired());
+      Lookup underway = question.underway;
+      oldest = Math.min(oldest, resolved == null ? retired : resolved.retired());
+      oldest = Math.min(oldest, underway == null ? retired : underway.retired());
     }
     return oldest;
   }
@@ -147,7 +173,7 @@ public final class PendingQueries {
     unread.clear();
     var small = new ArrayList<Question>();
     for (Question question : taken) {
-      if (question.ask.entityLookups().size() <= 2) {
+      if (question.isSmall()) {
         small.add(question);
       } else {
         resolve(List.of(question), retired);
@@ -155,6 +181,23 @@ public final class PendingQueries {
     }
     Lists.partition(small, MAX_QUESTIONS_PER_LOOKUP).forEach(some -> resolve(some, retired));
     return taken;
+  }
+
+  /** Has the homes hold lookups for the small questions whose names this round may bring. */
+  void lookAhead(int retired) {
+    planner
+        .awaitableRound()
+        .ifPresent(
+            round -> {
+              List<Question> due =
+                  waiting.stream()
+                      .filter(it -> it.isSmall() && it.underway == null && it.resolved != null)
+                      .filter(it -> it.freshAt <= round.watermark())
+                      .filter(it -> lacksLook(it, round.watermark()))
+                      .toList();
+              Lists.partition(due, MAX_QUESTIONS_PER_LOOKUP)
+                  .forEach(some -> lookUp(some, retired, round));
+            });
   }
 
   void read(List<Question> questions, WatermarkResponse watermarkResponse) {
@@ -192,7 +235,7 @@ public final class PendingQueries {
       boolean acceptsStale =
           question.ask.freshness().allowStale()
               && nowMillis - question.stamps.arrivedMillis >= question.ask.timeoutMillis() / 2;
-      if (question.resolved != null
+      if ((question.resolved != null || question.isHeld())
           && watermark >= question.lowest
           && (watermark >= question.freshAt || acceptsStale)) {
         boarding.add(question);
@@ -203,13 +246,12 @@ public final class PendingQueries {
     return boarding;
   }
 
-  /**
-   * Whether an answerable question must be resolved once more, before it enters the ring at that
-   * watermark.
-   */
-  boolean needsSecondLook(Question question, long watermark) {
-    return requireNonNull(question.resolved).fedWatermark() != watermark
-        && resolver.mayMiss(question.ask.entityLookups(), question.entityLookups());
+  /** Whether the question must wait for a lookup, before it enters the ring at that watermark. */
+  boolean lacksLook(Question question, long watermark) {
+    Resolved known = question.resolved;
+    return known == null
+        || (!known.moment().covers(watermark)
+            && HomeQuestionResolver.mayMiss(question.ask.entityLookups(), known.entityLookups()));
   }
 
   /**
@@ -218,15 +260,22 @@ public final class PendingQueries {
    */
   CompletableFuture<List<EntityLookup>> finalLookups(
       Question question, int retired, long watermark) {
-    if (!needsSecondLook(question, watermark)) {
-      return completedFuture(question.entityLookups());
+    List<EntityLookup> known = question.entityLookups();
+    if (!lacksLook(question, watermark)) {
+      return completedFuture(known);
     }
-    return resolver
-        .resolveMissing(question.ask.entityLookups(), question.entityLookups(), retired, watermark)
+    Supplier<CompletableFuture<List<EntityLookup>>> secondLook =
+        () ->
+            resolver.resolveMissing(
+                question.ask.entityLookups(), known, new Look(retired, watermark, 0));
+    Lookup held = question.isHeld() ? question.underway : null;
+    return (held != null && held.moment().covers(watermark)
+            ? held.entityLookups().exceptionallyCompose(_ -> secondLook.get())
+            : secondLook.get())
         .exceptionally(
             _ -> {
               question.reply.completeExceptionally(RpcException.declined("a home is out of reach"));
-              return question.entityLookups();
+              return known;
             });
   }
 
@@ -235,7 +284,7 @@ public final class PendingQueries {
     for (Question question : List.copyOf(waiting)) {
       if (nowMillis - question.stamps.arrivedMillis >= question.ask.timeoutMillis()) {
         question.reply.completeExceptionally(
-            question.resolved == null
+            question.resolved == null && !question.isHeld()
                 ? Refusal.unavailable(
                     "The part of the forest that has these entities is out of reach. Ask again in a moment.")
                 : new Refusal(
@@ -257,36 +306,56 @@ public final class PendingQueries {
   /** Resolves all of those questions that need it, with one lookup. */
   private void resolve(List<Question> questions, int retired) {
     var asking = new ArrayList<Question>();
-    var entities = new ArrayList<EntityLookup>();
-    long fed = fedWatermark.getAsLong();
     for (Question question : questions) {
       Resolved known = question.resolved;
-      if (question.resolving != Question.IDLE || (known != null && known.retired() == retired)) {
-        continue;
-      }
       if (question.ask.entityLookups().isEmpty()) {
-        question.resolved = new Resolved(List.of(), retired, fed);
-      } else {
-        question.resolving = retired;
+        question.resolved = new Resolved(List.of(), retired, new Moment(planner.watermark(), null));
+      } else if (question.underway == null && (known == null || known.retired() != retired)) {
         asking.add(question);
-        entities.addAll(question.ask.entityLookups());
       }
     }
-    if (asking.isEmpty()) {
-      return;
+    if (!asking.isEmpty()) {
+      boolean mayHold = asking.stream().allMatch(Question::isSmall);
+      lookUp(asking, retired, planner.awaitableRound().filter(_ -> mayHold).orElse(null));
+    }
+  }
+
+  /** It keeps what has been found through the same stages. */
+  private void lookUp(List<Question> asking, int retired, @Nullable Round heldFor) {
+    var entities = new ArrayList<EntityLookup>();
+    var known = new ArrayList<EntityLookup>();
+    for (Question question : asking) {
+      entities.addAll(question.ask.entityLookups());
+      boolean isCurrent = question.resolved != null && question.resolved.retired() == retired;
+      known.addAll(isCurrent ? question.entityLookups() : question.ask.entityLookups());
+    }
+    var moment = new Moment(heldFor == null ? planner.watermark() : heldFor.watermark(), heldFor);
+    Look look =
+        heldFor == null
+            ? new Look(retired, Long.MAX_VALUE, 0)
+            : new Look(retired, heldFor.watermark(), heldFor.number());
+    var lookup = new CompletableFuture<List<EntityLookup>>();
+    int end = 0;
+    for (Question question : asking) {
+      int from = end;
+      int to = end += question.ask.entityLookups().size();
+      question.underway =
+          new Lookup(lookup.thenApply(all -> all.subList(from, to)), retired, moment);
     }
     loop.when(
-        resolver.resolve(entities, retired),
+        resolver.resolveMissing(entities, known, look),
         found -> {
-          int from = 0;
+          lookup.complete(found);
           for (Question question : asking) {
-            int to = from + question.ask.entityLookups().size();
-            question.resolving = Question.IDLE;
-            question.resolved = new Resolved(found.subList(from, to), retired, fed);
-            from = to;
+            List<EntityLookup> own = requireNonNull(question.underway).entityLookups().resultNow();
+            question.resolved = new Resolved(own, retired, moment);
+            question.underway = null;
           }
           onResolved.run();
         },
-        _ -> asking.forEach(question -> question.resolving = Question.IDLE));
+        failure -> {
+          asking.forEach(question -> question.underway = null);
+          lookup.completeExceptionally(failure);
+        });
   }
 }

@@ -21,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
  * large cluster each name is on another node, and the requests for them would fill the head's core.
  */
 final class QuestionDelegator implements NameResolver {
-  private static final long FIRST_LOOKS_EVERY_MILLIS = 25;
   private static final long TIMEOUT_MILLIS = 5_000;
   private static final int MIN_NAMES_PER_NODE = 16;
   private static final int MAX_NODES_PER_BATCH = 8;
@@ -30,10 +29,7 @@ final class QuestionDelegator implements NameResolver {
   private final RingEpochId ringEpoch;
   private final List<Integer> nodes;
   private final Map<Look, Batch> batches = new HashMap<>();
-  private long nextFirstLookMillis = Long.MIN_VALUE;
   private int turn;
-
-  private record Look(int retired, long watermark) {}
 
   private record Batch(List<EntityLookup> names, CompletableFuture<List<EntityLookup>> resolved) {}
 
@@ -44,23 +40,16 @@ final class QuestionDelegator implements NameResolver {
   }
 
   @Override
-  public CompletableFuture<List<EntityLookup>> resolve(
-      List<EntityLookup> names, int retired, long watermark) {
-    Batch batch = batches.computeIfAbsent(new Look(retired, watermark), this::open);
+  public CompletableFuture<List<EntityLookup>> resolve(List<EntityLookup> names, Look look) {
+    Batch batch = batches.computeIfAbsent(look, this::open);
     int from = batch.names().size();
     batch.names().addAll(names);
     return batch.resolved().thenApply(all -> all.subList(from, from + names.size()));
   }
 
-  /** A second look holds up the ring, so it waits only for those of the same ring message. */
+  /** The head asks in bursts: at a read of the controller, and at the start or end of a round. */
   private Batch open(Look look) {
-    long now = endpoint.loop().nowMillis();
-    long sendMillis = now;
-    if (look.watermark() == Long.MAX_VALUE) {
-      sendMillis = Math.clamp(nextFirstLookMillis, now, now + FIRST_LOOKS_EVERY_MILLIS);
-      nextFirstLookMillis = sendMillis + FIRST_LOOKS_EVERY_MILLIS;
-    }
-    endpoint.loop().after(sendMillis - now, () -> send(look, requireNonNull(batches.remove(look))));
+    endpoint.loop().execute(() -> send(look, requireNonNull(batches.remove(look))));
     return new Batch(new ArrayList<>(), new CompletableFuture<>());
   }
 
@@ -84,7 +73,9 @@ final class QuestionDelegator implements NameResolver {
   private CompletableFuture<ResolvedNames> ask(Look look, List<EntityLookup> names) {
     turn = (turn + 1) % nodes.size();
 
-    var request = new ResolveNames(ringEpoch, List.copyOf(names), look.retired(), look.watermark());
+    var request =
+        new ResolveNames(
+            ringEpoch, List.copyOf(names), look.retired(), look.watermark(), look.heldFor());
     return endpoint.peers().call(nodes.get(turn), request, TIMEOUT_MILLIS + names.size());
   }
 }

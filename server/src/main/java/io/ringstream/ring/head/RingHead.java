@@ -123,8 +123,7 @@ public final class RingHead {
             ReadPolicy.of(GenerationPurpose.of(generation, metadata)));
     this.runner = new RoundRunner(context, generation, planner, sender, this::proceed);
     var resolver = new HomeQuestionResolver(new HomeClient(context.endpoint()), generation, sets);
-    this.questions =
-        new PendingQueries(context.loop(), resolver, planner::watermark, this::proceed);
+    this.questions = new PendingQueries(context.loop(), resolver, planner, this::proceed);
     this.progress = new CheckpointTracker(generation.base());
     this.lastSent = generation.base();
     // The first ring message is empty, and comes back when the stage has opened.
@@ -234,18 +233,18 @@ public final class RingHead {
       } else {
         boolean serving = newest != null && newest.role() == Role.SERVING;
         runner.pull(windowBytes - underwayBytes, serving, retired());
+        questions.lookAhead(retired());
         return;
       }
     }
   }
 
   /**
-   * Questions that need a second look get a message of their own, so that the others do not wait
-   * for it.
+   * Questions that wait for a lookup get a message of their own, so that the others do not wait for
+   * it.
    */
   private void sendWithQuestions(List<Question> boarding, int firstStage) {
-    Predicate<Question> mustWait =
-        question -> questions.needsSecondLook(question, planner.watermark());
+    Predicate<Question> mustWait = question -> questions.lacksLook(question, planner.watermark());
     send(boarding.stream().filter(mustWait.negate()).toList(), firstStage);
     if (boarding.stream().anyMatch(mustWait)) {
       send(boarding.stream().filter(mustWait).toList(), firstStage);

@@ -121,6 +121,13 @@ final class RoundPlanner {
     return isAtRest() ? reached.watermark() : RingCheckpoint.BETWEEN_WATERMARKS;
   }
 
+  /** The round under way, if it reaches the target and its homes will know when it has ended. */
+  Optional<Round> awaitableRound() {
+    return state instanceof Feeding feeding
+        ? Optional.of(feeding.round()).filter(it -> it.followsPlan() && it.reachesWatermark())
+        : Optional.empty();
+  }
+
   /** The first stage that a round under way needs in the ring, or else {@code retired}. */
   int oldestRetired(int retired) {
     return state instanceof Feeding feeding ? feeding.round().retired() : retired;

@@ -120,7 +120,8 @@ public final class RingMessages {
       RingEpochId ringEpoch,
       @EntityLookupCodec List<EntityLookup> names,
       int retired,
-      long watermark)
+      long watermark,
+      @Since(FeatureLevels.THIRD) long heldFor)
       implements RpcRequest<ResolvedNames> {}
 
   public record ResolvedNames(@EntityLookupCodec List<EntityLookup> names) {}
