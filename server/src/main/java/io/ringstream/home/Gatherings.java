@@ -30,7 +30,7 @@ final class Gatherings {
 
   /** Takes the letters of so many senders or windows further. */
   interface Onward {
-    CompletableFuture<LetterReplies> send(int count, List<Letter> letters);
+    CompletableFuture<LetterReplies> send(int count, Straggler awaited, List<Letter> letters);
   }
 
   private record Key(RoundStep step, Stop stop) {}
@@ -70,8 +70,9 @@ final class Gatherings {
       int to = letters.size();
       CompletableFuture<LetterReplies> own = replies.thenApply(all -> all.between(from, to));
       if (key.step().isCommon() && missing < first.expected()) {
-        lastSender = new Straggler(leg.from(), loop.nowMillis() - lastMillis);
-        lastMillis = loop.nowMillis();
+        long lateMillis = loop.nowMillis() - lastMillis;
+        lastMillis += lateMillis;
+        lastSender = new Straggler(leg.from(), lateMillis).behind(leg.awaited());
       }
       held += leg.count();
       missing -= leg.count();
@@ -95,7 +96,7 @@ final class Gatherings {
 
     private void sendOn() {
       Straggler last = first.plan() == null ? Straggler.NONE : lastSender;
-      Futures.relay(onward.send(held, letters).thenApply(all -> all.afterSender(last)), replies);
+      Futures.relay(onward.send(held, last, letters).thenApply(all -> all.afterSender(last)), replies);
       letters = new ArrayList<>();
       replies = new CompletableFuture<>();
       held = 0;

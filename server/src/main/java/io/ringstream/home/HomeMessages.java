@@ -125,11 +125,12 @@ public final class HomeMessages {
   /**
    * The way of some letters from one stop to the next.
    *
+   * @param awaited the sender for which the last stop itself waited
    * @param count how many windows they are from; without a plan, how many nodes
    * @param expected the sum of the counts that the stop awaits
    */
   public record Leg(
-      RoundStep step, @Nullable RoundPlan plan, int from, Stop to, int count, int expected) {}
+      RoundStep step, @Nullable RoundPlan plan, int from, Straggler awaited, Stop to, int count, int expected) {}
 
   /**
    * Brings letters to any stop, from feature level 3 on. {@code LetterCodec} packs them, and their

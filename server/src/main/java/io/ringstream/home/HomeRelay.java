@@ -56,20 +56,20 @@ final class HomeRelay {
     RoundPlan.Hubs hubs = plan == null ? null : plan.hubs();
     int self = endpoint.self();
     return passing.add(
-        new Leg(step, plan, self, Stop.FEEDER, 1, route.nodeWindows()),
+        new Leg(step, plan, self, Straggler.NONE, Stop.FEEDER, 1, route.nodeWindows()),
         letters,
-        (windows, all) ->
+        (windows, awaited, all) ->
             sendTo(
                 plan == null
-                    ? new Leg(step, null, self, Stop.RELAY, 1, route.rowNodes())
-                    : new Leg(step, plan, self, Stop.RELAY, windows, plan.rowWindows()),
+                    ? new Leg(step, null, self, awaited, Stop.RELAY, 1, route.rowNodes())
+                    : new Leg(step, plan, self, awaited, Stop.RELAY, windows, plan.rowWindows()),
                 all,
                 home -> hubs == null ? grid.relay(self, home) : hubs.sending()));
   }
 
   CompletableFuture<LetterReplies> relay(RelayLetters request) {
     return relay(
-        new Leg(request.step(), null, RpcException.NOBODY, Stop.RELAY, 1, request.senders()),
+        new Leg(request.step(), null, RpcException.NOBODY, Straggler.NONE, Stop.RELAY, 1, request.senders()),
         request.letters());
   }
 
@@ -80,12 +80,13 @@ final class HomeRelay {
     return passing.add(
         leg,
         letters,
-        (count, all) ->
+        (count, awaited, all) ->
             sendTo(
                 new Leg(
                     leg.step(),
                     plan,
                     endpoint.self(),
+awaited,
                     hubs == null ? Stop.HOME : Stop.RECEIVING_HUB,
                     count,
                     plan == null ? count : plan.windows()),
@@ -191,14 +192,12 @@ final class HomeRelay {
       }
       long lateMillis = endpoint.loop().nowMillis() - lastMillis;
       lastMillis += lateMillis;
-      // A relay is not to blame for a home that it had to wait for, or for being the only one.
-      if (nodes == 1 && reply.lastNode() != RpcException.NOBODY) {
-        last = new Straggler(reply.lastNode(), reply.lateMillis());
-      } else {
-        last =
-            new Straggler(
-                reply.lateMillis() > lateMillis / 2 ? reply.lastNode() : node, lateMillis);
-      }
+      var awaited = new Straggler(reply.lastNode(), reply.lateMillis());
+      // The only relay of a sender comes after no other.
+      last =
+          nodes == 1 && awaited.node() != RpcException.NOBODY
+              ? awaited
+              : new Straggler(node, lateMillis).behind(awaited);
       lastSender = lastSender.orLater(reply.sender());
       missing--;
       finishIfComplete();
