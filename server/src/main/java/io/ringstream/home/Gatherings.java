@@ -96,7 +96,8 @@ final class Gatherings {
 
     private void sendOn() {
       Straggler last = first.plan() == null ? Straggler.NONE : lastSender;
-      Futures.relay(onward.send(held, last, letters).thenApply(all -> all.afterSender(last)), replies);
+      Futures.relay(
+          onward.send(held, last, letters).thenApply(all -> all.afterSender(last)), replies);
       letters = new ArrayList<>();
       replies = new CompletableFuture<>();
       held = 0;

@@ -130,7 +130,13 @@ public final class HomeMessages {
    * @param expected the sum of the counts that the stop awaits
    */
   public record Leg(
-      RoundStep step, @Nullable RoundPlan plan, int from, Straggler awaited, Stop to, int count, int expected) {}
+      RoundStep step,
+      @Nullable RoundPlan plan,
+      int from,
+      Straggler awaited,
+      Stop to,
+      int count,
+      int expected) {}
 
   /**
    * Brings letters to any stop, from feature level 3 on. {@code LetterCodec} packs them, and their

@@ -69,7 +69,14 @@ final class HomeRelay {
 
   CompletableFuture<LetterReplies> relay(RelayLetters request) {
     return relay(
-        new Leg(request.step(), null, RpcException.NOBODY, Straggler.NONE, Stop.RELAY, 1, request.senders()),
+        new Leg(
+            request.step(),
+            null,
+            RpcException.NOBODY,
+            Straggler.NONE,
+            Stop.RELAY,
+            1,
+            request.senders()),
         request.letters());
   }
 
@@ -86,7 +93,7 @@ final class HomeRelay {
                     leg.step(),
                     plan,
                     endpoint.self(),
-awaited,
+                    awaited,
                     hubs == null ? Stop.HOME : Stop.RECEIVING_HUB,
                     count,
                     plan == null ? count : plan.windows()),

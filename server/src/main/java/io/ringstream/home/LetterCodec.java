@@ -93,7 +93,8 @@ final class LetterCodec {
     while (in.hasRemaining()) {
       states.add(new NameStates(getBytes(in), getBytesOrNull(in)));
     }
-    return new LetterReplies(failed, states, last.node(), last.lateMillis(), null).afterSender(sender);
+    return new LetterReplies(failed, states, last.node(), last.lateMillis(), null)
+        .afterSender(sender);
   }
 
   private static void putBind(ByteBuffer out, BindNames bind) {

@@ -164,7 +164,8 @@ public final class LatencyProbes {
     var pinged = new ArrayList<Integer>();
     for (int i = 0; i < Math.min(PINGED_PEERS, others.size()); i++) {
       nextPeer = (nextPeer + 1) % others.size();
-      int peer = others.get(nextPeer);
+      // Nodes that began together would otherwise all ping the same few, and stall them.
+      int peer = others.get((nextPeer + peers.self()) % others.size());
       pinged.add(peer);
       peers
           .call(peer, new Ping(), PING_TIMEOUT_MILLIS)
