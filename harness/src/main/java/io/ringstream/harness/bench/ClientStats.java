@@ -124,6 +124,15 @@ public final class ClientStats {
     return millis(acknowledged.stream().mapToLong(ClientStats::waitNanos), 1);
   }
 
+  /** The same, but for the batches that were sent to that node, which wait for their client. */
+  public long longestBatchWaitElsewhereMillis(int node) {
+    return millis(
+        acknowledged.stream()
+            .filter(sending -> sending.exchanges().stream().noneMatch(it -> it.node() == node))
+            .mapToLong(ClientStats::waitNanos),
+        1);
+  }
+
   /**
    * The longest that any producer waited for the acknowledgement of a batch that it first sent in
    * this time. One that was already under way proves nothing, since it may have been saved before.

@@ -119,6 +119,16 @@ final class LoadOptions {
               + " ring), home, control-leader, shard-leader or gateway.")
   @Nullable Victim kill;
 
+  @Option(
+      names = "--outages",
+      paramLabel = "WAY:NODE",
+      split = ",",
+      converter = Outage.Converter.class,
+      description =
+          "Takes nodes away for five seconds each, spread over the duration, such as"
+              + " kill:head,freeze:home,stop:builder. Nodes are named as for --kill.")
+  List<Outage> outages = List.of();
+
   @Option(names = "--kill-at", description = "A share of the duration. Default: ${DEFAULT-VALUE}.")
   double killAt = 0.6;
 

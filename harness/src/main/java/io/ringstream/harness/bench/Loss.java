@@ -41,7 +41,7 @@ record Loss(int node, long nanos, Status before) {
     return blocks(stage -> stage.host() == node);
   }
 
-  private List<Role> roles() {
+  List<Role> roles() {
     return Arrays.stream(Role.values())
         .filter(role -> role != Role.GATEWAY && role.in(before).equals(Optional.of(node)))
         .toList();

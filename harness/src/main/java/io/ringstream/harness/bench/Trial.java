@@ -57,6 +57,7 @@ final class Trial {
   private final Map<String, Object> findings = new LinkedHashMap<>();
   private CompletableFuture<List<Map<String, Object>>> cuts =
       CompletableFuture.completedFuture(List.of());
+  private final List<Outage.Done> outages = new ArrayList<>();
   private Optional<Loss> kill = Optional.empty();
   private long indexCpuNanosAtEnd;
   private Optional<Result.IndexCost> indexCost = Optional.empty();
@@ -114,6 +115,9 @@ final class Trial {
       findings.put("quiet_producer_wait_max_ms", quiet.longestWaitMillis(warmNanos, endNanos));
       if (load.watchedNames > 0) {
         AlertDelays.addFigures(offer.workload(), history, warmNanos, findings);
+      }
+      if (!outages.isEmpty()) {
+        findings.put("outages", Outage.figures(outages, history, endNanos));
       }
       List<Absence> absences = recorder.absences();
       findings.put("nodes_set_aside", absences.size());
@@ -213,6 +217,11 @@ final class Trial {
         Duration absence = Duration.ofSeconds(load.restartAfterSeconds);
         events.add(new Event(second + absence.toSeconds(), () -> restart(absence, cluster)));
       }
+    }
+    for (int i = 0; cluster != null && i < load.outages.size(); i++) {
+      Outage outage = load.outages.get(i);
+      double second = secondAt((double) i / load.outages.size());
+      events.add(new Event(second, () -> outages.add(outage.carryOut(cluster, client))));
     }
     events.sort(Comparator.comparingDouble(Event::second));
     return events;
