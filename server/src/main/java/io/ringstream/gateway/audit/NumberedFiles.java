@@ -28,7 +28,7 @@ import java.util.regex.Pattern;
  * Each file has the lines of one user, and whoever takes the most room gives it up first. The
  * node's group may read the files.
  */
-final class NumberedFiles {
+class NumberedFiles {
   private static final Pattern NAME = Pattern.compile("questions-([0-9]{9})\\.jsonl");
   private static final int FILES_IN_LIMIT = 64;
 
@@ -41,6 +41,7 @@ final class NumberedFiles {
 
   private long number;
   private long totalBytes;
+  private int appends;
 
   /** One user's files: their sizes by their numbers. */
   private record Share(NavigableMap<Long, Long> sizes) {
@@ -69,16 +70,10 @@ final class NumberedFiles {
     lastOfEarlierRun = number;
   }
 
-  /** Writes and syncs all of the lines, or none. */
+  /** Writes and syncs all of the lines, or none. Calls for different users may overlap. */
   void append(String user, byte[] lines) throws IOException {
-    Share share = shareOf(user);
-    Map.Entry<Long, Long> last = share.sizes().lastEntry();
-    boolean goesOn =
-        last != null
-            && last.getKey() > lastOfEarlierRun
-            && last.getValue() < limitBytes / FILES_IN_LIMIT;
-    long which = goesOn ? share.sizes().lastKey() : ++number;
-    count(share, which, 0);
+    long which = begin(user);
+    long written = 0;
     try (FileChannel channel = open(file(which))) {
       long before = channel.size();
       try {
@@ -90,12 +85,34 @@ final class NumberedFiles {
         channel.truncate(before);
         throw failure;
       }
+      written = lines.length;
+    } finally {
+      end(user, which, written);
     }
-    count(share, which, lines.length);
   }
 
-  /** Deletes files until the log is within its limit. */
-  void trim() throws IOException {
+  /** Returns the number of the file for that user's next lines. */
+  private synchronized long begin(String user) throws IOException {
+    if (appends == 0) {
+      trim();
+    }
+    appends++;
+    Share share = shareOf(user);
+    Map.Entry<Long, Long> last = share.sizes().lastEntry();
+    boolean goesOn =
+        last != null
+            && last.getKey() > lastOfEarlierRun
+            && last.getValue() < limitBytes / FILES_IN_LIMIT;
+    return goesOn ? share.sizes().lastKey() : ++number;
+  }
+
+  private synchronized void end(String user, long which, long bytes) {
+    appends--;
+    count(shareOf(user), which, bytes);
+  }
+
+  /** Deletes files until the log is within its limit. None of them may be open. */
+  private void trim() throws IOException {
     while (totalBytes > limitBytes) {
       Share largest = Collections.max(shares.values(), Comparator.comparingLong(Share::bytes));
       Map.Entry<Long, Long> oldest = largest.sizes().firstEntry();

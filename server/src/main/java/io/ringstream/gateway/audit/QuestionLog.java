@@ -1,5 +1,9 @@
 package io.ringstream.gateway.audit;
 
+import java.util.concurrent.ExecutorService;
+import java.util.Optional;
+import java.util.Map;
+import com.google.common.collect.Iterables;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -36,6 +40,10 @@ public final class QuestionLog implements AutoCloseable {
 
   static final int MAX_WAITING_BYTES = 16 << 20;
   private static final long WRITE_EVERY_MILLIS = 5;
+
+  /** Each user has a file. Their syncs overlap, so that a turn takes about as long as one. */
+  private static final int MAX_FILES_AT_ONCE = 64;
+
   private static final Duration LAST_WRITE = Duration.ofSeconds(2);
   private static final Duration OVERDUE = Duration.ofSeconds(5);
 
@@ -48,6 +56,8 @@ public final class QuestionLog implements AutoCloseable {
   private final ScheduledExecutorService writer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("question-log").daemon().factory());
+  private final ExecutorService appenders =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("question-sync").daemon().factory());
   private volatile boolean isFailing;
   private volatile long lastTurnNanos = System.nanoTime();
 
@@ -125,16 +135,32 @@ public final class QuestionLog implements AutoCloseable {
       Line line = waiting.remove();
       byUser.computeIfAbsent(line.question().by(), _ -> new ArrayList<>()).add(line);
     }
-    byUser.forEach(this::write);
     // A load balancer sends no more questions, so only this can show that the disk works again.
     if (isFailing && byUser.isEmpty()) {
-      write("", List.of());
+      byUser.put("", List.of());
     }
+    Iterables.partition(byUser.entrySet(), MAX_FILES_AT_ONCE).forEach(this::writeAtOnce);
     lastTurnNanos = System.nanoTime();
   }
 
-  private void write(String user, List<Line> lines) {
+  /** The first user's file also gets the line about lost ones, and needs no other thread. */
+  private void writeAtOnce(List<Map.Entry<String, List<Line>>> users) {
     long lost = unreportedLosses.get();
+    List<CompletableFuture<Optional<IOException>>> others =
+        users.stream()
+            .skip(1)
+            .map(user -> CompletableFuture.supplyAsync(() -> write(user.getKey(), user.getValue(), 0), appenders))
+            .toList();
+    Optional<IOException> first = write(users.getFirst().getKey(), users.getFirst().getValue(), lost);
+    Optional<IOException> failure =
+        others.stream().map(CompletableFuture::join).reduce(first, (one, other) -> one.or(() -> other));
+    if (failure.isPresent() && !isFailing) {
+      LOG.warn("Questions are refused, because their log cannot be written: {}", failure.get().toString());
+    }
+    isFailing = failure.isPresent();
+  }
+
+  private Optional<IOException> write(String user, List<Line> lines, long lost) {
     try {
       var text = new ByteArrayOutputStream();
       if (lost > 0) {
@@ -143,20 +169,16 @@ public final class QuestionLog implements AutoCloseable {
       for (Line line : lines) {
         encode(line.question(), text);
       }
-      files.trim();
       files.append(user, text.toByteArray());
       unreportedLosses.addAndGet(-lost);
-      isFailing = false;
       lines.forEach(line -> line.isWritten().complete(true));
+      return Optional.empty();
     } catch (IOException failure) {
       lose(lines);
-      if (!isFailing) {
-        LOG.warn(
-            "Questions are refused, because their log cannot be written: {}", failure.toString());
-      }
-      isFailing = true;
+      return Optional.of(failure);
+    } finally {
+      lines.forEach(line -> room.release(line.question().heapBytes()));
     }
-    lines.forEach(line -> room.release(line.question().heapBytes()));
   }
 
   private void lose(List<Line> lines) {

@@ -1,5 +1,7 @@
 package io.ringstream.gateway.audit;
 
+import org.junit.jupiter.api.Timeout;
+import java.util.concurrent.Phaser;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -139,6 +141,29 @@ class QuestionLogTest {
 
     List<String> askers = lines().stream().map(line -> line.path("by").asText()).toList();
     assertThat(askers).contains("bob").hasSizeLessThan(50);
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void sixtyUsersWaitForTheirSyncsTogether() throws IOException {
+    var allAreSyncing = new Phaser(60);
+    var files =
+        new NumberedFiles(root.resolve("log"), LIMIT_BYTES) {
+          @Override
+          void append(String user, byte[] lines) throws IOException {
+            allAreSyncing.arriveAndAwaitAdvance();
+            super.append(user, lines);
+          }
+        };
+    var log = new QuestionLog(0, files, lost::addAndGet);
+    var written =
+        LongStream.range(0, 60).mapToObj(n -> log.add(question("user" + n, List.of("host:a"), n))).toList();
+
+    log.writeWaiting();
+
+    assertThat(written).allMatch(line -> line.getNow(false));
+    assertThat(files()).hasSize(60);
+    assertThat(lines()).extracting(line -> line.path("by").asText()).hasSize(60).doesNotHaveDuplicates();
   }
 
   private QuestionLog open() throws IOException {
