@@ -90,6 +90,7 @@ final class ActiveController implements CommitBatcher.Listener {
     this.timeGuard = new TimeGuard(calendar);
     this.clientMarks = new ClientMarkCheck(loop);
     this.liveness = new NodeLiveness(loop::nowMillis, startedMillis);
+    log.silentLeader().ifPresent(last -> liveness.inherit(last.node(), last.silentMillis()));
     this.ringProgress = new HeadReportTracker(loop::nowMillis);
     this.heartbeats = new Heartbeats(endpoint, liveness, () -> calendar.reading().millis());
     this.reconcilers = new Reconcilers(endpoint, config, liveness, ringProgress, heartbeats);

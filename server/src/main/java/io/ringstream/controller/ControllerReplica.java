@@ -47,6 +47,7 @@ public final class ControllerReplica {
 
   private static final long SNAPSHOT_BYTES = 4 << 20;
   private static final long CHECK_EVERY_MILLIS = 200;
+  private static final long SUCCEED_EVERY_MILLIS = 20;
 
   /**
    * A node of the ring that wins an election first sees the cluster through the loss that caused
@@ -226,6 +227,12 @@ public final class ControllerReplica {
       replicaHandle.leave();
     }
     succeed();
+    if (replicaHandle.taken().flatMap(taken -> taken.log().silentLeader()).isPresent()) {
+      // An election is near. No request may come to show its end, since all wait for that leader.
+      for (long millis = SUCCEED_EVERY_MILLIS; millis < CHECK_EVERY_MILLIS; millis += SUCCEED_EVERY_MILLIS) {
+        endpoint.loop().after(millis, this::succeed);
+      }
+    }
   }
 
   /** The members to which this one should hand the lead. Of two, the other could not call it. */

@@ -219,24 +219,26 @@ final class MembershipElections {
    * Applies the first rule.
    *
    * @param hasLiveLeader a leader has called within the shortest election timeout
+   * @param hasLostLeader that leader has since been found to be lost, which Ratis cannot know
    * @return empty if Ratis can decide the vote
    */
-  Optional<RequestVoteReplyProto> vote(RequestVoteRequestProto request, boolean hasLiveLeader)
+  Optional<RequestVoteReplyProto> vote(RequestVoteRequestProto request, boolean hasLiveLeader, boolean hasLostLeader)
       throws IOException {
     allowStanding();
     RaftServer.Division member = division.get();
     RaftPeerId candidate = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
     synchronized (member) {
+      boolean isKnown = names(member, member.getId()) && names(member, candidate) && !isStarting(member);
       if (member.getInfo().isLeader()
           || !member.getInfo().isAlive()
-          || (names(member, member.getId()) && names(member, candidate) && !isStarting(member))) {
+          || (isKnown && !(request.getPreVote() && hasLostLeader))) {
         return Optional.empty();
       }
       LogEntryId last = RatisInternals.lastEntry(member);
       boolean granted =
           RatisTransport.idOf(request.getCandidateLastEntry()).isAtLeast(last)
               && (request.getPreVote()
-                  ? !hasLiveLeader
+                  ? hasLostLeader || !hasLiveLeader
                   : hasVoteLeft(member, request.getCandidateTerm(), candidate));
       if (granted && !request.getPreVote()) {
         RatisInternals.vote(member, request.getCandidateTerm(), candidate);

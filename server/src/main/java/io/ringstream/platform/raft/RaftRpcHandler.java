@@ -56,6 +56,8 @@ final class RaftRpcHandler {
   private final Supplier<RaftServer.Division> division;
   private final LoopRpc endpoint;
   private final LogReservations room;
+  private final LeaderWatch leaderWatch;
+  private final Runnable onPromise;
   private final Semaphore following = new Semaphore(1);
   private final AtomicBoolean askedForSnapshot = new AtomicBoolean();
   private boolean isShortOfRoom;
@@ -77,7 +79,9 @@ final class RaftRpcHandler {
       MembershipElections elections,
       Supplier<RaftServer.Division> division,
       LoopRpc endpoint,
-      LogReservations room) {
+      LogReservations room, LeaderWatch leaderWatch, Runnable onPromise) {
+    this.leaderWatch = leaderWatch;
+    this.onPromise = onPromise;
     this.room = room;
     this.group = group;
     this.server = server;
@@ -109,14 +113,16 @@ final class RaftRpcHandler {
     boolean hasLiveLeader =
         endpoint.loop().nowMillis() - leaderCalledMillis
             < RatisSettings.MIN_ELECTION_TIMEOUT_MILLIS;
-    var reply = elections.vote(request, hasLiveLeader).orElse(null);
+    var reply = elections.vote(request, hasLiveLeader, leaderWatch.hasLostLeader()).orElse(null);
     if (reply == null) {
       reply = server.requestVote(request);
     }
     machine.syncLogFolder();
-    if (reply.getServerReply().getSuccess() && !request.getPreVote()) {
+    if (reply.getServerReply().getSuccess()) {
+      onPromise.run();
+      if (!request.getPreVote()) {
       rejoinGuard.voted(request.getCandidateTerm());
-    }
+    }}
     return new Vote(
         fence.own(),
         reply.toByteArray(),
@@ -202,6 +208,7 @@ final class RaftRpcHandler {
               server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(call.proto()));
         };
     leaderCalledMillis = endpoint.loop().nowMillis();
+    leaderWatch.heard();
     elections.unite();
     if (call.verb() != RaftMessages.Verb.APPEND) {
       machine.syncLogFolder();

@@ -46,7 +46,7 @@ import org.slf4j.LoggerFactory;
  * A {@link ReplicatedLog} implemented with Ratis. Each replica has a Ratis server of its own, so
  * that it can fail and close independently.
  */
-final class RatisLog<R> implements ReplicatedLog<R> {
+final class RatisLog<R> implements ReplicatedLog<R>, LeaderWatch.Member {
   private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
   private static final long RETRY_MILLIS = 100;
   private static final long CALL_MILLIS = 2_000;
@@ -71,6 +71,8 @@ final class RatisLog<R> implements ReplicatedLog<R> {
   private final EntryProposer proposer;
   private final RaftRpcHandler responder;
   private final MembershipElections elections;
+  private final LeaderWatch leaderWatch;
+  private final EarlyElection earlyElection;
   private volatile RaftServer.@Nullable Division division;
 
   RatisLog(
@@ -123,6 +125,8 @@ final class RatisLog<R> implements ReplicatedLog<R> {
             .build();
     this.reconfigurer = new GroupReconfigurer(server, groupId, blocking);
     this.proposer = new EntryProposer(server, groupId, blocking);
+    this.leaderWatch = new LeaderWatch(group, endpoint, this);
+    this.earlyElection = new EarlyElection(this::division, this::standing, endpoint.loop(), blocking);
     this.responder =
         new RaftRpcHandler(
             group,
@@ -136,7 +140,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
             elections,
             this::division,
             endpoint,
-            room);
+            room, leaderWatch, earlyElection::promised);
   }
 
   void start(boolean trustDisk) throws IOException {
@@ -158,6 +162,7 @@ final class RatisLog<R> implements ReplicatedLog<R> {
     snapshotCheck.opened(machine.lastOfSnapshot(), entryNearestFloor());
     elections.allowStanding();
     elections.resume();
+    leaderWatch.start();
     endpoint
         .loop()
         .execute(new RejoinDriver(group, this, hint, rejoinGuard, fence, endpoint)::proceed);
@@ -258,6 +263,16 @@ final class RatisLog<R> implements ReplicatedLog<R> {
   }
 
   @Override
+  public Optional<SilentLeader> silentLeader() {
+    return leaderWatch.silentLeader();
+  }
+
+  @Override
+  public CompletableFuture<RpcRequest.Done> standAgainst(int lost) {
+    return earlyElection.stand(lost, leaderWatch::hasLostLeader);
+  }
+
+  @Override
   public boolean isCaughtUp() {
     return rejoinGuard.isOver()
         && leader() != RpcException.NOBODY
@@ -349,6 +364,10 @@ final class RatisLog<R> implements ReplicatedLog<R> {
   Welcome welcome(Opening rejoining) {
     var openings = fence.welcome(rejoining);
     return new Welcome(standing(), openings);
+  }
+
+  LeaderWatch leaderWatch() {
+    return leaderWatch;
   }
 
   OpeningFence fence() {

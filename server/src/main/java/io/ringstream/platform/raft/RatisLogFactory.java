@@ -72,6 +72,8 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
     endpoint.loop().every(SWEEP_EVERY_MILLIS, () -> logs.values().removeIf(log -> !log.isAlive()));
     recountLater();
     Rpc peers = endpoint.peers();
+    peers.whenConnectionBreaks(
+        node -> endpoint.loop().execute(() -> logs.values().forEach(log -> log.leaderWatch().connectionBroke(node))));
     peers.serve(RaftCall.class, call -> run(call.group(), log -> log.responder().handle(call)));
     peers.serve(AskVote.class, ask -> run(ask.group(), log -> log.responder().vote(ask)));
     peers.serve(GetTermAndConfig.class, ask -> run(ask.group(), RatisLog::standing));

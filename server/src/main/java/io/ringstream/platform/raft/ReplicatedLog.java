@@ -69,6 +69,11 @@ public interface ReplicatedLog<R> {
    */
   int leader();
 
+  /** The last leader, while it fails to answer this member. A new leader keeps it for a moment. */
+  default Optional<SilentLeader> silentLeader() {
+    return Optional.empty();
+  }
+
   /** Whether this member has proved, since it started, that it lacks nothing. */
   boolean isCaughtUp();
 
@@ -104,6 +109,8 @@ public interface ReplicatedLog<R> {
   boolean isAlive();
 
   void close();
+
+  record SilentLeader(int node, long silentMillis) {}
 
   /** Whether a group that had one member has had several since, by the logs of other nodes. */
   enum Growth {

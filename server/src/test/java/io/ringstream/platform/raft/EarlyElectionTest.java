@@ -1,0 +1,79 @@
+package io.ringstream.platform.raft;
+
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import io.ringstream.platform.rpc.RpcRequest;
+import java.io.IOException;
+import static io.ringstream.platform.raft.InProcessGroup.FOUNDERS;
+import static io.ringstream.platform.raft.InProcessGroup.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.platform.raft.RaftMessages.AskVote;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class EarlyElectionTest {
+  @TempDir private Path folder;
+
+  /** An election that Ratis began would first have asked the lost leader too for a pre-vote. */
+  @Test
+  void theFollowersReplaceALostLeaderWithoutRatissTimers() throws Exception {
+    try (var group = new InProcessGroup(folder)) {
+      group.found();
+      boolean wasEarly = false;
+      var text = new StringBuilder("first ");
+      // On a busy machine a timer may run out first.
+      for (int loss = 0; loss < 10 && !wasEarly; loss++) {
+        int lost = group.leaderAmong(FOUNDERS);
+        var preVotesAskedOfIt = new AtomicInteger();
+        group.network =
+            (from, to, request) -> {
+              preVotesAskedOfIt.addAndGet(to == lost && isPreVote(request) ? 1 : 0);
+              return from != lost && to != lost;
+            };
+
+        group.append(FOUNDERS.stream().filter(node -> node != lost).toList(), "more ");
+        wasEarly = preVotesAskedOfIt.get() == 0;
+
+        group.network = InProcessGroup.Network.SOUND;
+        group.awaitText(FOUNDERS, text.append("more ").toString());
+      }
+      assertThat(wasEarly).isTrue();
+    }
+  }
+
+  @Test
+  void aMemberThatAloneCannotReachItsLeaderBeginsNoTerm() throws Exception {
+    try (var group = new InProcessGroup(folder)) {
+      group.found();
+      int leader = group.leaderAmong(FOUNDERS);
+      int loner = (leader + 1) % 3;
+      int other = (leader + 2) % 3;
+      var log = (RatisLog<String>) group.log(loner);
+      long term = log.standing().term();
+      var asked = new AtomicInteger();
+      group.network =
+          (from, to, request) -> {
+            asked.addAndGet(from == loner && to == other && request instanceof AskVote ? 1 : 0);
+            return !List.of(from, to).containsAll(List.of(leader, loner));
+          };
+
+      await(() -> asked.get() >= 5);
+
+      assertThat(log.leaderWatch().hasLostLeader()).isTrue();
+      assertThat(log.standing().term()).isEqualTo(term);
+    }
+  }
+
+  private static boolean isPreVote(RpcRequest<?> request) {
+    try {
+      return request instanceof AskVote ask && RequestVoteRequestProto.parseFrom(ask.proto()).getPreVote();
+    } catch (IOException malformed) {
+      throw new AssertionError(malformed);
+    }
+  }
+}
