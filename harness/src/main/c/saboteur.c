@@ -8,8 +8,8 @@
  *  - While a file named "slow-sync" exists, every sync takes 450 ms longer.
  *  - While a file named "hold-reads" exists, and "../stop-at" does not, every read of the stored
  *    links waits.
- *  - While a file named "HUNG_WRITES", "HUNG_READS" or "FAILING_READS" exists, that happens to all
- *    of the data folder. With "HUNG_CONTROLLER_LOG" only the syncs of that log's entries wait, and
+ *  - While a file named "HUNG_WRITES", "HUNG_RENAMES", "HUNG_READS" or "FAILING_READS" exists,
+ *    that happens to all of the data folder. With "HUNG_CONTROLLER_LOG" only the syncs of that log's entries wait, and
  *    with "BLOCKED_LOG" the writes to standard error. These need SABOTEUR_SICKNESS to be set.
  *  - The first node whose next call, as "write PATH" or "sync PATH", matches the target of the
  *    symbolic link "../stop-at" moves that link to "stopped", and stops as if by SIGSTOP.
@@ -188,6 +188,7 @@ int remove(const char *path) {
 
 int rename(const char *from, const char *to) {
   REAL(rename);
+  while (may_sicken && strstr(to, "/data/") && access("HUNG_RENAMES", F_OK) == 0) usleep(HELD_READ_MICROS);
   UNNAMING(to, real(from, to));
 }
 

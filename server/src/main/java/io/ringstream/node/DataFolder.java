@@ -1,5 +1,7 @@
 package io.ringstream.node;
 
+import java.nio.file.StandardCopyOption;
+import org.jspecify.annotations.Nullable;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.platform.config.MemoryBudget;
 import io.ringstream.platform.config.NodeConfig;
@@ -64,6 +66,8 @@ final class DataFolder {
 
   private volatile NodeReport.Disk disk = UNMEASURED;
   private volatile boolean isUnreadable;
+  private volatile @Nullable Thread prober;
+  private volatile long probedNanos = System.nanoTime();
   private volatile int lastProbeSeconds;
   private volatile int probeSeconds;
 
@@ -144,11 +148,13 @@ final class DataFolder {
   }
 
   /**
-   * Overwrites one byte of a file that holds no data, syncs it, and reads it from the disk. Blocks.
+   * Overwrites one byte of a file that holds no data, syncs it, and reads it from the disk. Then it
+   * tries the calls that change a folder. Blocks.
    */
   void syncProbe() {
     Path file = config.data().resolve("probe");
     long startNanos = System.nanoTime();
+    prober = Thread.currentThread();
     try (var _ = DiskCalls.begin();
         var probe =
             FileChannel.open(
@@ -164,12 +170,37 @@ final class DataFolder {
       }
       PageCache.evict(file);
       readBack(probe);
+      probeNames();
       int seconds = (int) TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos);
       probeSeconds = Math.min(seconds, lastProbeSeconds);
       lastProbeSeconds = seconds;
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
+    } finally {
+      probedNanos = System.nanoTime();
     }
+  }
+
+  /** Only the time of these calls counts. They may fail on a disk that is merely full. */
+  private void probeNames() {
+    Path first = config.data().resolve("probe-1" + DurableFiles.TEMPORARY_SUFFIX);
+    Path second = config.data().resolve("probe-2" + DurableFiles.TEMPORARY_SUFFIX);
+    try {
+      Files.write(first, new byte[0]);
+      Files.delete(Files.move(first, second, StandardCopyOption.ATOMIC_MOVE));
+    } catch (IOException _) {
+      // The next probe replaces what is left.
+    }
+  }
+
+  /** Any thread may call. */
+  long millisSinceProbe() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - probedNanos);
+  }
+
+  /** Whether that thread runs the probes. Any thread may call. */
+  boolean isProber(Thread thread) {
+    return thread.equals(prober);
   }
 
   /** How long the quicker of the last two probes took. Any thread may call. */

@@ -24,6 +24,7 @@ final class WatchedProcess implements HealthWatchdog.Host {
   private final LogOutput output;
   private final @Nullable TlsContexts tls;
   private final DiskCalls.Timer calls = new DiskCalls.Timer();
+  private final DiskCalls.Timer probe;
   private final FailedReads failedReads = new FailedReads();
   private int unreadableSeconds;
 
@@ -34,6 +35,7 @@ final class WatchedProcess implements HealthWatchdog.Host {
       LogOutput output,
       @Nullable TlsContexts tls) {
     this.folder = folder;
+    this.probe = new DiskCalls.Timer(folder::isProber);
     this.peers = peers;
     this.logs = logs;
     this.output = output;
@@ -44,6 +46,16 @@ final class WatchedProcess implements HealthWatchdog.Host {
   public int diskStallSeconds() {
     unreadableSeconds = folder.isUnreadable() ? unreadableSeconds + 1 : 0;
     return Math.max(calls.tick(), unreadableSeconds);
+  }
+
+  @Override
+  public int probeStallSeconds() {
+    return Math.max(probe.tick(), unreadableSeconds);
+  }
+
+  @Override
+  public long millisSinceProbe() {
+    return folder.millisSinceProbe();
   }
 
   @Override

@@ -20,6 +20,7 @@ class SickNodeIT {
     try (var drill = Drill.underLoad(clusters, Sickness.possibleIn(Drill.FIVE_NODES))) {
       blockAllLogs(drill);
       strike(drill, Sickness.HUNG_WRITES, Role.BUILDER);
+      strike(drill, Sickness.HUNG_RENAMES, Role.CONTROL_LEADER);
       strike(drill, Sickness.HUNG_READS, Role.HEAD);
       strike(drill, Sickness.FAILING_READS, Role.SHARD_LEADER);
       strike(drill, Sickness.HUNG_CONTROLLER_LOG, Role.CONTROL_LEADER);

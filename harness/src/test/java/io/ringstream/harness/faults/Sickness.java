@@ -6,6 +6,7 @@ import java.nio.file.Path;
 /** A fault that {@code saboteur.c} causes while a node's folder has a file of this name. */
 enum Sickness {
   HUNG_WRITES,
+  HUNG_RENAMES,
   HUNG_READS,
   FAILING_READS,
   HUNG_CONTROLLER_LOG,

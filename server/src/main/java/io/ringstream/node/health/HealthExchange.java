@@ -1,5 +1,6 @@
 package io.ringstream.node.health;
 
+import java.util.function.IntSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.platform.loop.EventLoop;
@@ -23,7 +24,6 @@ final class HealthExchange {
   private final EventLoop loop;
   private final Map<Integer, Heard<HealthReport>> reports = new ConcurrentSkipListMap<>();
   private final Map<Integer, Heard<DiskHealth>> replies = new TreeMap<>();
-  private volatile int ownStallSeconds;
 
   record HealthReport(int node, List<String> warnings) implements RpcRequest<DiskHealth> {
     @Override
@@ -37,19 +37,15 @@ final class HealthExchange {
 
   private record Heard<T>(T message, long atMillis) {}
 
-  HealthExchange(Rpc peers, EventLoop loop) {
+  HealthExchange(Rpc peers, EventLoop loop, IntSupplier ownStallSeconds) {
     this.peers = peers;
     this.loop = loop;
     peers.serve(
         HealthReport.class,
         report -> {
           reports.put(report.node(), new Heard<>(report, loop.nowMillis()));
-          return completedFuture(new DiskHealth(ownStallSeconds));
+          return completedFuture(new DiskHealth(ownStallSeconds.getAsInt()));
         });
-  }
-
-  void noteOwnStall(int seconds) {
-    ownStallSeconds = seconds;
   }
 
   void report(List<Integer> nodes, List<String> warnings) {

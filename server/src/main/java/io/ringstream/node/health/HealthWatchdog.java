@@ -24,11 +24,14 @@ import org.slf4j.LoggerFactory;
  * <p>It withdraws only while the others can do without it, and while their disks are much quicker.
  * So a stall that all share changes nothing. Time is counted in ticks, so a pause counts as none.
  *
- * <p>A node whose disk only crawls hands over its leaderships. It would be marked as slow and lose
- * them anyway, but that takes several syncs of that disk.
+ * <p>One slow call may be a large one, or its thread may lack CPU, so it is overdue only after
+ * {@link #OVERDUE_SECONDS}. If the probe's single byte is stuck too, the whole disk is at fault, and
+ * {@link #STUCK_SECONDS} are enough. So is a disk on which every probe crawls: to hand over its
+ * leaderships, or to be marked as slow, would take several syncs of that disk.
  */
 public final class HealthWatchdog {
   static final int OVERDUE_SECONDS = 8;
+  static final int STUCK_SECONDS = 3;
 
   /** A stall is remembered for this long, so that a disk that crawls does not come and go. */
   static final int MEMORY_SECONDS = 10;
@@ -38,8 +41,8 @@ public final class HealthWatchdog {
   private static final Logger LOG = LoggerFactory.getLogger(HealthWatchdog.class);
   private static final long TICK_MILLIS = 1_000;
 
-  /** The replies are then in when the call becomes overdue. */
-  private static final int ASK_AFTER_SECONDS = OVERDUE_SECONDS - 1;
+  /** A probe ends every second. One that is this much later counts as a second of stall. */
+  private static final long PROBE_SLACK_MILLIS = 800;
 
   /** Another node is well if this one's stall is so many times its own. */
   private static final int RATIO = 4;
@@ -51,6 +54,12 @@ public final class HealthWatchdog {
   public interface Host {
     /** Called once a second: for how many seconds the disk has kept a call waiting, or failed. */
     int diskStallSeconds();
+
+    /** Called once a second: the same for the probe alone. */
+    int probeStallSeconds();
+
+    /** Since the last probe ended. Any thread may call. */
+    long millisSinceProbe();
 
     /** How long even a sync of one byte has lately taken. */
     int probeSeconds();
@@ -76,6 +85,7 @@ public final class HealthWatchdog {
   private final Queue<Integer> recentStalls = EvictingQueue.create(MEMORY_SECONDS);
   private int hopelessSeconds;
   private volatile Supplier<List<String>> moreWarnings = List::of;
+  private volatile int longestStallSeconds;
   private volatile int overdueSeconds;
   private volatile boolean withdrawn;
   private volatile boolean isStallShared;
@@ -85,7 +95,7 @@ public final class HealthWatchdog {
     this.host = host;
     this.loop = loop;
     this.self = peers.self();
-    this.exchange = new HealthExchange(peers, loop);
+    this.exchange = new HealthExchange(peers, loop, this::stallForOthers);
   }
 
   public void start(Supplier<@Nullable ClusterMetadata> metadata) {
@@ -119,12 +129,18 @@ public final class HealthWatchdog {
     return exchange.warnings();
   }
 
+  /** An idle node's ticks are late to see a stall that all share, but its probe is missing. */
+  private int stallForOthers() {
+    return Math.max(longestStallSeconds, (int) ((host.millisSinceProbe() - PROBE_SLACK_MILLIS) / TICK_MILLIS));
+  }
+
   private void tick(@Nullable ClusterMetadata metadata) {
     int stall = host.diskStallSeconds();
     recentStalls.add(stall);
     int longest = Collections.max(recentStalls);
-    exchange.noteOwnStall(longest);
-    overdueSeconds = stall >= OVERDUE_SECONDS ? stall : 0;
+    longestStallSeconds = longest;
+    int probeStall = host.probeStallSeconds();
+    overdueSeconds = isOverdue(stall, probeStall) ? stall : 0;
     var warnings = new ArrayList<>(host.warnings());
     warnings.addAll(moreWarnings.get());
     if (metadata == null) {
@@ -141,11 +157,17 @@ public final class HealthWatchdog {
           "The disk of node %d has hung or failed its reads for %d s: check that disk. The node stays in the cluster, because too few of the others are well."
               .formatted(self, stall));
     }
-    if (withdrawn || crawls || stall >= ASK_AFTER_SECONDS) {
+    // The replies are in by the time that the call is overdue.
+    if (withdrawn || crawls || isOverdue(stall + 1, probeStall + 1)) {
       exchange.report(metadata.membership().memberIds(), warnings);
     } else if (!warnings.isEmpty()) {
       exchange.report(metadata.placements().control().holders(), warnings);
     }
+  }
+
+  /** A probe begins once a second, so it may have met the fault that much later. */
+  private static boolean isOverdue(int stall, int probeStall) {
+    return stall >= OVERDUE_SECONDS || (stall >= STUCK_SECONDS && probeStall >= STUCK_SECONDS - 1);
   }
 
   private void judge(ClusterMetadata metadata, int longestStall, boolean crawls) {
@@ -157,11 +179,11 @@ public final class HealthWatchdog {
             .map(Map.Entry::getKey)
             .toList();
     boolean isOverdue = overdueSeconds > 0;
-    boolean isSick = isOverdue || (withdrawn && longestStall >= OVERDUE_SECONDS);
+    boolean isSick = isOverdue || crawls || (withdrawn && longestStall >= CRAWL_SECONDS);
     isStallShared =
         isOverdue && (well.size() < stalls.size() || metadata.membership().members().size() == 1);
     isWorseThanOthers = isSick && !well.isEmpty();
-    setWithdrawn(isSick && canRun(metadata, well), longestStall);
+    setWithdrawn(isSick && canRun(metadata, well), isSick, longestStall);
     if ((isOverdue || crawls) && !withdrawn) {
       for (int group : metadata.placements().groups()) {
         ReplicaPlacement placement = metadata.placements().placement(group);
@@ -176,7 +198,7 @@ public final class HealthWatchdog {
     }
   }
 
-  private void setWithdrawn(boolean wanted, int stallSeconds) {
+  private void setWithdrawn(boolean wanted, boolean isSick, int stallSeconds) {
     if (wanted && !withdrawn) {
       host.withdraw(HealthExchange.HealthReport.class);
       LOG.warn(
@@ -186,16 +208,16 @@ public final class HealthWatchdog {
       host.rejoin();
       LOG.info(
           "This node rejoins the cluster, because {}",
-          stallSeconds < OVERDUE_SECONDS ? "its disk works again" : "too few others are well");
+          isSick ? "too few others are well" : "its disk works again");
     }
     withdrawn = wanted;
   }
 
-  /** Whether those nodes are most of the cluster, and most of every group that this node is in. */
+  /** Whether those nodes are most of those with replicas, and most of every group that this node is in. */
   private boolean canRun(ClusterMetadata metadata, List<Integer> nodes) {
-    return areMostOf(metadata.membership().memberIds(), nodes)
-        && metadata.placements().groups().stream()
-            .map(metadata.placements()::placement)
+    List<ReplicaPlacement> groups = metadata.placements().groups().stream().map(metadata.placements()::placement).toList();
+    return areMostOf(groups.stream().flatMap(group -> group.holders().stream()).distinct().toList(), nodes)
+        && groups.stream()
             .filter(placement -> placement.holders().contains(self))
             .allMatch(placement -> canRun(placement, nodes));
   }

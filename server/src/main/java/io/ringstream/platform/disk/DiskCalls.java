@@ -44,7 +44,7 @@ public final class DiskCalls {
       this(_ -> true);
     }
 
-    Timer(Predicate<Thread> isWatched) {
+    public Timer(Predicate<Thread> isWatched) {
       this.isWatched = isWatched;
     }
 

@@ -53,7 +53,9 @@ public final class DurableFiles {
         out.flush();
         FileIo.sync(channel, true);
       }
+      try (var _ = DiskCalls.begin()) {
       Files.move(temporary, file, ATOMIC_MOVE, REPLACE_EXISTING);
+      }
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot write " + file, e);
     }

@@ -1,5 +1,6 @@
 package io.ringstream.platform.raft;
 
+import io.ringstream.platform.disk.DiskCalls;
 import static java.util.Objects.requireNonNullElseGet;
 
 import io.ringstream.platform.disk.DurableFiles;
@@ -119,7 +120,7 @@ final class LogDurability {
   }
 
   private synchronized void rename(CheckedConsumer<ProgressName, IOException> change) {
-    try {
+    try (var _ = DiskCalls.begin()) {
       if (progress != null && !closed) {
         change.accept(progress);
       }

@@ -74,15 +74,48 @@ class HealthWatchdogTest {
   }
 
   @Test
-  void aDiskWhoseEveryCallIsNearlyOverdueCostsItsNodeTheLeadership() {
+  void aDiskWhoseEveryCallIsNearlyOverdueCostsItsNodeAllWorkUntilItIsQuickAgain() {
     FakeNode sick = start(3);
     sick.probeSeconds = OVERDUE_SECONDS - 1;
-    for (int call = 0; call < 3; call++) {
-      hang(OVERDUE_SECONDS - 1, List.of(sick));
-    }
 
-    assertThat(sick.successors).containsEntry(ClusterMetadata.CONTROLLER_GROUP, List.of(1, 2));
-    assertThat(sick.withdrawals).isZero();
+    for (int call = 0; call < 30; call++) {
+      hang(OVERDUE_SECONDS - 1, List.of(sick));
+      assertThat(sick.isCutOff).isTrue();
+    }
+    sick.probeSeconds = 0;
+    run(MEMORY_SECONDS);
+
+    assertThat(sick.withdrawals).isOne();
+    assertThat(sick.isCutOff).isFalse();
+    assertThat(sick.stopped).isFalse();
+  }
+
+  @Test
+  void aDiskThatIsStuckEvenForTheProbeIsLeftAfterThreeSeconds() {
+    FakeNode sick = start(3);
+    sick.hangs = true;
+    sick.probeHangsToo = true;
+
+    run(HealthWatchdog.STUCK_SECONDS - 1);
+    assertThat(sick.isCutOff).isFalse();
+
+    run(1);
+    assertThat(sick.isCutOff).isTrue();
+  }
+
+  @Test
+  void disksThatAreAllStuckAtAboutTheSameTimeCostNothing() {
+    FakeNode first = start(5);
+    nodes.forEach(node -> node.probeHangsToo = true);
+
+    nodes.forEach(node -> node.hangs = true);
+    // The idle nodes meet the fault only with their next probe, and their timers start at 0.
+    nodes.forEach(node -> node.stallSeconds = node.equals(first) ? 0 : -2);
+    nodes.forEach(node -> node.hungMillis = loop.nowMillis());
+    hang(60, nodes);
+    run(30);
+
+    assertNothingWasGivenUp();
   }
 
   @Test
@@ -219,9 +252,11 @@ class HealthWatchdogTest {
     final Map<Integer, List<Integer>> successors = new HashMap<>();
     List<String> warnings = List.of();
     boolean hangs;
+    boolean probeHangsToo;
     boolean isDown;
     boolean isCutOff;
     boolean stopped;
+    long hungMillis;
     int stallSeconds;
     int probeSeconds;
     int withdrawals;
@@ -235,7 +270,17 @@ class HealthWatchdogTest {
     @Override
     public int diskStallSeconds() {
       stallSeconds = hangs ? stallSeconds + 1 : 0;
-      return stallSeconds;
+      return Math.max(0, stallSeconds);
+    }
+
+    @Override
+    public int probeStallSeconds() {
+      return probeHangsToo ? stallSeconds : 0;
+    }
+
+    @Override
+    public long millisSinceProbe() {
+      return hangs && probeHangsToo ? loop.nowMillis() - hungMillis : 0;
     }
 
     @Override
