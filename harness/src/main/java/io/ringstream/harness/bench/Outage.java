@@ -52,7 +52,7 @@ record Outage(String name, Way way, Victim victim) {
 
   Done carryOut(LocalCluster cluster, Client client) {
     Status status =
-        Await.until("a node in the role", client::status, it -> victim.in(it).isPresent());
+        Await.until("a whole cluster with a node in the role", client::status, it -> it.whole() && victim.in(it).isPresent());
     var loss = new Loss(victim.in(status).orElseThrow(), System.nanoTime(), status);
     switch (way) {
       case KILL -> cluster.kill(loss.node());
