@@ -1,5 +1,6 @@
 package io.ringstream.home;
 
+import java.util.BitSet;
 import io.ringstream.metadata.RingEpochId;
 
 /**
@@ -7,13 +8,16 @@ import io.ringstream.metadata.RingEpochId;
  * no request.
  *
  * <pre>
- * names: fingerprint to a label of its set | era (23 bits), size (36), depth (5)
+ * names: fingerprint to a label of its set | mark (23 bits), size (36), depth (5)
  * sets:  label to a later label of its set | POINTER
  *        root  to its id                   | retired stages (23 bits), size or 0 if it has no record (36), 0 (5)
  * </pre>
  *
  * A pointer comes from a retired stage, so it stays true. A root is one only for its number of
  * retired stages.
+ *
+ * <p>A name's mark stands for its era in one ring epoch, and is 0 if that era had retired. So a new
+ * ring epoch only notes which marks have lapsed, and need not read the cache.
  */
 final class FeederCache implements AutoCloseable {
   static final long POINTER = -1;
@@ -24,7 +28,13 @@ final class FeederCache implements AutoCloseable {
 
   final FingerprintCache names;
   final FingerprintCache sets;
+  private final BitSet lapsedMarks = new BitSet();
   private long ringEpoch;
+
+  /** In this ring epoch, an unretired era's mark is its number plus this. */
+  private int markOffset = 1;
+
+  private int lastMark;
 
   /** The eras that this node saw retired during {@link #ringEpoch}. */
   private int retired;
@@ -42,11 +52,24 @@ final class FeederCache implements AutoCloseable {
    * eras beyond that may have retired in an epoch that this node missed.
    */
   void follow(long newestEpoch, int newestRetired) {
-    if (newestEpoch > ringEpoch && ringEpoch > 0) {
-      names.removeIf(number -> stageOf(number) >= retired);
+    if (newestEpoch > ringEpoch) {
+      lapsedMarks.set(Math.min(retired + markOffset, lastMark + 1), lastMark + 1);
+      markOffset = lastMark + 1 - newestRetired;
     }
     ringEpoch = newestEpoch;
     retired = newestRetired;
+  }
+
+  /** The mark for a name of that era, which is about to be cached. */
+  int markOf(int era) {
+    int mark = era < retired ? 0 : era + markOffset;
+    lastMark = Math.max(lastMark, mark);
+    return mark;
+  }
+
+  /** Whether a name that was cached with that number still has its record. */
+  boolean isCurrent(long number) {
+    return !lapsedMarks.get(stageOf(number));
   }
 
   /** A window of another ring epoch must neither read nor write the cache. */

@@ -98,15 +98,6 @@ final class FingerprintCache implements AutoCloseable {
     setWord(at + 32, number);
   }
 
-  void removeIf(LongPredicate number) {
-    for (int slot = 0; slot < buckets * WAYS; slot++) {
-      long at = bucketAt(slot / WAYS);
-      if ((word(at) & bitsOf(slot)) != 0 && number.test(number(slot))) {
-        setWord(at, word(at) & ~bitsOf(slot));
-      }
-    }
-  }
-
   @Override
   public void close() {
     memory.close();

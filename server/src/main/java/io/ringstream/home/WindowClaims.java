@@ -13,6 +13,7 @@ final class WindowClaims {
   private static final long UNCACHED = -1;
 
   private final Window window;
+  private final FeederCache marks;
   private final FingerprintCache cache;
 
   /** For each home, the names that are claimed there. */
@@ -30,10 +31,11 @@ final class WindowClaims {
   private final long[] keys = new long[2 * FingerprintCache.BATCH];
 
   /** Takes what the cache knows. Only the other names are claimed. */
-  WindowClaims(Window window, FingerprintCache cache, HomeRouter router) {
+  WindowClaims(Window window, FeederCache feeder, HomeRouter router) {
     int names = window.states.length;
     this.window = window;
-    this.cache = cache;
+    this.marks = feeder;
+    this.cache = feeder.names;
     this.entries = new int[names];
     this.unbound = new boolean[names];
     int[] missed = new int[names];
@@ -137,8 +139,8 @@ final class WindowClaims {
     long setLow = in.getLong();
     long size = Varints.get(in);
     window.setOf[name] = window.sets.add(setHigh, setLow, size);
-    return FeederCache.fits(eraOrEntry, size)
-        ? FeederCache.pack(eraOrEntry, size, state)
+    int mark = marks.markOf(eraOrEntry);
+    return FeederCache.fits(mark, size) ? FeederCache.pack(mark, size, state)
         : UNCACHED;
   }
 
@@ -148,7 +150,8 @@ final class WindowClaims {
     int[] slots = cache.findAll(window.links.labelWords(), from, to);
     for (int name = from; name < to; name++) {
       int slot = slots[name - from];
-      if (slot == FingerprintCache.NONE) {
+      if (slot == FingerprintCache.NONE || !marks.isCurrent(cache.number(slot))) {
+        slots[name - from] = FingerprintCache.NONE;
         missed[misses++] = name;
       } else {
         long number = cache.number(slot);

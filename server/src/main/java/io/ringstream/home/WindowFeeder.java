@@ -144,7 +144,7 @@ public final class WindowFeeder {
       this.window =
           new Window(
               contracted, new WindowSets(cache.sets, context.retired(), contracted.labels()));
-      this.claims = new WindowClaims(window, cache.names, router);
+      this.claims = new WindowClaims(window, cache, router);
     }
 
     void claim() {

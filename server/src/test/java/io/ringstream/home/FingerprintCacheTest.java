@@ -27,18 +27,6 @@ class FingerprintCacheTest {
   }
 
   @Test
-  void itForgetsOnlyWhatIsRemoved() {
-    try (FingerprintCache cache = filled()) {
-      cache.removeIf(number -> number % 2 == 1);
-
-      int[] slots = cache.findAll(keys, 0, KEYS);
-      for (int key = 0; key < KEYS; key++) {
-        assertThat(slots[key] == FingerprintCache.NONE).isEqualTo(key % 2 == 1);
-      }
-    }
-  }
-
-  @Test
   void aKeyWithTheSameTagIsAnotherKey() {
     try (FingerprintCache cache = filled()) {
       keys[0] ^= Long.MIN_VALUE;
