@@ -39,6 +39,7 @@ public final class RingReconciler {
   private final DirectoryReconciler directory;
   private final LongSupplier clock;
   private final EraReconciler eras;
+  private final ReplayLog replays;
   private long keepSlowHostsUntilMillis = Long.MIN_VALUE;
 
   public RingReconciler(
@@ -47,6 +48,7 @@ public final class RingReconciler {
       DirectoryReconciler directory,
       LongSupplier clock) {
     this.eras = new EraReconciler(liveness, ringProgress, directory, clock);
+    this.replays = new ReplayLog(ringProgress, clock);
     this.clock = clock;
     this.liveness = liveness;
     this.directory = directory;
@@ -72,6 +74,7 @@ public final class RingReconciler {
 
   private void keepRunning(NextControllerState pendingState, ForestGeneration generation) {
     ClusterMetadata metadata = pendingState.metadata();
+    replays.observe(generation);
     List<Integer> stopping = metadata.membership().stopping();
     if (!generation.ring().assignments().stream()
         .allMatch(assignment -> isManned(metadata, assignment))) {
@@ -177,6 +180,9 @@ public final class RingReconciler {
           next.head(),
           next.ring().stages().stream().map(StageAssignment::host).toList(),
           why);
+      if (next.id() == metadata.forests().serving().id()) {
+        replays.began(next);
+      }
     }
     pendingState.revise(metadata.with(next));
     pendingState.save(next, next.base());
