@@ -229,7 +229,9 @@ public final class ControllerReplica {
     succeed();
     if (replicaHandle.taken().flatMap(taken -> taken.log().silentLeader()).isPresent()) {
       // An election is near. No request may come to show its end, since all wait for that leader.
-      for (long millis = SUCCEED_EVERY_MILLIS; millis < CHECK_EVERY_MILLIS; millis += SUCCEED_EVERY_MILLIS) {
+      for (long millis = SUCCEED_EVERY_MILLIS;
+          millis < CHECK_EVERY_MILLIS;
+          millis += SUCCEED_EVERY_MILLIS) {
         endpoint.loop().after(millis, this::succeed);
       }
     }

@@ -1,7 +1,7 @@
 package io.ringstream.home;
 
-import java.util.BitSet;
 import io.ringstream.metadata.RingEpochId;
+import java.util.BitSet;
 
 /**
  * What a node that feeds windows remembers of one generation, so that a frequent name or set needs

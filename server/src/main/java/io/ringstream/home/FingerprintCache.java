@@ -3,7 +3,6 @@ package io.ringstream.home;
 import io.ringstream.forest.OffHeapMemory;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.util.function.LongPredicate;
 
 /**
  * A cache outside the heap that maps a fingerprint to a label and a number.

@@ -140,8 +140,7 @@ final class WindowClaims {
     long size = Varints.get(in);
     window.setOf[name] = window.sets.add(setHigh, setLow, size);
     int mark = marks.markOf(eraOrEntry);
-    return FeederCache.fits(mark, size) ? FeederCache.pack(mark, size, state)
-        : UNCACHED;
+    return FeederCache.fits(mark, size) ? FeederCache.pack(mark, size, state) : UNCACHED;
   }
 
   /** Appends the names that the cache lacks to {@code missed}, and returns their new count. */

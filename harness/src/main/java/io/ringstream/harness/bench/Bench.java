@@ -88,8 +88,10 @@ public final class Bench implements Callable<Integer> {
 
   private Optional<String> clashOfOptions() {
     boolean own = cluster.urls.isEmpty();
-    if (!own && (search || load.kill != null || !load.outages.isEmpty() || cluster.narrow != null)) {
-      return Optional.of("--search, --kill, --outages and --narrow need their own cluster: leave out --urls.");
+    if (!own
+        && (search || load.kill != null || !load.outages.isEmpty() || cluster.narrow != null)) {
+      return Optional.of(
+          "--search, --kill, --outages and --narrow need their own cluster: leave out --urls.");
     }
     if (own && team.share.count() > 1) {
       return Optional.of("--share needs a cluster that all generators know: give --urls.");

@@ -1,17 +1,17 @@
 package io.ringstream.harness.bench;
 
-import io.ringstream.harness.history.History;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.ringstream.api.Status;
-import io.ringstream.harness.http.Client;
-import io.ringstream.harness.http.Await;
 import io.ringstream.harness.cluster.LocalCluster;
+import io.ringstream.harness.history.History;
+import io.ringstream.harness.http.Await;
+import io.ringstream.harness.http.Client;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.IntStream;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
@@ -38,21 +38,30 @@ record Outage(String name, Way way, Victim victim) {
       figures.put("longest_without_ack_ms", absence.longestWithoutAckMillis());
       figures.put("longest_without_fresh_answer_ms", absence.longestWithoutFreshAnswerMillis());
       figures.put(
-          "with_its_return_ms", run.during(loss.nanos(), endNanos).longestWithoutFreshAnswerMillis());
+          "with_its_return_ms",
+          run.during(loss.nanos(), endNanos).longestWithoutFreshAnswerMillis());
       return figures;
     }
   }
 
   static List<Map<String, Object>> figures(List<Done> all, History history, long endNanos) {
-    ClientStats run = ClientStats.of(history, all.getFirst().loss().nanos(), Math.max(endNanos, all.getLast().untilNanos()));
+    ClientStats run =
+        ClientStats.of(
+            history, all.getFirst().loss().nanos(), Math.max(endNanos, all.getLast().untilNanos()));
     return IntStream.range(0, all.size())
-        .mapToObj(i -> all.get(i).figures(run, i + 1 < all.size() ? all.get(i + 1).loss().nanos() : endNanos))
+        .mapToObj(
+            i ->
+                all.get(i)
+                    .figures(run, i + 1 < all.size() ? all.get(i + 1).loss().nanos() : endNanos))
         .toList();
   }
 
   Done carryOut(LocalCluster cluster, Client client) {
     Status status =
-        Await.until("a whole cluster with a node in the role", client::status, it -> it.whole() && victim.in(it).isPresent());
+        Await.until(
+            "a whole cluster with a node in the role",
+            client::status,
+            it -> it.whole() && victim.in(it).isPresent());
     var loss = new Loss(victim.in(status).orElseThrow(), System.nanoTime(), status);
     switch (way) {
       case KILL -> cluster.kill(loss.node());
@@ -78,7 +87,8 @@ record Outage(String name, Way way, Victim victim) {
           .filter(way -> parts.length == 2 && way.name().toLowerCase(Locale.ROOT).equals(parts[0]))
           .findFirst()
           .map(way -> new Outage(text, way, new Victim.Converter().convert(parts[1])))
-          .orElseThrow(() -> new TypeConversionException("give kill:, freeze: or stop: and a node"));
+          .orElseThrow(
+              () -> new TypeConversionException("give kill:, freeze: or stop: and a node"));
     }
   }
 }

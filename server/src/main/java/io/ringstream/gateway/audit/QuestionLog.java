@@ -1,11 +1,8 @@
 package io.ringstream.gateway.audit;
 
-import java.util.concurrent.ExecutorService;
-import java.util.Optional;
-import java.util.Map;
-import com.google.common.collect.Iterables;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.ringstream.api.Json;
 import io.ringstream.gateway.request.AdmittedRequest;
@@ -19,9 +16,12 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
@@ -149,13 +149,21 @@ public final class QuestionLog implements AutoCloseable {
     List<CompletableFuture<Optional<IOException>>> others =
         users.stream()
             .skip(1)
-            .map(user -> CompletableFuture.supplyAsync(() -> write(user.getKey(), user.getValue(), 0), appenders))
+            .map(
+                user ->
+                    CompletableFuture.supplyAsync(
+                        () -> write(user.getKey(), user.getValue(), 0), appenders))
             .toList();
-    Optional<IOException> first = write(users.getFirst().getKey(), users.getFirst().getValue(), lost);
+    Optional<IOException> first =
+        write(users.getFirst().getKey(), users.getFirst().getValue(), lost);
     Optional<IOException> failure =
-        others.stream().map(CompletableFuture::join).reduce(first, (one, other) -> one.or(() -> other));
+        others.stream()
+            .map(CompletableFuture::join)
+            .reduce(first, (one, other) -> one.or(() -> other));
     if (failure.isPresent() && !isFailing) {
-      LOG.warn("Questions are refused, because their log cannot be written: {}", failure.get().toString());
+      LOG.warn(
+          "Questions are refused, because their log cannot be written: {}",
+          failure.get().toString());
     }
     isFailing = failure.isPresent();
   }

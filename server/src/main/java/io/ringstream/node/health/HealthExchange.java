@@ -1,6 +1,5 @@
 package io.ringstream.node.health;
 
-import java.util.function.IntSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.platform.loop.EventLoop;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.IntSupplier;
 
 /**
  * Lets a node that is in trouble ask how the others' disks are, and tell them what the status

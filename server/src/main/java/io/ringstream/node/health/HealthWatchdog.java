@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * So a stall that all share changes nothing. Time is counted in ticks, so a pause counts as none.
  *
  * <p>One slow call may be a large one, or its thread may lack CPU, so it is overdue only after
- * {@link #OVERDUE_SECONDS}. If the probe's single byte is stuck too, the whole disk is at fault, and
- * {@link #STUCK_SECONDS} are enough. So is a disk on which every probe crawls: to hand over its
+ * {@link #OVERDUE_SECONDS}. If the probe's single byte is stuck too, the whole disk is at fault,
+ * and {@link #STUCK_SECONDS} are enough. So is a disk on which every probe crawls: to hand over its
  * leaderships, or to be marked as slow, would take several syncs of that disk.
  */
 public final class HealthWatchdog {
@@ -131,7 +131,8 @@ public final class HealthWatchdog {
 
   /** An idle node's ticks are late to see a stall that all share, but its probe is missing. */
   private int stallForOthers() {
-    return Math.max(longestStallSeconds, (int) ((host.millisSinceProbe() - PROBE_SLACK_MILLIS) / TICK_MILLIS));
+    return Math.max(
+        longestStallSeconds, (int) ((host.millisSinceProbe() - PROBE_SLACK_MILLIS) / TICK_MILLIS));
   }
 
   private void tick(@Nullable ClusterMetadata metadata) {
@@ -213,10 +214,15 @@ public final class HealthWatchdog {
     withdrawn = wanted;
   }
 
-  /** Whether those nodes are most of those with replicas, and most of every group that this node is in. */
+  /**
+   * Whether those nodes are most of those with replicas, and most of every group that this node is
+   * in.
+   */
   private boolean canRun(ClusterMetadata metadata, List<Integer> nodes) {
-    List<ReplicaPlacement> groups = metadata.placements().groups().stream().map(metadata.placements()::placement).toList();
-    return areMostOf(groups.stream().flatMap(group -> group.holders().stream()).distinct().toList(), nodes)
+    List<ReplicaPlacement> groups =
+        metadata.placements().groups().stream().map(metadata.placements()::placement).toList();
+    return areMostOf(
+            groups.stream().flatMap(group -> group.holders().stream()).distinct().toList(), nodes)
         && groups.stream()
             .filter(placement -> placement.holders().contains(self))
             .allMatch(placement -> canRun(placement, nodes));

@@ -60,9 +60,10 @@ public final class SilentPeers implements Rpc {
         });
   }
 
+  /** A request that may not be relayed is a probe of the line, and must find out for itself. */
   @Override
   public <R> CompletableFuture<R> call(int node, RpcRequest<R> request, long timeoutMillis) {
-    return node == self()
+    return node == self() || !request.mayRelay()
         ? network.call(node, request, timeoutMillis)
         : peer(node).call(request, timeoutMillis);
   }

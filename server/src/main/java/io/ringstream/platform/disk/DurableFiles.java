@@ -54,7 +54,7 @@ public final class DurableFiles {
         FileIo.sync(channel, true);
       }
       try (var _ = DiskCalls.begin()) {
-      Files.move(temporary, file, ATOMIC_MOVE, REPLACE_EXISTING);
+        Files.move(temporary, file, ATOMIC_MOVE, REPLACE_EXISTING);
       }
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot write " + file, e);

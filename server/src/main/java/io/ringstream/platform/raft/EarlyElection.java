@@ -82,7 +82,8 @@ final class EarlyElection {
             voter -> CompletableFuture.supplyAsync(() -> askPreVote(self, voter, last), blocking),
             Map.of(self, Done.DONE),
             granted -> 2 * granted.size() > members.size())
-        .thenApplyAsync(_ -> isStillLost.getAsBoolean() ? begin(lost, self, last) : Done.DONE, blocking);
+        .thenApplyAsync(
+            _ -> isStillLost.getAsBoolean() ? begin(lost, self, last) : Done.DONE, blocking);
   }
 
   private Done askPreVote(int self, int voter, TermIndex last) {

@@ -1,8 +1,8 @@
 package io.ringstream.platform.raft;
 
-import io.ringstream.platform.disk.DiskCalls;
 import static java.util.Objects.requireNonNullElseGet;
 
+import io.ringstream.platform.disk.DiskCalls;
 import io.ringstream.platform.disk.DurableFiles;
 import io.ringstream.platform.loop.FatalExit;
 import io.ringstream.platform.os.PageCache;

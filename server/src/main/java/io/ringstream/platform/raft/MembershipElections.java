@@ -222,13 +222,15 @@ final class MembershipElections {
    * @param hasLostLeader that leader has since been found to be lost, which Ratis cannot know
    * @return empty if Ratis can decide the vote
    */
-  Optional<RequestVoteReplyProto> vote(RequestVoteRequestProto request, boolean hasLiveLeader, boolean hasLostLeader)
+  Optional<RequestVoteReplyProto> vote(
+      RequestVoteRequestProto request, boolean hasLiveLeader, boolean hasLostLeader)
       throws IOException {
     allowStanding();
     RaftServer.Division member = division.get();
     RaftPeerId candidate = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
     synchronized (member) {
-      boolean isKnown = names(member, member.getId()) && names(member, candidate) && !isStarting(member);
+      boolean isKnown =
+          names(member, member.getId()) && names(member, candidate) && !isStarting(member);
       if (member.getInfo().isLeader()
           || !member.getInfo().isAlive()
           || (isKnown && !(request.getPreVote() && hasLostLeader))) {

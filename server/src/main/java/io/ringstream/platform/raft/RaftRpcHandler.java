@@ -79,7 +79,9 @@ final class RaftRpcHandler {
       MembershipElections elections,
       Supplier<RaftServer.Division> division,
       LoopRpc endpoint,
-      LogReservations room, LeaderWatch leaderWatch, Runnable onPromise) {
+      LogReservations room,
+      LeaderWatch leaderWatch,
+      Runnable onPromise) {
     this.leaderWatch = leaderWatch;
     this.onPromise = onPromise;
     this.room = room;
@@ -121,8 +123,9 @@ final class RaftRpcHandler {
     if (reply.getServerReply().getSuccess()) {
       onPromise.run();
       if (!request.getPreVote()) {
-      rejoinGuard.voted(request.getCandidateTerm());
-    }}
+        rejoinGuard.voted(request.getCandidateTerm());
+      }
+    }
     return new Vote(
         fence.own(),
         reply.toByteArray(),

@@ -126,7 +126,8 @@ final class RatisLog<R> implements ReplicatedLog<R>, LeaderWatch.Member {
     this.reconfigurer = new GroupReconfigurer(server, groupId, blocking);
     this.proposer = new EntryProposer(server, groupId, blocking);
     this.leaderWatch = new LeaderWatch(group, endpoint, this);
-    this.earlyElection = new EarlyElection(this::division, this::standing, endpoint.loop(), blocking);
+    this.earlyElection =
+        new EarlyElection(this::division, this::standing, endpoint.loop(), blocking);
     this.responder =
         new RaftRpcHandler(
             group,
@@ -140,7 +141,9 @@ final class RatisLog<R> implements ReplicatedLog<R>, LeaderWatch.Member {
             elections,
             this::division,
             endpoint,
-            room, leaderWatch, earlyElection::promised);
+            room,
+            leaderWatch,
+            earlyElection::promised);
   }
 
   void start(boolean trustDisk) throws IOException {

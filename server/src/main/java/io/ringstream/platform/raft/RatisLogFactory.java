@@ -73,7 +73,11 @@ public final class RatisLogFactory implements ReplicatedLog.Factory {
     recountLater();
     Rpc peers = endpoint.peers();
     peers.whenConnectionBreaks(
-        node -> endpoint.loop().execute(() -> logs.values().forEach(log -> log.leaderWatch().connectionBroke(node))));
+        node ->
+            endpoint
+                .loop()
+                .execute(
+                    () -> logs.values().forEach(log -> log.leaderWatch().connectionBroke(node))));
     peers.serve(RaftCall.class, call -> run(call.group(), log -> log.responder().handle(call)));
     peers.serve(AskVote.class, ask -> run(ask.group(), log -> log.responder().vote(ask)));
     peers.serve(GetTermAndConfig.class, ask -> run(ask.group(), RatisLog::standing));

@@ -1,7 +1,5 @@
 package io.ringstream.gateway.audit;
 
-import org.junit.jupiter.api.Timeout;
-import java.util.concurrent.Phaser;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -15,9 +13,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class QuestionLogTest {
@@ -157,13 +157,18 @@ class QuestionLogTest {
         };
     var log = new QuestionLog(0, files, lost::addAndGet);
     var written =
-        LongStream.range(0, 60).mapToObj(n -> log.add(question("user" + n, List.of("host:a"), n))).toList();
+        LongStream.range(0, 60)
+            .mapToObj(n -> log.add(question("user" + n, List.of("host:a"), n)))
+            .toList();
 
     log.writeWaiting();
 
     assertThat(written).allMatch(line -> line.getNow(false));
     assertThat(files()).hasSize(60);
-    assertThat(lines()).extracting(line -> line.path("by").asText()).hasSize(60).doesNotHaveDuplicates();
+    assertThat(lines())
+        .extracting(line -> line.path("by").asText())
+        .hasSize(60)
+        .doesNotHaveDuplicates();
   }
 
   private QuestionLog open() throws IOException {

@@ -3,6 +3,7 @@ package io.ringstream.node.health;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.controller.protocol.CheckNodes;
+import io.ringstream.controller.protocol.ControllerMessages.AskIncarnation;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.ManualRpc;
 import io.ringstream.platform.rpc.Rpc;
@@ -74,6 +75,13 @@ class SilentPeersTest {
 
     assertThat(network.waiting(CheckNodes.class)).isEmpty();
     assertThat(call(FROZEN)).isNotDone();
+  }
+
+  @Test
+  void aProbeDoesNotTakeTheBreakerForAProcessThatHasEnded() {
+    doubtFor(400);
+
+    assertThat(peers.call(FROZEN, new AskIncarnation(), 2_000)).isNotDone();
   }
 
   @Test

@@ -1,16 +1,16 @@
 package io.ringstream.platform.raft;
 
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import io.ringstream.platform.rpc.RpcRequest;
-import java.io.IOException;
 import static io.ringstream.platform.raft.InProcessGroup.FOUNDERS;
 import static io.ringstream.platform.raft.InProcessGroup.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.platform.raft.RaftMessages.AskVote;
+import io.ringstream.platform.rpc.RpcRequest;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,7 +71,8 @@ class EarlyElectionTest {
 
   private static boolean isPreVote(RpcRequest<?> request) {
     try {
-      return request instanceof AskVote ask && RequestVoteRequestProto.parseFrom(ask.proto()).getPreVote();
+      return request instanceof AskVote ask
+          && RequestVoteRequestProto.parseFrom(ask.proto()).getPreVote();
     } catch (IOException malformed) {
       throw new AssertionError(malformed);
     }
