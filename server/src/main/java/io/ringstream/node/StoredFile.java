@@ -63,6 +63,8 @@ public enum StoredFile {
 
   /** Only their owners' scrubs read these. A start writes them again, or cuts off what is torn. */
   GROWING("shard-\\d+/links/open(-side)?|stages/[\\d-]+\\.journal"),
+  /** Whoever reads one verifies it. It is written again if it is damaged. */
+  SUMMARY("shard-\\d+/links/[\\d-]+\\.summary"),
   /** A task that finds one of these damaged is repeated. */
   SCRATCH(
       "(build|homes|stages/[\\d-]+\\.export)/.+|.+/log/[^/]+/(tmp/.+|current/(rewritten|.+\\.checked))|.+\\.tmp(-?[^/]*/.+)?"),

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Maintains one replica of a shard, in small steps: it fills gaps from the other replicas or from
  * what it has set aside, purges what cuts have dropped and writes in what taggings have added,
- * repacks small chunks and old formats, and scrubs for damage.
+ * repacks small chunks and old formats, summarizes segments, and scrubs for damage.
  */
 final class ReplicaMaintenance {
   private static final long IDLE_MILLIS = 300;
@@ -166,6 +166,9 @@ final class ReplicaMaintenance {
     } else {
       tidy();
       compactor.convertOnce();
+      if (metadata.featureLevel() >= FeatureLevels.THIRD) {
+        compactor.summarizeSome();
+      }
       discardAside(metadata);
       if (log.isCaughtUp()
           && metadata.inheritance().migration().review() instanceof UpgradeReview.Reading) {

@@ -34,12 +34,14 @@ final class ReplicaPurge implements AutoCloseable {
   private final ReadFilter rules;
   private final IndexPurge.Context context;
   private final LinkStore store;
+  private final Pushdown changes;
   private final PairCounts pairCounts;
   private final EventLoop clock;
   private final StepReservation room;
   private final long startMillis;
   private long restUntilMillis;
   private long purgedTo;
+  private @Nullable Search search;
   private @Nullable Segment segment;
   private @Nullable ChunkPurge chunk;
   private @Nullable IndexPurge run;
@@ -57,7 +59,10 @@ final class ReplicaPurge implements AutoCloseable {
     DONE
   }
 
-  private record Segment(PositionRange span, SegmentPurge purge) {}
+  /** The search of one segment for the links that may change. */
+  private record Search(SegmentInfo segment, SpanList candidates, long reached) {}
+
+  private record Segment(PositionRange span, SpanList candidates, SegmentPurge purge) {}
 
   ReplicaPurge(
       int shard,
@@ -70,6 +75,7 @@ final class ReplicaPurge implements AutoCloseable {
     this.context = context;
     this.pairCounts = pairCounts;
     this.store = context.store();
+    this.changes = rules.changesIn(store, context.index());
     this.clock = clock;
     room = new StepReservation(context.ledger());
     startMillis = clock.nowMillis();
@@ -108,7 +114,12 @@ final class ReplicaPurge implements AutoCloseable {
         purgeChunks(segment);
         return Outcome.WORKED;
       }
-      return nextSegment().map(this::start).orElseGet(this::startRun);
+      if (search != null) {
+        return searchOn(search);
+      }
+      return nextSegment()
+          .map(next -> searchOn(new Search(next, new SpanList(), next.span().from())))
+          .orElseGet(this::startRun);
     } catch (MissingLinksException _) {
       // The segment was merged, and comes up again. Or it is damaged, and its gap is filled purged.
       close();
@@ -137,6 +148,7 @@ final class ReplicaPurge implements AutoCloseable {
     if (run != null) {
       run.close();
     }
+    search = null;
     segment = null;
     chunk = null;
     run = null;
@@ -151,11 +163,24 @@ final class ReplicaPurge implements AutoCloseable {
         .findFirst();
   }
 
-  private Outcome start(SegmentInfo next) {
+  private Outcome searchOn(Search now) {
+    PositionRange span = now.segment().span();
+    long reached = changes.addCandidates(new PositionRange(now.reached(), span.to()), now.candidates());
+    search = reached < span.to() ? new Search(now.segment(), now.candidates(), reached) : null;
+    if (search != null) {
+      return Outcome.WORKED;
+    } else if (now.candidates().isEmpty()) {
+      purgedTo = span.to();
+      return Outcome.WORKED;
+    }
+    return start(now.segment(), now.candidates());
+  }
+
+  private Outcome start(SegmentInfo next, SpanList candidates) {
     if (!room.tryTakeForPurge(store, next, rules)) {
       return Outcome.LACKS_ROOM;
     }
-    segment = new Segment(next.span(), store.startPurge(next, rules::mayChange));
+    segment = new Segment(next.span(), candidates, store.startPurge(next, rules::mayChange));
     return Outcome.WORKED;
   }
 
@@ -169,6 +194,10 @@ final class ReplicaPurge implements AutoCloseable {
           purgedTo = now.span().to();
           close();
           return;
+        }
+        if (!now.candidates().overlaps(next.from(), next.to())) {
+          now.purge().replace(List.of(next));
+          continue;
         }
         chunk = new ChunkPurge(rules, next);
       }

@@ -21,10 +21,18 @@ import org.jspecify.annotations.Nullable;
  * the files whose counts differ. So it needs no record of what was dropped, even after a crash.
  */
 public final class IndexPurge implements AutoCloseable {
+  private static final int COMPARED_PER_STEP = 1_024;
+
   private final Context context;
   private final LinkIndex index;
   private final IndexRun run;
   private final Queue<Layer> layersLeft = new ArrayDeque<>();
+
+  /** The buckets whose links must be counted in the segments, of those before {@link #compared}. */
+  private final BitSet toCount = new BitSet();
+
+  private int compared;
+  private @Nullable ChangedBuckets changed;
   private @Nullable StretchScan counting;
   private @Nullable Filtering filtering;
   private long writtenBytes;
@@ -81,8 +89,10 @@ public final class IndexPurge implements AutoCloseable {
     try {
       if (counting == null) {
         counting = startCounting();
+      } else if (changed != null) {
+        compareSome(changed);
       } else if (!counting.isDone()) {
-        counting.readPage(run.span().to(), this::count);
+        countSome(counting);
       } else if (filtering != null) {
         filterSome(filtering);
       } else if (isCheaperToCopy() && index.awaitedCopies().await(run)) {
@@ -125,7 +135,38 @@ public final class IndexPurge implements AutoCloseable {
     boolean onlyLate =
         run.layout() == IndexRun.Layout.LATE_LINKS_APART && !mayLoseLinksOnTime(stretches);
     layersLeft.removeIf(layer -> onlyLate && layer.name() == IndexLayer.MAIN);
+    if (onlyLate) {
+      toCount.set(0, run.buckets());
+    } else {
+      changed = new ChangedBuckets(index, run);
+    }
     return new StretchScan(context.store(), stretches, onlyLate);
+  }
+
+  /** The segments' summaries have both layers' links together, which settles most buckets. */
+  private void compareSome(ChangedBuckets buckets) {
+    int end = Math.min(run.buckets(), compared + COMPARED_PER_STEP);
+    buckets.in(run.positionsOf(compared, end), context.store()).forEach(toCount::set);
+    compared = end;
+    changed = end < run.buckets() ? buckets : null;
+  }
+
+  private void countSome(StretchScan scan) {
+    int first = toCount.nextSetBit(run.bucketOf(scan.position()));
+    if (first < 0) {
+      scan.skipTo(run.span().to());
+    } else {
+      PositionRange span = run.positionsOf(first, toCount.nextClearBit(first));
+      scan.skipTo(span.from());
+      scan.readPage(span.to(), this::count);
+    }
+    for (int bucket = 0; scan.isDone() && bucket < run.buckets(); bucket++) {
+      for (Layer layer : layersLeft) {
+        if (!toCount.get(bucket)) {
+          layer.survivors().perBucket()[bucket] = layer.before().perBucket()[bucket];
+        }
+      }
+    }
   }
 
   private boolean mayLoseLinksOnTime(List<LinkCounts.Stretch> stretches) {

@@ -206,6 +206,7 @@ public final class ShardMessages {
    * @param earlier how far the count has come
    * @param sampleEvery 0, unless the aging of release 0.3 asks, which is declined
    * @param retentionStartSecond if set, the reply has counts by sender and period of arrival
+   * @param only null if all counts are wanted
    */
   @JsonIgnoreProperties("withArrivals")
   public record CountMatches(
@@ -217,8 +218,17 @@ public final class ShardMessages {
       @Nullable Formula held,
       long budgetMillis,
       long sampleEvery,
-      @Since(FeatureLevels.THIRD) @Nullable Long retentionStartSecond)
+      @Since(FeatureLevels.THIRD) @Nullable Long retentionStartSecond,
+      @Since(FeatureLevels.THIRD) @Nullable Only only)
       implements RpcRequest<CountedMatches> {
+    /** What is enough, so that less need be read. The tally's other counts may then be too low. */
+    public enum Only {
+      /** The matching links and the held ones. */
+      MATCHES,
+      /** The same, but the turn ends once a link matches that is not held. */
+      FIRST_MATCH
+    }
+
     public boolean countsBySender() {
       return retentionStartSecond != null;
     }

@@ -17,7 +17,6 @@ public final class GenerationLinks {
   private final PositionRange span;
   private final List<StoredChunk> chunks;
   private final ChunkSource source;
-  private final long nextToRead;
 
   /** Reads this node's replicas. Any thread may call. */
   public interface Reader {
@@ -42,10 +41,8 @@ public final class GenerationLinks {
       ReadFilter rules,
       PositionRange span,
       List<StoredChunk> chunks,
-      ChunkSource source,
-      long nextToRead) {
+      ChunkSource source) {
     this.source = source;
-    this.nextToRead = nextToRead;
     this.clock = clock;
     this.rules = rules;
     this.span = span;
@@ -72,7 +69,7 @@ public final class GenerationLinks {
               counts.add(filtered.counts());
             });
     return new Totals(
-        reached == chunks.getLast().to() ? Math.min(span.to(), nextToRead) : reached,
+        reached,
         links.sum(),
         JobMatchCounts.sum(counts));
   }

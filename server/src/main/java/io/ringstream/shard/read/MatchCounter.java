@@ -14,6 +14,7 @@ final class MatchCounter {
   private final @Nullable LinkPredicate holds;
   private final MatchTally earlier;
   private final @Nullable SenderCounter senders;
+  private final boolean endsAtFirstMatch;
   private long matching;
   private long others;
   private long held;
@@ -22,6 +23,7 @@ final class MatchCounter {
     this.predicate = LinkPredicate.of(request.formula());
     this.holds = request.held() == null ? null : LinkPredicate.of(request.held());
     this.earlier = request.earlier();
+    this.endsAtFirstMatch = request.only() == CountMatches.Only.FIRST_MATCH;
     Long retentionStart = request.retentionStartSecond();
     this.senders = retentionStart == null ? null : new SenderCounter(retentionStart);
   }
@@ -42,6 +44,15 @@ final class MatchCounter {
     if (senders != null) {
       senders.count(filtered.chunk(), filtered.rows(), rows);
     }
+  }
+
+  /** Counts links that surely survive and surely do not match. */
+  void countUnread(int links) {
+    others += links;
+  }
+
+  boolean hasFoundEnough() {
+    return endsAtFirstMatch && matching > 0;
   }
 
   CountedMatches result(long positionsRead) {

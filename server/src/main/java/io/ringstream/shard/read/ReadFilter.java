@@ -59,6 +59,7 @@ public final class ReadFilter {
   private final int endedJobs;
   private final long unreadableEnd;
   private final long upgradedMillis;
+  private final long nameSeed;
   private @Nullable ViewFilter view;
 
   /** A mute is a rule only while its matches are counted. */
@@ -73,6 +74,11 @@ public final class ReadFilter {
 
     boolean isCut() {
       return spec.kind() == Job.Kind.CUT;
+    }
+
+    /** True of the links that it may drop or tag. */
+    Formula changes() {
+      return spec.kind() == Job.Kind.MUTE ? new Formula.Constant(false) : spec.drops();
     }
 
     boolean mayTouch(long from, long earliestMillis, long latestMillis) {
@@ -127,6 +133,7 @@ public final class ReadFilter {
     this.endedJobs = metadata.jobs().ended();
     this.unreadableEnd = unreadableEnd;
     this.upgradedMillis = metadata.inheritance().upgradedMillis();
+    this.nameSeed = WatermarkLinkReader.seedOf(metadata);
     int migrated = metadata.migratedJobs();
     jobs.stream()
         .filter(job -> job.number() > migrated && applied.contains(job) && applies(job))
@@ -201,6 +208,39 @@ public final class ReadFilter {
   /** The position up to which there may be something to drop or to tag. */
   public long end() {
     return rules.stream().mapToLong(Rule::end).max().orElse(0);
+  }
+
+  /** Finds the stored links that these rules may drop or tag. */
+  public Pushdown changesIn(LinkStore store, LinkIndex index) {
+    return pushdown(store, index, rules.stream().map(Rule::changes));
+  }
+
+  /**
+   * Finds the stored links that may match a formula once these rules are applied.
+   *
+   * @param withDropped also those that the rules may drop
+   */
+  Pushdown matchesIn(LinkStore store, LinkIndex index, Formula wanted, boolean withDropped) {
+    Stream<Formula> dropped =
+        withDropped ? rules.stream().filter(Rule::isCut).map(Rule::changes) : Stream.empty();
+    return pushdown(store, index, Stream.concat(Stream.of(wanted), dropped));
+  }
+
+  /**
+   * Summaries lack the tags that these rules add. But the first tagging to change a link sees its
+   * stored tags, so it is enough to take in the links that any tagging matches by those.
+   */
+  private Pushdown pushdown(LinkStore store, LinkIndex index, Stream<Formula> wanted) {
+    Formula any = unreadableEnd > 0 ? new Formula.Constant(true) : new Formula.Or(wanted.toList());
+    var all = new ArrayList<>(List.of(any));
+    // A tagging matters only if it changes what a formula or a later tagging that matters reads.
+    for (Rule rule : rules.reversed()) {
+      String tag = rule.spec().tag();
+      if (tag != null && all.stream().anyMatch(it -> LinkPredicate.mayDependOnTag(it, tag))) {
+        all.add(rule.changes());
+      }
+    }
+    return new Pushdown(store, index, nameSeed, new Formula.Or(all), applied.taggingsThrough());
   }
 
   public boolean mayChange(SegmentInfo segment) {
@@ -284,9 +324,9 @@ public final class ReadFilter {
         () -> clock.nowMillis() > untilMillis, source, chunks, span, takers, taker);
   }
 
-  /** Where to read on after that chunk. A view passes over the segments that its times rule out. */
-  long nextToRead(StoredChunk last, LinkStore store) {
-    return view != null && isOutsideView(last) ? view.skip(store.segments(), last.to()) : last.to();
+  /** Finds the stored links that may be in the view, before or after any of the rules. */
+  Pushdown viewIn(LinkStore store, LinkIndex index) {
+    return matchesIn(store, index, requireNonNull(view).formula(), false);
   }
 
   private boolean isOutsideView(StoredChunk stored) {

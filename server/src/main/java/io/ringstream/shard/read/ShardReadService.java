@@ -54,13 +54,14 @@ public final class ShardReadService {
   private final IntFunction<ShardStateMachine> replicas;
   private final Map<RulesKey, ReadFilter> rulesCache = new ConcurrentHashMap<>();
 
-  private final Map<ViewKey, ReadFilter> viewsCache = new ConcurrentHashMap<>();
+  private final Map<ViewKey, ViewReads> viewsCache = new ConcurrentHashMap<>();
+  private final CountPlans countPlans = new CountPlans();
   private final SharedChunks sharedByFeeds = new SharedChunks(SHARED_FEED_BYTES);
   private final SharedChunks sharedByBuilds = new SharedChunks(SHARED_BUILD_BYTES);
 
   private record RulesKey(long metadataVersion, int shard, AppliedJobs jobs, int purgedThrough) {}
 
-  private record ViewKey(long metadataVersion, int shard, long generation, int purgedThrough) {}
+  private record ViewKey(long metadataVersion, LinkStore store, long generation, int purgedThrough) {}
 
   /**
    * Live feeds have the feed loop and its workers, and questions the query loop. Whatever goes
@@ -126,25 +127,32 @@ public final class ShardReadService {
     ClusterMetadata metadata = metadataCache.metadata();
     ShardStateMachine replica = replicas.apply(shard);
     ForestGeneration reader = generation(metadata, generation);
-    ReadFilter rules =
+    LinkStore store = replica.store();
+    ViewReads view =
         reader.isOfView()
             ? viewsCache.computeIfAbsent(
-                new ViewKey(metadata.version(), shard, generation, replica.purgedThrough()),
-                key -> ReadFilter.ofView(metadata, shard, reader, key.purgedThrough()))
-            : rules(metadata, shard, reader.appliedJobs(), replica);
+                new ViewKey(metadata.version(), store, generation, replica.purgedThrough()),
+                key ->
+                    new ViewReads(
+                        ReadFilter.ofView(metadata, shard, reader, key.purgedThrough()),
+                        store,
+                        replica.index()))
+            : null;
+    ReadFilter rules =
+        view != null ? view.rules() : rules(metadata, shard, reader.appliedJobs(), replica);
     ChunkSource source = metadata.forests().views().isEmpty() ? ChunkSource.DIRECT : shared;
     // This comes after the rules, so that no chunk is from before a purge that they count on.
     var origin =
         new ChunkSource.Origin(
-            replica.store(),
+            store,
             metadata.placements().placement(shard).epoch().number(),
             replica.purgedThrough());
-    List<StoredChunk> chunks = source.read(origin, span, maxLinks);
-    long nextToRead = rules.nextToRead(chunks.getLast(), origin.store());
+    List<StoredChunk> chunks =
+        view != null ? view.read(source, origin, span, maxLinks) : source.read(origin, span, maxLinks);
     // A later cut is purged only after this generation has left the metadata. So if the generation
     // is still there, the read saw no such purge.
     generation(metadataCache.metadata(), generation);
-    return new GenerationLinks(clock, rules, span, chunks, source, nextToRead);
+    return new GenerationLinks(clock, rules, span, chunks, source);
   }
 
   private FeedSlice feedSlice(Feed request) {
@@ -228,7 +236,8 @@ public final class ShardReadService {
     ReadFilter rules =
         rules(metadata, request.shard(), AppliedJobs.at(metadata, request.watermark()), replica);
     var surveyor = new MatchCounter(request);
-    return new LinkSampler(loop, replica.store(), rules, request.earlier(), request.budgetMillis())
+    CountPlan plan = countPlans.take(request, replica, rules);
+    return new LinkSampler(loop, replica.store(), rules, plan, request.earlier(), request.budgetMillis())
         .feed(surveyor)
         .thenApply(
             positionsRead -> {
@@ -237,6 +246,9 @@ public final class ShardReadService {
               if (!request.countsBySender()
                   && metadataCache.metadata().jobs().cutAfter(request.watermark()).isPresent()) {
                 throw RpcException.declined("a cut has taken effect meanwhile");
+              }
+              if (positionsRead < request.earlier().to()) {
+                countPlans.keepForNextTurn(request, plan);
               }
               return surveyor.result(positionsRead);
             });

@@ -12,6 +12,7 @@ import java.util.List;
 
 /** Selects the links of a view's generation, and counts those of which a job changes the choice. */
 final class ViewFilter {
+  private final Formula formula;
   private final LinkPredicate predicate;
   private final List<Integer> awaitedJobs;
 
@@ -20,7 +21,8 @@ final class ViewFilter {
 
   ViewFilter(ForestGeneration generation) {
     ViewScope scope = generation.scope();
-    this.predicate = LinkPredicate.of(scope.selection().formula());
+    this.formula = scope.selection().formula();
+    this.predicate = LinkPredicate.of(formula);
     this.awaitedJobs = scope.awaitedJobs();
     this.lacksTags = predicate.readsTags() && scope.taggingsThrough() > generation.jobsThrough();
   }
@@ -29,25 +31,13 @@ final class ViewFilter {
     return predicate;
   }
 
-  boolean excludes(long earliestMillis, long latestMillis) {
-    return predicate.over(earliestMillis, latestMillis) == RangeMatch.NONE;
+  Formula formula() {
+    return formula;
   }
 
   boolean excludes(StoredChunk stored) {
-    return stored.links() == 0
-        || excludes(stored.chunk().earliestMillis(), stored.chunk().latestMillis());
-  }
-
-  /** The end of the segments from that position on whose times are all outside the view. */
-  long skip(List<SegmentInfo> segments, long from) {
-    long reached = from;
-    for (SegmentInfo segment : segments) {
-      if (segment.span().contains(reached)
-          && (segment.links() == 0 || excludes(segment.earliestMillis(), segment.latestMillis()))) {
-        reached = segment.span().to();
-      }
-    }
-    return reached;
+    return predicate.over(stored.chunk().earliestMillis(), stored.chunk().latestMillis())
+        == RangeMatch.NONE;
   }
 
   /** How many of the view's links that cut drops, at most, if it is an awaited one. */

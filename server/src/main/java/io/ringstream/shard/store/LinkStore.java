@@ -34,6 +34,7 @@ public final class LinkStore implements AutoCloseable {
 
   private final SegmentDirectory directory;
   private final SegmentSet closed;
+  private final SummaryFiles summaries;
   private final SegmentRewriter rewriter;
   private final boolean predatesPurge;
 
@@ -52,7 +53,8 @@ public final class LinkStore implements AutoCloseable {
     closed = new SegmentSet(directory, directory.recover(end));
     predatesPurge = end < purged.end() || !closed.segments().stream().allMatch(purged::covers);
     directory.raiseSerial(purged.lastSerial());
-    rewriter = new SegmentRewriter(directory, closed);
+    summaries = new SummaryFiles(directory, closed);
+    rewriter = new SegmentRewriter(directory, closed, summaries);
     MigratedMark.deleteIfUntrue(directory.path(), end, closed.segments());
     isMigrated = MigratedMark.isIn(directory.path());
     rewriter.trimTo(end);
@@ -242,7 +244,24 @@ public final class LinkStore implements AutoCloseable {
     }
   }
 
+  /**
+   * What can be told of the links from that position on without reading them.
+   *
+   * @throws MissingLinksException as {@link #read} does
+   */
+  public SegmentOutline outlineAt(long position) {
+    PositionRange tail = open.committedSpan();
+    return tail.contains(position)
+        ? SegmentOutline.ofOpen(this, tail)
+        : SegmentOutline.ofClosed(this, closed.at(position), summaries);
+  }
+
   // For the maintenance thread.
+
+  /** Works briefly on a segment that lacks a summary. False if none does. */
+  public boolean summarizeSome() {
+    return summaries.summarizeSome();
+  }
 
   /**
    * Records that the links before {@code end} are migrated. No older damaged file is read again.

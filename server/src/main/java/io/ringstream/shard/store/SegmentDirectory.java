@@ -62,7 +62,7 @@ final class SegmentDirectory {
     // A new file must not take a damaged one's name, and later its place.
     damagedSegments().forEach(old -> lastSerial.accumulateAndGet(old.name().serial(), Math::max));
     List<ClosedSegment> segmentSet = keepNewest(found);
-    deleteUnusedSides(segmentSet);
+    deleteUnusedCompanions(segmentSet);
     sync();
     return segmentSet;
   }
@@ -124,13 +124,23 @@ final class SegmentDirectory {
     return segment.name().sideIn(path);
   }
 
+  Path summaryOf(ClosedSegment segment) {
+    return segment.name().summaryIn(path);
+  }
+
+  void deleteSummaryOf(ClosedSegment segment) {
+    delete(summaryOf(segment));
+  }
+
   void delete(ClosedSegment segment) {
+    deleteSummaryOf(segment);
     delete(fileOf(segment));
     delete(sideFileOf(segment));
   }
 
   /** Quarantines a damaged file, and keeps it: there may be no other replica to replace it. */
   void condemn(ClosedSegment segment, CorruptFileException damage) {
+    deleteSummaryOf(segment);
     Path file = fileOf(segment);
     // Another segment's chunks are sound, but are not this one's links.
     condemn(file, isAnother(file, segment) ? ".0" : "", damage);
@@ -271,12 +281,15 @@ final class SegmentDirectory {
     }
   }
 
-  private void deleteUnusedSides(List<ClosedSegment> kept) {
+  /** Side files and summaries. */
+  private void deleteUnusedCompanions(List<ClosedSegment> kept) {
     var needed = new HashSet<Path>();
-    kept.forEach(segment -> needed.add(sideFileOf(segment)));
+    kept.forEach(segment -> needed.addAll(List.of(sideFileOf(segment), summaryOf(segment))));
     damagedSegments().forEach(segment -> needed.add(segment.sidePath()));
     list().stream()
-        .filter(file -> SegmentFile.isSideFile(file) && !needed.contains(file))
+        .filter(
+            file -> SegmentFile.isSideFile(file) || file.toString().endsWith(SegmentName.SUMMARY_SUFFIX))
+        .filter(file -> !needed.contains(file))
         .forEach(SegmentDirectory::delete);
   }
 

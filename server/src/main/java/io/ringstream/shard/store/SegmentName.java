@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 record SegmentName(long from, long serial) {
   static final String SIDE_SUFFIX = ".side";
 
+  static final String SUMMARY_SUFFIX = ".summary";
   private static final int POSITION_DIGITS = 18;
   private static final Pattern FORM = Pattern.compile("(\\d{18})-(\\d{1,18})\\.segment");
 
@@ -28,6 +29,10 @@ record SegmentName(long from, long serial) {
 
   Path sideIn(Path directory) {
     return directory.resolve(stem() + SIDE_SUFFIX);
+  }
+
+  Path summaryIn(Path directory) {
+    return directory.resolve(stem() + SUMMARY_SUFFIX);
   }
 
   /** The side file in the folder of that other file. */

@@ -36,6 +36,7 @@ public final class SegmentPurge implements AutoCloseable {
 
   private final SegmentRewriter rewriter;
   private final SegmentSet segments;
+  private final SummaryFiles summaries;
   private final ClosedSegment segment;
   private final Queue<ChunkParts> unread = new ArrayDeque<>();
 
@@ -44,12 +45,18 @@ public final class SegmentPurge implements AutoCloseable {
 
   private SegmentRewriter.@Nullable Replacement replacement;
   private @Nullable StoredChunk current;
+  private boolean hasChanged;
+
+  /** The old summary with the changes so far. If it is null, a new one is made later. */
+  private @Nullable SummaryDraft summary;
+
   private Reach reach;
   private long position;
   private long addedSideBytes;
   private long droppedLinks;
 
-  SegmentPurge(SegmentRewriter rewriter, SegmentSet segments, ClosedSegment segment, Reach reach) {
+  SegmentPurge(SegmentRewriter rewriter, SegmentSet segments, SummaryFiles summaries, ClosedSegment segment, Reach reach) {
+this.summaries = summaries;
     this.rewriter = rewriter;
     this.segments = segments;
     this.segment = segment;
@@ -100,18 +107,26 @@ public final class SegmentPurge implements AutoCloseable {
     if (replacement != null) {
       changed.forEach(replacement::add);
     }
+    if (!changed.equals(List.of(old))) {
+      updateSummary(old, changed);
+    }
     position = old.to();
   }
 
   /** Makes the changes visible and durable, all at once. Returns the bytes that were written. */
   public long finish() {
     segments.requireListed(segment);
-    if (replacement != null) {
-      return replacement.publish().bytes();
+    if (replacement == null && newSides.isEmpty()) {
+      return 0;
     }
-    return newSides.isEmpty()
-        ? 0
-        : rewriter.replaceSide(segment, newSides, droppedLinks).sideBytes();
+    ClosedSegment purged =
+        replacement != null
+            ? replacement.publish()
+            : rewriter.replaceSide(segment, newSides, droppedLinks);
+    if (summary != null && purged.contents().links() > 0) {
+      summaries.save(purged, summary);
+    }
+    return replacement != null ? purged.bytes() : purged.sideBytes();
   }
 
   /** Leaves no temporary file behind. */
@@ -120,6 +135,16 @@ public final class SegmentPurge implements AutoCloseable {
     if (replacement != null) {
       replacement.close();
       replacement = null;
+    }
+  }
+
+  private void updateSummary(StoredChunk old, List<StoredChunk> changed) {
+    if (!hasChanged) {
+      hasChanged = true;
+      summary = summaries.of(segment).map(it -> new SummaryDraft(segment.span(), it)).orElse(null);
+    }
+    if (summary != null && !summary.replace(old, changed)) {
+      summary = null;
     }
   }
 

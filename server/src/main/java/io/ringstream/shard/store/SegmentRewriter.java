@@ -17,8 +17,10 @@ import java.util.function.Function;
 final class SegmentRewriter {
   private final SegmentDirectory directory;
   private final SegmentSet segmentSet;
+  private final SummaryFiles summaries;
 
-  SegmentRewriter(SegmentDirectory directory, SegmentSet segmentSet) {
+  SegmentRewriter(SegmentDirectory directory, SegmentSet segmentSet, SummaryFiles summaries) {
+    this.summaries = summaries;
     this.directory = directory;
     this.segmentSet = segmentSet;
   }
@@ -44,7 +46,7 @@ final class SegmentRewriter {
     if (!segment.span().equals(span)) {
       throw new MissingLinksException(span.from());
     }
-    return new SegmentPurge(this, segmentSet, segment, reach.apply(segment));
+    return new SegmentPurge(this, segmentSet, summaries, segment, reach.apply(segment));
   }
 
   Replacement startReplacement(long from) {

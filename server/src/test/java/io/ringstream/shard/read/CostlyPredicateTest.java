@@ -77,9 +77,11 @@ class CostlyPredicateTest {
   void aDryRunGivesWayWithinAChunk() {
     var loop = new ManualEventLoop();
     MatchTally unread = MatchTally.EMPTY.extendedTo(LINKS);
-    var counter = new MatchCounter(new CountMatches(0, unread, 1, 1, costly, null, 0, 0, null));
+    var request = new CountMatches(0, unread, 1, 1, costly, null, 0, 0, null, null);
+    ReadFilter rules = filter(founding);
+    var plan = new CountPlan(replica.store(), replica.index(), rules, request);
 
-    var seen = new LinkSampler(loop, replica.store(), filter(founding), unread, 0).feed(counter);
+    var seen = new LinkSampler(loop, replica.store(), rules, plan, unread, 0).feed(new MatchCounter(request));
     loop.runFor(0);
 
     assertThat(seen.resultNow()).isLessThan(LINKS);

@@ -49,7 +49,7 @@ class ShardReadServiceTest {
   private static final Formula ALL = new Formula.Constant(true);
   private static final CountMatches DRY_RUN =
       new CountMatches(
-          0, MatchTally.EMPTY.extendedTo(LINKS), WATERMARK, 1, ALL, null, 1_000, 0, null);
+          0, MatchTally.EMPTY.extendedTo(LINKS), WATERMARK, 1, ALL, null, 1_000, 0, null, null);
 
   private final ManualEventLoop scan = new ManualEventLoop();
   private final ManualRpc peers = new ManualRpc();
@@ -109,7 +109,7 @@ class ShardReadServiceTest {
     for (long end : new long[] {50_001, LINKS + 90_000}) {
       tally = tally.extendedTo(end);
       while (!tally.isComplete()) {
-        CountedMatches turn = answer(new CountMatches(0, tally, WATERMARK, 1, ALL, null, 0, 0, 0L));
+        CountedMatches turn = answer(new CountMatches(0, tally, WATERMARK, 1, ALL, null, 0, 0, 0L, null));
         long links = turn.arrivals().stream().mapToLong(Arrivals::links).sum();
         assertThat(links).isLessThanOrEqualTo(4_096);
         counted += links;
@@ -123,7 +123,7 @@ class ShardReadServiceTest {
 
   @Test
   void theAgingOfAnEarlierReleaseGetsNoCount() {
-    var sampling = new CountMatches(0, DRY_RUN.earlier(), WATERMARK, 1, ALL, null, 0, 1, null);
+    var sampling = new CountMatches(0, DRY_RUN.earlier(), WATERMARK, 1, ALL, null, 0, 1, null, null);
 
     CompletableFuture<CountedMatches> reply = peers.ask(sampling);
     scan.runFor(0);

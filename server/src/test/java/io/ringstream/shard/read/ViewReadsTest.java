@@ -59,9 +59,19 @@ class ViewReadsTest {
             .with(new ViewScope("v", selection, 0, List.of(), List.of(), 0));
     ReadFilter filter = ReadFilter.ofView(TestMetadata.founding(1), 0, view, 0);
 
-    StoredChunk first = store.read(ALL, 1).getFirst();
+    try (var index = new LinkIndex(folder.resolve("index"), 0, 0)) {
+      var reads = new ViewReads(filter, store, index);
+      var origin = new ChunkSource.Origin(store, 0, 0);
+      var read = new ArrayList<StoredChunk>();
+      for (long at = 0; at < ALL.to(); at = read.getLast().to()) {
+        read.addAll(reads.read(ChunkSource.DIRECT, origin, new PositionRange(at, ALL.to()), 1));
+      }
 
-    assertThat(filter.nextToRead(first, store)).isEqualTo(ALL.to() - LINKS_A_DAY);
+      assertThat(read)
+          .filteredOn(chunk -> chunk.links() > 0)
+          .map(StoredChunk::from)
+          .containsExactly(ALL.to() - LINKS_A_DAY);
+    }
   }
 
   @Test
