@@ -1,6 +1,20 @@
 package io.ringstream.model;
 
+import static java.util.Objects.requireNonNull;
+
 import io.ringstream.model.BlockSummary.Column;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Many of {@link BlockSummary} in columns, by their first positions. A word is stored once, so a

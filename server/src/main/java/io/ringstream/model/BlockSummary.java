@@ -2,7 +2,14 @@ package io.ringstream.model;
 
 import com.google.common.io.ByteArrayDataInput;
 import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
+import com.google.common.primitives.Bytes;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * What is known of a few links without reading them: their positions, the ranges of their times,
@@ -80,12 +87,26 @@ public record BlockSummary(
             first,
             times)
         : new Chunk(
-            text, first, first, times, text, each, List.of(List.of()), first, text, each, text, each, times);
+            text,
+            first,
+            first,
+            times,
+            text,
+            each,
+            List.of(List.of()),
+            first,
+            text,
+            each,
+            text,
+            each,
+            times);
   }
 
   private static List<ByteBuffer> wordsOf(StringDictionary words) {
     return IntStream.range(0, words.size())
-        .mapToObj(it -> ByteBuffer.wrap(Arrays.copyOfRange(words.bytes(), words.start(it), words.end(it))))
+        .mapToObj(
+            it ->
+                ByteBuffer.wrap(Arrays.copyOfRange(words.bytes(), words.start(it), words.end(it))))
         .toList();
   }
 

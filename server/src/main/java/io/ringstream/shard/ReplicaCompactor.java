@@ -5,6 +5,7 @@ import io.ringstream.platform.disk.DiskLedger.Priority;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.SegmentInfo;
+import java.util.function.LongSupplier;
 
 /** Repacks a replica's segments of small chunks or of an earlier release, and summarizes all. */
 final class ReplicaCompactor {

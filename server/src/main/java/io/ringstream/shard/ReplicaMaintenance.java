@@ -8,6 +8,7 @@ import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.ShardPositions;
 import io.ringstream.metadata.UpgradeReview;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.disk.DiskLedger.Priority;
 import io.ringstream.platform.loop.LoopRpc;

@@ -6,13 +6,16 @@ import io.ringstream.shard.index.IndexPurge;
 import io.ringstream.shard.index.IndexRun;
 import io.ringstream.shard.index.PairCounts;
 import io.ringstream.shard.read.ChunkPurge;
+import io.ringstream.shard.read.Pushdown;
 import io.ringstream.shard.read.ReadFilter;
 import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.MissingLinksException;
 import io.ringstream.shard.store.PositionRange;
 import io.ringstream.shard.store.SegmentInfo;
 import io.ringstream.shard.store.SegmentPurge;
+import io.ringstream.shard.store.SpanList;
 import io.ringstream.shard.store.StoredChunk;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -165,7 +168,8 @@ final class ReplicaPurge implements AutoCloseable {
 
   private Outcome searchOn(Search now) {
     PositionRange span = now.segment().span();
-    long reached = changes.addCandidates(new PositionRange(now.reached(), span.to()), now.candidates());
+    long reached =
+        changes.addCandidates(new PositionRange(now.reached(), span.to()), now.candidates());
     search = reached < span.to() ? new Search(now.segment(), now.candidates(), reached) : null;
     if (search != null) {
       return Outcome.WORKED;

@@ -1,6 +1,20 @@
 package io.ringstream.predicate.eval;
 
+import io.ringstream.model.BlockSummaries;
+import io.ringstream.model.BlockSummary;
 import io.ringstream.model.BlockSummary.Column;
+import io.ringstream.model.Chunk;
+import io.ringstream.predicate.Formula;
+import io.ringstream.predicate.FormulaTree;
+import io.ringstream.predicate.StringExpr;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells from their summaries which blocks may have a link that a formula is true of. It errs only

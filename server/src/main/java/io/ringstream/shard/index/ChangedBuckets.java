@@ -1,5 +1,11 @@
 package io.ringstream.shard.index;
 
+import io.ringstream.shard.store.LinkStore;
+import io.ringstream.shard.store.PositionRange;
+import io.ringstream.shard.store.SegmentOutline;
+import java.io.IOException;
+import java.util.stream.IntStream;
+
 /**
  * Finds the buckets in which a run counted other links than the store now has. A run has more until
  * it is purged. It has fewer if it was copied from a replica that has purged more.

@@ -1,5 +1,15 @@
 package io.ringstream.shard.index;
 
+import io.ringstream.shard.store.LinkStore;
+import io.ringstream.shard.store.MissingLinksException;
+import io.ringstream.shard.store.PositionRange;
+import io.ringstream.shard.store.SpanList;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds the positions at which this replica may store a link with one of some names. It takes a
  * run's word only for buckets that have exactly as many links as the run counted, so even a purge

@@ -1,5 +1,15 @@
 package io.ringstream.shard.read;
 
+import io.ringstream.shard.index.LinkIndex;
+import io.ringstream.shard.protocol.MatchTally;
+import io.ringstream.shard.protocol.ShardMessages.CountMatches;
+import io.ringstream.shard.store.LinkStore;
+import io.ringstream.shard.store.MissingLinksException;
+import io.ringstream.shard.store.PositionRange;
+import io.ringstream.shard.store.SegmentOutline;
+import io.ringstream.shard.store.SpanList;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Which of a count's positions must be read, and how many links the others hold. It is worked out
  * in ascending order, over several turns if need be. What it has not reached is read in full.

@@ -1,5 +1,11 @@
 package io.ringstream.shard.read;
 
+import io.ringstream.predicate.Formula;
+import io.ringstream.shard.protocol.ShardMessages.CountMatches;
+import io.ringstream.shard.state.ShardStateMachine;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
 /** The plans of the counts that had the last turns here. Only one loop may call. */
 final class CountPlans {
   private static final int KEPT = 4;
@@ -8,7 +14,13 @@ final class CountPlans {
 
   /** A plan states facts about the links at a watermark, so no purge or merge outdates it. */
   private record Count(
-      int shard, long from, long to, long watermark, Formula formula, boolean countsOthers, boolean bySender) {
+      int shard,
+      long from,
+      long to,
+      long watermark,
+      Formula formula,
+      boolean countsOthers,
+      boolean bySender) {
     static Count of(CountMatches it) {
       return new Count(
           it.shard(),

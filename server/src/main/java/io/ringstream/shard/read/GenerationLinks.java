@@ -68,9 +68,6 @@ public final class GenerationLinks {
               links.add(filtered.rows().cardinality());
               counts.add(filtered.counts());
             });
-    return new Totals(
-        reached,
-        links.sum(),
-        JobMatchCounts.sum(counts));
+    return new Totals(reached, links.sum(), JobMatchCounts.sum(counts));
   }
 }

@@ -5,6 +5,8 @@ import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.shard.protocol.MatchTally;
 import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.PositionRange;
+import io.ringstream.shard.store.StoredChunk;
+import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -111,7 +113,8 @@ final class LinkSampler {
     for (StoredChunk chunk : passedOver) {
       long[] positions = chunk.positions();
       counter.countUnread(
-          ReadFilter.rowsBefore(positions, reached) - ReadFilter.rowsBefore(positions, span.from()));
+          ReadFilter.rowsBefore(positions, reached)
+              - ReadFilter.rowsBefore(positions, span.from()));
     }
     return reached;
   }

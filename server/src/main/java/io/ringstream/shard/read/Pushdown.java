@@ -1,5 +1,21 @@
 package io.ringstream.shard.read;
 
+import io.ringstream.model.BlockSummaries;
+import io.ringstream.predicate.Formula;
+import io.ringstream.predicate.eval.SummaryEvaluator;
+import io.ringstream.shard.index.LinkIndex;
+import io.ringstream.shard.index.NameHashSet;
+import io.ringstream.shard.index.NamedPositions;
+import io.ringstream.shard.store.LinkStore;
+import io.ringstream.shard.store.PositionRange;
+import io.ringstream.shard.store.SegmentOutline;
+import io.ringstream.shard.store.SpanList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.LongStream;
+
 /**
  * Finds where one replica may store a link that a formula is true of, so that nothing else need be
  * read. Names go to the index, and all else to the segments' summaries. Whatever those lack, it

@@ -1,5 +1,7 @@
 package io.ringstream.shard.read;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Streams;
 import io.ringstream.api.Job;
 import io.ringstream.api.Link;
@@ -14,9 +16,11 @@ import io.ringstream.model.Chunk;
 import io.ringstream.model.PackedChunk;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.eval.LinkPredicate;
 import io.ringstream.predicate.eval.RangeMatch;
 import io.ringstream.shard.index.IndexRun;
+import io.ringstream.shard.index.LinkIndex;
 import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.PositionRange;
 import io.ringstream.shard.store.SegmentInfo;

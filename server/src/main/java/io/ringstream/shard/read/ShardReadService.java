@@ -61,7 +61,8 @@ public final class ShardReadService {
 
   private record RulesKey(long metadataVersion, int shard, AppliedJobs jobs, int purgedThrough) {}
 
-  private record ViewKey(long metadataVersion, LinkStore store, long generation, int purgedThrough) {}
+  private record ViewKey(
+      long metadataVersion, LinkStore store, long generation, int purgedThrough) {}
 
   /**
    * Live feeds have the feed loop and its workers, and questions the query loop. Whatever goes
@@ -148,7 +149,9 @@ public final class ShardReadService {
             metadata.placements().placement(shard).epoch().number(),
             replica.purgedThrough());
     List<StoredChunk> chunks =
-        view != null ? view.read(source, origin, span, maxLinks) : source.read(origin, span, maxLinks);
+        view != null
+            ? view.read(source, origin, span, maxLinks)
+            : source.read(origin, span, maxLinks);
     // A later cut is purged only after this generation has left the metadata. So if the generation
     // is still there, the read saw no such purge.
     generation(metadataCache.metadata(), generation);
@@ -237,7 +240,8 @@ public final class ShardReadService {
         rules(metadata, request.shard(), AppliedJobs.at(metadata, request.watermark()), replica);
     var surveyor = new MatchCounter(request);
     CountPlan plan = countPlans.take(request, replica, rules);
-    return new LinkSampler(loop, replica.store(), rules, plan, request.earlier(), request.budgetMillis())
+    return new LinkSampler(
+            loop, replica.store(), rules, plan, request.earlier(), request.budgetMillis())
         .feed(surveyor)
         .thenApply(
             positionsRead -> {

@@ -1,5 +1,17 @@
 package io.ringstream.shard.read;
 
+import com.google.common.base.Suppliers;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.shard.index.LinkIndex;
+import io.ringstream.shard.store.LinkStore;
+import io.ringstream.shard.store.MissingLinksException;
+import io.ringstream.shard.store.PositionRange;
+import io.ringstream.shard.store.SpanList;
+import io.ringstream.shard.store.StoredChunk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
 /** Reads only the chunks that may have a link of a view's generation. Any thread may call. */
 final class ViewReads {
   /** After so many steps of the search, a read returns what it has. */
@@ -22,7 +34,8 @@ final class ViewReads {
   }
 
   /** As {@link ChunkSource#read}, with vacant chunks in place of those that it passes over. */
-  List<StoredChunk> read(ChunkSource source, ChunkSource.Origin origin, PositionRange span, int maxLinks) {
+  List<StoredChunk> read(
+      ChunkSource source, ChunkSource.Origin origin, PositionRange span, int maxLinks) {
     var chunks = new ArrayList<StoredChunk>();
     long reached = span.from();
     int links = 0;

@@ -288,7 +288,9 @@ final class SegmentDirectory {
     damagedSegments().forEach(segment -> needed.add(segment.sidePath()));
     list().stream()
         .filter(
-            file -> SegmentFile.isSideFile(file) || file.toString().endsWith(SegmentName.SUMMARY_SUFFIX))
+            file ->
+                SegmentFile.isSideFile(file)
+                    || file.toString().endsWith(SegmentName.SUMMARY_SUFFIX))
         .filter(file -> !needed.contains(file))
         .forEach(SegmentDirectory::delete);
   }

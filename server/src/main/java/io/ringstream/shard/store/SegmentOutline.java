@@ -1,5 +1,11 @@
 package io.ringstream.shard.store;
 
+import io.ringstream.model.BlockSummaries;
+import io.ringstream.model.BlockSummary;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.function.Supplier;
+
 /** What can be told of one segment's links without unpacking them. Any thread may call. */
 public final class SegmentOutline {
   private final LinkStore store;

@@ -55,8 +55,13 @@ public final class SegmentPurge implements AutoCloseable {
   private long addedSideBytes;
   private long droppedLinks;
 
-  SegmentPurge(SegmentRewriter rewriter, SegmentSet segments, SummaryFiles summaries, ClosedSegment segment, Reach reach) {
-this.summaries = summaries;
+  SegmentPurge(
+      SegmentRewriter rewriter,
+      SegmentSet segments,
+      SummaryFiles summaries,
+      ClosedSegment segment,
+      Reach reach) {
+    this.summaries = summaries;
     this.rewriter = rewriter;
     this.segments = segments;
     this.segment = segment;

@@ -1,5 +1,7 @@
 package io.ringstream.shard.store;
 
+import java.util.Arrays;
+
 /** A set of positions, as ascending spans. If there are very many, close ones are joined. */
 public final class SpanList {
   /** From so many spans on, each further one needs a wider gap, which bounds their number. */

@@ -1,5 +1,15 @@
 package io.ringstream.shard.store;
 
+import io.ringstream.model.BlockSummaries;
+import io.ringstream.model.BlockSummary;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** The summaries of a segment's blocks, while they are first made, or changed by a purge. */
 final class SummaryDraft {
   /** A longer segment has few bytes for its positions, so its frames are quick to count. */

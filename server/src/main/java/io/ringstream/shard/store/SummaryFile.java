@@ -1,6 +1,18 @@
 package io.ringstream.shard.store;
 
 import com.github.luben.zstd.Zstd;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import io.ringstream.model.BlockSummaries;
+import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.disk.ChecksummedFile;
+import io.ringstream.platform.disk.CorruptFileException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The summaries of one closed segment's blocks. A block is a chunk's late links, or its others. The

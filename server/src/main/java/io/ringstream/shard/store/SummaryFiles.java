@@ -1,5 +1,15 @@
 package io.ringstream.shard.store;
 
+import com.google.common.collect.Iterables;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The {@link SummaryFile} of each closed segment. Any thread may read, and the maintenance thread
  * writes. A file goes with its segment, so it keeps no word of a link that has been purged.

@@ -81,7 +81,9 @@ class CostlyPredicateTest {
     ReadFilter rules = filter(founding);
     var plan = new CountPlan(replica.store(), replica.index(), rules, request);
 
-    var seen = new LinkSampler(loop, replica.store(), rules, plan, unread, 0).feed(new MatchCounter(request));
+    var seen =
+        new LinkSampler(loop, replica.store(), rules, plan, unread, 0)
+            .feed(new MatchCounter(request));
     loop.runFor(0);
 
     assertThat(seen.resultNow()).isLessThan(LINKS);

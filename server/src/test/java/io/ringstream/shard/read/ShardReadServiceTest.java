@@ -109,7 +109,8 @@ class ShardReadServiceTest {
     for (long end : new long[] {50_001, LINKS + 90_000}) {
       tally = tally.extendedTo(end);
       while (!tally.isComplete()) {
-        CountedMatches turn = answer(new CountMatches(0, tally, WATERMARK, 1, ALL, null, 0, 0, 0L, null));
+        CountedMatches turn =
+            answer(new CountMatches(0, tally, WATERMARK, 1, ALL, null, 0, 0, 0L, null));
         long links = turn.arrivals().stream().mapToLong(Arrivals::links).sum();
         assertThat(links).isLessThanOrEqualTo(4_096);
         counted += links;
@@ -123,7 +124,8 @@ class ShardReadServiceTest {
 
   @Test
   void theAgingOfAnEarlierReleaseGetsNoCount() {
-    var sampling = new CountMatches(0, DRY_RUN.earlier(), WATERMARK, 1, ALL, null, 0, 1, null, null);
+    var sampling =
+        new CountMatches(0, DRY_RUN.earlier(), WATERMARK, 1, ALL, null, 0, 1, null, null);
 
     CompletableFuture<CountedMatches> reply = peers.ask(sampling);
     scan.runFor(0);

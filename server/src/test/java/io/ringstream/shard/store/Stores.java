@@ -68,7 +68,7 @@ public final class Stores {
     };
   }
 
-  static NavigableMap<Long, Link> linksIn(List<StoredChunk> chunks) {
+  public static NavigableMap<Long, Link> linksIn(List<StoredChunk> chunks) {
     var links = new TreeMap<Long, Link>();
     for (StoredChunk stored : chunks) {
       Chunk chunk = stored.chunk().unpack();
