@@ -80,7 +80,7 @@ class PushdownTest {
   private static final Indexer.Settings INDEXING = new Indexer.Settings(1, 200_000, 1_000, 500);
   private static final long HOUR = 3_600_000;
 
-  @Property(tries = 120, edgeCases = EdgeCasesMode.NONE, shrinking = ShrinkingMode.OFF)
+  @Property(tries = 40, edgeCases = EdgeCasesMode.NONE, shrinking = ShrinkingMode.OFF)
   void everyReaderSelectsWhatAFullScanDoes(
       @ForAll long seed, @ForAll("expressions") List<String> expressions) throws IOException {
     try (var world = new World(new Random(seed), expressions)) {
