@@ -12,6 +12,7 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.model.CursorSigner;
 import io.ringstream.model.NameHasher;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.Futures;
@@ -52,7 +53,10 @@ final class LinkCounter {
 
   /** What the shards are to count. See {@link CountMatches}. */
   private record Question(
-      Formula formula, Optional<Formula> held, @Nullable Long retentionStartSecond) {
+      Formula formula,
+      Optional<Formula> held,
+      @Nullable Long retentionStartSecond,
+      CountMatches.@Nullable Only only) {
     boolean readsTags() {
       return Stream.concat(Stream.of(formula), held.stream())
           .anyMatch(it -> LinkPredicate.of(it).readsTags());
@@ -198,8 +202,13 @@ final class LinkCounter {
 
   /** Counts on for one turn, in the links as they are at that watermark. */
   CompletableFuture<List<MatchTally>> takeTurn(
-      Formula formula, Formula held, List<MatchTally> shards, ReadResponse at) {
-    var question = new Question(formula, Optional.of(held), null);
+      Formula formula,
+      Formula held,
+      CountMatches.Only only,
+      List<MatchTally> shards,
+      ReadResponse at) {
+    boolean isUnderstood = metadataCache.metadata().featureLevel() >= FeatureLevels.THIRD;
+    var question = new Question(formula, Optional.of(held), null, isUnderstood ? only : null);
     return takeTurn(question, shards, at.watermark(), at.metadataVersion())
         .thenApply(LinkCounter::tallies);
   }
@@ -225,7 +234,7 @@ final class LinkCounter {
             formula ->
                 predicates
                     .compileKept(protections, predicate, spared, nowMillis)
-                    .thenApply(held -> new Question(formula, held, retentionStartSecond)));
+                    .thenApply(held -> new Question(formula, held, retentionStartSecond, null)));
   }
 
   private CompletableFuture<List<CountedMatches>> takeTurn(
@@ -243,7 +252,8 @@ final class LinkCounter {
                         question.held().orElse(null),
                         TURN_MILLIS,
                         0,
-                        question.retentionStartSecond()))
+                        question.retentionStartSecond(),
+                        question.only()))
             .map(request -> askReplicas(request).exceptionallyCompose(_ -> askAgain(request)))
             .toList());
   }

@@ -11,6 +11,7 @@ import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.IntExpr;
 import io.ringstream.predicate.eval.SparedTags.Spared;
 import io.ringstream.shard.protocol.MatchTally;
+import io.ringstream.shard.protocol.ShardMessages.CountMatches;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -124,7 +125,10 @@ final class TagChecker {
               : new Formula.And(List.of(isTagged, cut.spec().formula()));
       Formula held = missing == null ? NO_LINK : cut.spec().pinnedHeld().orElse(NO_LINK);
       List<MatchTally> from = searched;
-      return links.readPresent().thenCompose(now -> links.takeTurn(wanted, held, from, now));
+      return links
+          .readPresent()
+          .thenCompose(
+              now -> links.takeTurn(wanted, held, CountMatches.Only.FIRST_MATCH, from, now));
     }
 
     private void note(List<MatchTally> reached) {

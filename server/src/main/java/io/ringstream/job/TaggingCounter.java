@@ -18,6 +18,7 @@ import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.IntExpr;
 import io.ringstream.predicate.StringExpr;
 import io.ringstream.shard.protocol.MatchTally;
+import io.ringstream.shard.protocol.ShardMessages.CountMatches;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -119,7 +120,12 @@ final class TaggingCounter {
     JobRecord tagging = from.tagging();
     Formula untaggable = hasNoRoomFor(requireNonNull(tagging.spec().tag()));
     return links
-        .takeTurn(tagging.spec().formula(), untaggable, from.shards(), from.at())
+        .takeTurn(
+            tagging.spec().formula(),
+            untaggable,
+            CountMatches.Only.MATCHES,
+            from.shards(),
+            from.at())
         .thenApply(shards -> new Count(tagging, from.at(), shards));
   }
 

@@ -229,30 +229,6 @@ public final class ShardMessages {
       FIRST_MATCH
     }
 
-    /** Asks for all counts. */
-    public CountMatches(
-        int shard,
-        MatchTally earlier,
-        long watermark,
-        long metadataVersion,
-        Formula formula,
-        @Nullable Formula held,
-        long budgetMillis,
-        long sampleEvery,
-        @Nullable Long retentionStartSecond) {
-      this(
-          shard,
-          earlier,
-          watermark,
-          metadataVersion,
-          formula,
-          held,
-          budgetMillis,
-          sampleEvery,
-          retentionStartSecond,
-          null);
-    }
-
     public boolean countsBySender() {
       return retentionStartSecond != null;
     }
