@@ -34,7 +34,7 @@ public final class SummaryEvaluator {
   /** The blocks that may have a link of which some part of the formula is true, and false. */
   private record Outcomes(BitSet mayBeTrue, BitSet mayBeFalse) {
     Outcomes not() {
-      return new Outcomes(mayBeFalse, mayBeTrue);
+      return new Outcomes(/* mayBeTrue= */ mayBeFalse, /* mayBeFalse= */ mayBeTrue);
     }
 
     Outcomes and(Outcomes other) {
