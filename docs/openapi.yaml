@@ -30,8 +30,8 @@ info:
     lacks anything those replies showed gives 503 to all but the status, which warns of it. A text that
     this cluster did not give counts as `0`. Replies lack the header until an upgrade from 0.3.0 is finalized.
 
-    An answer about groups has a `Server-Timing` header, which says where its time went. Its names
-    are for people, and may change.
+    An answer about groups and an acknowledgement have a `Server-Timing` header, which says where
+    the time went. Its names are for people, and may change.
 
     Names are compared byte for byte. A query is percent-encoded UTF-8 in which `+` is a space and
     only `&` separates parameters. An unknown parameter or body field gets 422, an unknown path 404,

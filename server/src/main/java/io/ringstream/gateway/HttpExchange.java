@@ -1,5 +1,7 @@
 package io.ringstream.gateway;
 
+import io.ringstream.api.Preview;
+import io.ringstream.platform.metrics.ServerTiming;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Ascii;
@@ -434,7 +436,16 @@ final class HttpExchange {
   private void tellTimeline(QuestionTimeline timeline) {
     if (written == null) {
       long totalMillis = Duration.ofNanos(System.nanoTime() - beganNanos).toMillis();
-      request.response().putHeader("Server-Timing", timeline.serverTiming(totalMillis));
+      request.response().putHeader(ServerTiming.HEADER, timeline.serverTiming(totalMillis));
+    }
+  }
+
+  private void tellPhases(AdmittedRequest call, BatchAttempt saved, Object value) {
+    if (written == null && !(value instanceof Preview)) {
+      long uploadMillis = (call.deadline().startNanos() - beganNanos) / 1_000_000;
+      long totalMillis = (System.nanoTime() - beganNanos) / 1_000_000;
+      ServerTiming timing = watching.phases().record(saved.timeline(), uploadMillis, totalMillis);
+      request.response().putHeader(ServerTiming.HEADER, timing.toString());
     }
   }
 
@@ -478,6 +489,7 @@ final class HttpExchange {
       call.claim().shrinkTo(reply.body().length);
       if (attempt != null) {
         attempt.saved();
+        tellPhases(call, attempt, value);
       }
       watching.served(
           tokenName, call.route(), value, Duration.ofNanos(System.nanoTime() - beganNanos));

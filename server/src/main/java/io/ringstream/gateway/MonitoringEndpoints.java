@@ -40,6 +40,7 @@ final class MonitoringEndpoints {
   private final Counters counters;
   private final MetricsWriter scrape;
   private final BatchOutcomes batches;
+  private final BatchPhases phases;
   private final @Nullable QuestionLog questions;
 
   MonitoringEndpoints(ClusterApi cluster, Counters counters, @Nullable QuestionLog questions) {
@@ -48,6 +49,7 @@ final class MonitoringEndpoints {
     this.counters = counters;
     this.scrape = new MetricsWriter(counters);
     this.batches = new BatchOutcomes(counters);
+    this.phases = new BatchPhases(counters);
     // Prometheus cannot see the first rise of a counter that it has not seen at zero.
     counters.add(Metric.STALE_ANSWERS_TOTAL, 0);
     counters.add(Metric.LINKS_ACKNOWLEDGED_TOTAL, 0);
@@ -108,6 +110,10 @@ final class MonitoringEndpoints {
     return questions == null || question == null
         ? completedFuture(true)
         : questions.add(question, reply, watermark);
+  }
+
+  BatchPhases phases() {
+    return phases;
   }
 
   void acknowledged(Receipt receipt) {

@@ -1,5 +1,13 @@
 package io.ringstream.ingest;
 
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.model.BatchTimeline.Phase;
+import java.util.function.IntConsumer;
+import java.util.PrimitiveIterator;
+import java.util.OptionalInt;
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.loop.RecentRate;
+import io.ringstream.platform.loop.Beat;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -30,23 +38,35 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** Routes each batch to the leader of its shard. */
+/**
+ * Routes each batch to the leader of its shard. While so many arrive that they can share messages,
+ * they leave on the {@link Beat}.
+ */
 public final class BatchRouter implements ClusterApi.Links {
   private static final long REROUTE_MILLIS = 25;
 
   private final LoopRpc endpoint;
   private final MetadataCache metadataCache;
   private final RandomGenerator random;
-  private final PeriodicRelease deferred;
+  private final Beat beat;
+  private final RecentRate rate = new RecentRate();
+  private final BatchCoalescer coalescer;
   private final ProbeCache probed = new ProbeCache();
-  private final Map<Integer, Route> ways = new HashMap<>();
+  private final Map<Integer, LeaderClient> leaders = new HashMap<>();
+  private RelayGrid grid = new RelayGrid(new int[0], 0);
+  private long gridMillis = Long.MIN_VALUE;
 
-  /** How batches get to one shard. */
-  private record Route(LeaderClient leader, BatchCoalescer coalescer, BatchCoalescer probes) {}
+  /**
+   * One batch on its way.
+   *
+   * @param company how many batches left this node together with it
+   */
+  private record Trip(Batch batch, long deadlineMillis, int company) {}
 
   public BatchRouter(
       LoopRpc endpoint, MetadataCache metadataCache, RandomGenerator random, InstantSource clock) {
-    this.deferred = new PeriodicRelease(endpoint.loop(), clock);
+    this.beat = new Beat(endpoint.loop(), clock);
+    this.coalescer = new BatchCoalescer(endpoint, 0, this::hasThirdLevel);
     this.endpoint = endpoint;
     this.metadataCache = metadataCache;
     this.random = random;
@@ -54,14 +74,50 @@ public final class BatchRouter implements ClusterApi.Links {
 
   @Override
   public CompletableFuture<Long> save(Batch batch, long timeoutMillis) {
-    long deadlineMillis = endpoint.loop().nowMillis() + timeoutMillis;
-    Supplier<CompletableFuture<Saved>> submit =
-        () -> endpoint.loop().submit(() -> dispatch(batch, deadlineMillis));
-    CompletableFuture<Saved> saved =
-        batch.deferrable()
-            ? completedFuture(submit).thenComposeAsync(Supplier::get, deferred)
-            : submit.get();
-    return saved.thenApply(Saved::watermark);
+    EventLoop loop = endpoint.loop();
+    long beganMillis = loop.nowMillis();
+    var saved = new CompletableFuture<Saved>();
+    IntConsumer leave =
+        company -> {
+          batch.timeline().set(Phase.BEAT, loop.nowMillis() - beganMillis);
+          loop.runInto(saved, () -> dispatch(new Trip(batch, beganMillis + timeoutMillis, company)));
+        };
+    long periodMillis = periodFor(batch);
+    if (periodMillis == 0) {
+      loop.execute(() -> leave.accept(1));
+    } else {
+      beat.hold(periodMillis, leave);
+    }
+    return saved.thenApply(
+        reply -> {
+          if (reply.times() != null) {
+            reply.times().copyTo(batch.timeline());
+          }
+          batch.timeline().setToRest(Phase.NETWORK, loop.nowMillis() - beganMillis);
+          return reply.watermark();
+        });
+  }
+
+  /** Returns 0 if the batch should leave at once, since it would find no other for its shard. */
+  private long periodFor(Batch batch) {
+    long bytes = batch.bytes();
+    if (bytes > BatchCoalescer.MAX_BATCH_BYTES) {
+      return 0;
+    }
+    long periodMillis = beat.periodMillis();
+    long batchesInPeriod = rate.count(endpoint.loop().nowMillis()) * periodMillis / 1_000;
+    int shards = metadataCache.metadata().placements().shards().size();
+    if (batch.deferrable()) {
+      return Beat.LONGEST_MILLIS;
+    }
+    boolean isSmall = bytes <= BatchCoalescer.SMALL_BYTES;
+    return batchesInPeriod >= (isSmall ? Math.min(shards, RelayGrid.MIN_NODES) : shards)
+        ? periodMillis
+        : 0;
+  }
+
+  private boolean hasThirdLevel() {
+    return metadataCache.metadata().featureLevel() >= FeatureLevels.THIRD;
   }
 
   @Override
@@ -87,29 +143,24 @@ public final class BatchRouter implements ClusterApi.Links {
                     .findFirst());
   }
 
-  private CompletableFuture<Saved> dispatch(Batch batch, long deadlineMillis) {
+  private CompletableFuture<Saved> dispatch(Trip trip) {
     ClusterMetadata metadata = metadataCache.metadata();
-    return findEarlierTry(batch, metadata.placements().routing(), deadlineMillis)
+    return findEarlierTry(trip.batch(), metadata.placements().routing(), trip.deadlineMillis())
         .thenCompose(
             found ->
-                found.equals(Saved.NOT_YET)
-                    ? saveAtItsShard(batch, metadata, deadlineMillis)
-                    : completedFuture(found))
+                found.equals(Saved.NOT_YET) ? saveAtItsShard(trip, metadata) : completedFuture(found))
         .thenCompose(
-            saved ->
-                saved.equals(Saved.MISROUTED)
-                    ? dispatchAgain(batch, deadlineMillis)
-                    : completedFuture(saved));
+            saved -> saved.equals(Saved.MISROUTED) ? dispatchAgain(trip) : completedFuture(saved));
   }
 
   /** A shard knows a newer routing, which reaches this node with its next heartbeat. */
-  private CompletableFuture<Saved> dispatchAgain(Batch batch, long deadlineMillis) {
-    return leftMillis(deadlineMillis) <= REROUTE_MILLIS
+  private CompletableFuture<Saved> dispatchAgain(Trip trip) {
+    return leftMillis(trip.deadlineMillis()) <= REROUTE_MILLIS
         ? failedFuture(RpcException.unknown("this node has yet to hear of the new shards"))
         : endpoint
             .loop()
             .pause(REROUTE_MILLIS)
-            .thenCompose(_ -> dispatch(batch, deadlineMillis))
+            .thenCompose(_ -> dispatch(trip))
             .exceptionallyCompose(BatchRouter::inDoubt);
   }
 
@@ -143,11 +194,10 @@ public final class BatchRouter implements ClusterApi.Links {
 
   private CompletableFuture<Saved> probe(
       int shard, Batch batch, int routingVersion, long deadlineMillis) {
-    Route way = wayTo(shard);
-    return way.leader()
+    return leaderOf(shard)
         .call(
             (node, millis) ->
-                way.probes().send(node, Save.probe(shard, batch, routingVersion, millis)),
+                coalescer.send(node, Save.probe(shard, batch, routingVersion, millis)),
             true,
             leftMillis(deadlineMillis))
         .whenComplete(
@@ -158,41 +208,52 @@ public final class BatchRouter implements ClusterApi.Links {
             });
   }
 
-  private CompletableFuture<Saved> saveAtItsShard(
-      Batch batch, ClusterMetadata metadata, long deadlineMillis) {
-    Batch.Origin origin = batch.origin();
+  private CompletableFuture<Saved> saveAtItsShard(Trip trip, ClusterMetadata metadata) {
+    Batch.Origin origin = trip.batch().origin();
     ShardRouting routing = metadata.placements().routing();
     int shard = origin == null ? anyShard(metadata) : routing.current().shardOf(origin);
+    // Only the first try goes through a relay, which may be why it fails.
+    PrimitiveIterator.OfInt relay = relayFor(trip, shard).stream().iterator();
     // A batch without an origin cannot be deduplicated, so a retry could save it twice.
-    return wayTo(shard)
-        .leader()
+    return leaderOf(shard)
         .call(
             (node, _) ->
                 send(
+                    relay.hasNext() ? relay.nextInt() : node,
                     node,
                     shard,
                     routing.version(),
-                    batch,
-                    BatchFragment.split(batch, random.nextLong()),
-                    deadlineMillis),
+                    trip,
+                    BatchFragment.split(trip.batch(), random.nextLong())),
             origin != null,
-            leftMillis(deadlineMillis));
+            leftMillis(trip.deadlineMillis()));
+  }
+
+  /** A batch without an origin could not be sent again if its relay failed. */
+  private OptionalInt relayFor(Trip trip, int shard) {
+    if (trip.company() == 1
+        || trip.batch().origin() == null
+        || trip.batch().bytes() > BatchCoalescer.SMALL_BYTES
+        || !hasThirdLevel()) {
+      return OptionalInt.empty();
+    }
+    if (endpoint.loop().nowMillis() >= gridMillis + Beat.LONGEST_MILLIS / 2) {
+      gridMillis = endpoint.loop().nowMillis();
+      grid = RelayGrid.of(metadataCache, endpoint.self());
+    }
+    return grid.relayTo(shard, trip.company());
   }
 
   private long leftMillis(long deadlineMillis) {
     return Math.max(1, deadlineMillis - endpoint.loop().nowMillis());
   }
 
-  private Route wayTo(int shard) {
-    return ways.computeIfAbsent(
+  private LeaderClient leaderOf(int shard) {
+    return leaders.computeIfAbsent(
         shard,
         _ ->
-            new Route(
-                new LeaderClient(
-                    endpoint,
-                    () -> metadataCache.metadata().placements().placement(shard).holders()),
-                new BatchCoalescer(endpoint),
-                BatchCoalescer.forProbes(endpoint)));
+            new LeaderClient(
+                endpoint, () -> metadataCache.metadata().placements().placement(shard).holders()));
   }
 
   private int anyShard(ClusterMetadata metadata) {
@@ -211,42 +272,35 @@ public final class BatchRouter implements ClusterApi.Links {
   }
 
   private CompletableFuture<Saved> send(
+      int relay,
       int node,
       int shard,
       int routingVersion,
-      Batch batch,
-      List<BatchFragment> fragments,
-      long deadlineMillis) {
+      Trip trip,
+      List<BatchFragment> fragments) {
     CompletableFuture<Saved> reply =
-        wayTo(shard)
-            .coalescer()
-            .send(
-                node,
-                new Save(
-                    shard,
-                    batch.sender(),
-                    fragments.getFirst(),
-                    leftMillis(deadlineMillis),
-                    fragments.stream().mapToLong(BatchFragment::links).sum(),
-                    batch.waitedMillis(),
-                    routingVersion,
-                    false));
+        coalescer.sendThrough(
+            relay,
+            node,
+            new Save(
+                shard,
+                trip.batch().sender(),
+                fragments.getFirst(),
+                leftMillis(trip.deadlineMillis()),
+                fragments.stream().mapToLong(BatchFragment::links).sum(),
+                trip.batch().waitedMillis(),
+                routingVersion,
+                false));
     if (fragments.size() == 1) {
       return reply;
     }
     // The leader recognizes a retry by its first fragment. The reply comes on the network's thread,
-    // and the coalescers belong to the loop.
+    // and the coalescer belongs to the loop.
     return reply.thenComposeAsync(
         saved ->
             !saved.equals(Saved.NOT_YET)
                 ? completedFuture(saved)
-                : send(
-                    node,
-                    shard,
-                    routingVersion,
-                    batch,
-                    fragments.subList(1, fragments.size()),
-                    deadlineMillis),
+                : send(node, node, shard, routingVersion, trip, fragments.subList(1, fragments.size())),
         endpoint.loop());
   }
 }

@@ -170,11 +170,6 @@ public final class MetadataCache {
     return readiness;
   }
 
-  /** Whether the controller last had that node as down or slow. One that is stopping is slow. */
-  public boolean isDownOrSlow(int node) {
-    return !readiness.isUp(node) || metadata().membership().isSlow(node);
-  }
-
   /**
    * The members of that group that are fit to lead it: those that are ready in it and not slow. A
    * spared node is fit to lead a shard only if no other is.

@@ -16,10 +16,11 @@ public record Batch(
     ClientKey sender,
     List<PackedChunk> chunks,
     boolean deferrable,
-    long waitedMillis) {
+    long waitedMillis,
+    BatchTimeline timeline) {
   /** A batch that is saved as soon as possible. */
   public Batch(@Nullable Origin origin, ClientKey sender, List<PackedChunk> chunks) {
-    this(origin, sender, chunks, false, 0);
+    this(origin, sender, chunks, false, 0, new BatchTimeline());
   }
 
   /**
@@ -51,6 +52,14 @@ public record Batch(
     public static String tokenOf(String producer) {
       return producer.substring(0, Math.max(0, producer.indexOf('/')));
     }
+  }
+
+  public long bytes() {
+    long bytes = 0;
+    for (PackedChunk chunk : chunks) {
+      bytes += chunk.bytes().length;
+    }
+    return bytes;
   }
 
   public int links() {

@@ -1,5 +1,6 @@
 package io.ringstream.service;
 
+import io.ringstream.platform.metrics.ServerTiming;
 import java.util.Locale;
 import java.util.StringJoiner;
 
@@ -35,13 +36,12 @@ public record QuestionTimeline(int[] millis, int lastNode) {
 
   /** The value of a {@code Server-Timing} header, for a reply that took that long in all. */
   public String serverTiming(long totalMillis) {
-    var header = new StringJoiner(", ").add("total;dur=" + totalMillis);
+    var header = new ServerTiming(totalMillis);
     for (Phase phase : Phase.values()) {
-      String entry = phase.name().toLowerCase(Locale.ROOT) + ";dur=" + millis(phase);
-      header.add(
-          phase == Phase.ROUND && lastNode >= 0
-              ? entry + ";desc=\"node " + lastNode + "\""
-              : entry);
+      header.add(phase, millis(phase));
+      if (phase == Phase.ROUND && lastNode >= 0) {
+        header.describe("node " + lastNode);
+      }
     }
     return header.toString();
   }

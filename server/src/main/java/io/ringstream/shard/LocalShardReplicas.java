@@ -1,5 +1,6 @@
 package io.ringstream.shard;
 
+import io.ringstream.shard.protocol.SharedSaves;
 import io.ringstream.controller.MinAppendInterval;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ControllerMessages.ReadFloor;
@@ -149,7 +150,7 @@ public final class LocalShardReplicas {
     new IndexService(
         main, new LoopRpc(peers, loops.scan()), metadataCache, shard -> machine(shard).index());
     main.serve(Save.class, this::save);
-    main.serve(SaveAll.class, all -> BatchCoalescer.arrive(all, this::save));
+    new SharedSaves(main, this::save, incarnation).serve();
     metadataCache.watch(main.loop(), this::arrange);
     ScrubSchedule.repeat(
         main.loop(),

@@ -1,5 +1,8 @@
 package io.ringstream.ingest;
 
+import io.ringstream.model.BatchTimeline;
+import io.ringstream.shard.protocol.SaveMessages.SaveMany;
+import io.ringstream.platform.loop.Beat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.metadata.MetadataCache;
@@ -71,18 +74,19 @@ class BatchRouterTest {
             new ClientKey("token", "client"),
             List.of(new PackedChunk(new byte[100])),
             true,
-            0);
+            0,
+ new BatchTimeline());
     long endMillis =
-        (loop.nowMillis() / PeriodicRelease.PERIOD_MILLIS + 1) * PeriodicRelease.PERIOD_MILLIS;
+        (loop.nowMillis() / Beat.LONGEST_MILLIS + 1) * Beat.LONGEST_MILLIS;
 
     router.save(batch, 3_000);
     loop.runFor(endMillis - 1 - loop.nowMillis());
     router.save(batch, 3_000);
     loop.runFor(0);
-    assertThat(peers.waiting(SaveAll.class)).isEmpty();
+    assertThat(peers.waiting(SaveMany.class)).isEmpty();
 
     loop.runFor(1);
-    assertThat(peers.waiting(SaveAll.class))
+    assertThat(peers.waiting(SaveMany.class))
         .extracting(all -> all.saves().size())
         .containsExactly(2);
   }

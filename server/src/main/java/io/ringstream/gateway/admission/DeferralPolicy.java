@@ -1,5 +1,6 @@
 package io.ringstream.gateway.admission;
 
+import io.ringstream.platform.loop.RecentRate;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -17,9 +18,7 @@ public final class DeferralPolicy {
   static final long PAUSE_MILLIS = 15;
   static final long NO_PAUSE_FOR_MILLIS = 250;
 
-  private long second;
-  private int inThisSecond;
-  private int inLastSecond;
+  private final RecentRate rate = new RecentRate();
   private long nextPauseMillis = Long.MIN_VALUE;
 
   /** Takes note of a request that has all arrived, and decides. */
@@ -28,7 +27,7 @@ public final class DeferralPolicy {
         isBatch
             && bodyBytes <= MAX_BODY_BYTES
             && idleMillis >= MIN_IDLE_MILLIS
-            && count(nowMillis) >= MIN_PER_SECOND;
+            && rate.count(nowMillis) >= MIN_PER_SECOND;
     if (!mayDefer) {
       nextPauseMillis = nowMillis + NO_PAUSE_FOR_MILLIS;
     }
@@ -44,16 +43,5 @@ public final class DeferralPolicy {
       nextPauseMillis = nowMillis + PAUSE_MILLIS;
       eventLoop.execute(() -> LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(PAUSE_MILLIS)));
     }
-  }
-
-  /** Counts one more batch, and returns how many there are a second. */
-  private int count(long nowMillis) {
-    long now = Math.floorDiv(nowMillis, 1000);
-    if (now != second) {
-      inLastSecond = now == second + 1 ? inThisSecond : 0;
-      inThisSecond = 0;
-      second = now;
-    }
-    return Math.max(++inThisSecond, inLastSecond);
   }
 }

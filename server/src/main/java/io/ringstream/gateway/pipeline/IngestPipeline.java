@@ -314,7 +314,8 @@ public final class IngestPipeline implements AutoCloseable {
                       sender,
                       body.chunks(),
                       batch.deferrable(),
-                      batch.attempt().waitedMillis()),
+                      batch.attempt().waitedMillis(),
+ batch.attempt().timeline()),
                   deadline.leftMillis() - REPLY_MARGIN_MILLIS);
       ingestWindow.sent(rawBytes);
       return saved

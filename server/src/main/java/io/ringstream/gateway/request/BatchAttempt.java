@@ -1,5 +1,6 @@
 package io.ringstream.gateway.request;
 
+import io.ringstream.model.BatchTimeline;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.ringstream.api.Code;
 import io.ringstream.service.ClusterApi;
@@ -20,6 +21,7 @@ public final class BatchAttempt {
   private volatile long waitedBeforeMillis;
   private final LongSupplier clockNanos;
   private final long beganNanos;
+  private final BatchTimeline timeline = new BatchTimeline();
 
   public BatchAttempt(ClusterApi.RefusedBatches table, String token, HttpServerRequest request) {
     this(table, token + "\n" + identity(request), System::nanoTime);
@@ -37,6 +39,10 @@ public final class BatchAttempt {
   /** The time since the batch's first try, or 0 if this is the first. Any thread may call. */
   public long waitedMillis() {
     return waitedBeforeMillis == 0 ? 0 : totalMillis();
+  }
+
+  public BatchTimeline timeline() {
+    return timeline;
   }
 
   /** Counts the batch among the longest waiters, in this try and all later ones. */

@@ -48,7 +48,7 @@ final class BackgroundPacer {
   }
 
   long restNanos(long workNanos, long startNanos, long nowNanos) {
-    boolean isBusy = use.exceeds(cores - SPARE_CORES, nowNanos);
+    boolean isBusy = use.cores(nowNanos) > cores - SPARE_CORES;
     long excessNanos = nowNanos - startNanos - workNanos - (long) (FREE_WAIT * workNanos);
     long mostNanos = isBusy ? MAX_REST_PER_WORK_WHILE_BUSY * workNanos : workNanos;
     return Math.clamp(REST_PER_WAIT * excessNanos, 0, Math.min(MAX_REST_NANOS, mostNanos));

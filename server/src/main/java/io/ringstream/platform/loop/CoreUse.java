@@ -24,14 +24,14 @@ final class CoreUse {
     return system::getProcessCpuTime;
   }
 
-  /** True until the first sample, because a process that starts is busy. */
-  synchronized boolean exceeds(double limit, long nowNanos) {
+  /** Infinite until the first sample, because a process that starts is busy. */
+  synchronized double cores(long nowNanos) {
     if (nowNanos - sampledNanos >= SAMPLE_NANOS) {
       long usedNanos = cpuNanos.getAsLong();
       cores = (double) (usedNanos - sampledCpuNanos) / (nowNanos - sampledNanos);
       sampledNanos = nowNanos;
       sampledCpuNanos = usedNanos;
     }
-    return cores > limit;
+    return cores;
   }
 }

@@ -36,12 +36,17 @@ public interface EventLoop extends Executor {
     return () -> 0;
   }
 
+  /** The share of its core that a node has used lately, or 0 unless it is confined to one. */
+  default double coreFill() {
+    return 0;
+  }
+
   /**
    * Whether the node is confined to one core, and has little of it to spare. Requests that can
    * share a fixed cost should then wait longer for each other.
    */
   default boolean isShortOfCpu() {
-    return false;
+    return coreFill() >= Beat.LONGEST_FROM_FILL;
   }
 
   void after(long millis, Runnable task);
@@ -86,23 +91,25 @@ public interface EventLoop extends Executor {
    */
   default <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> work) {
     var result = new CompletableFuture<T>();
-    execute(
-        () -> {
-          try {
-            work.get()
-                .whenComplete(
-                    (value, failure) -> {
-                      if (failure == null) {
-                        result.complete(value);
-                      } else {
-                        failOrStop(result, RpcException.cause(failure));
-                      }
-                    });
-          } catch (Refusal | RpcException expected) {
-            result.completeExceptionally(expected);
-          }
-        });
+    execute(() -> runInto(result, work));
     return result;
+  }
+
+  /** Like {@link #submit}, for a caller that is on this loop already. */
+  default <T> void runInto(CompletableFuture<T> result, Supplier<CompletableFuture<T>> work) {
+    try {
+      work.get()
+          .whenComplete(
+              (value, failure) -> {
+                if (failure == null) {
+                  result.complete(value);
+                } else {
+                  failOrStop(result, RpcException.cause(failure));
+                }
+              });
+    } catch (Refusal | RpcException expected) {
+      result.completeExceptionally(expected);
+    }
   }
 
   private void failOrStop(CompletableFuture<?> result, Throwable failure) {

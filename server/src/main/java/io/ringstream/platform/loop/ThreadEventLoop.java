@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A loop on a real thread. */
 public final class ThreadEventLoop implements EventLoop {
-  private static final double MOST_OF_A_CORE = 0.75;
   private static final CoreUse USE =
       new CoreUse(CoreUse.cpuNanosOfThisProcess(), System.nanoTime());
 
@@ -77,8 +76,8 @@ public final class ThreadEventLoop implements EventLoop {
   }
 
   @Override
-  public boolean isShortOfCpu() {
-    return ThreadPriorities.SHARE_ONE_CORE && USE.exceeds(MOST_OF_A_CORE, System.nanoTime());
+  public double coreFill() {
+    return ThreadPriorities.SHARE_ONE_CORE ? USE.cores(System.nanoTime()) : 0;
   }
 
   @Override

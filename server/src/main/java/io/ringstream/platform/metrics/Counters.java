@@ -1,5 +1,6 @@
 package io.ringstream.platform.metrics;
 
+import java.util.function.DoubleConsumer;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -50,6 +51,11 @@ public final class Counters {
     histograms
         .computeIfAbsent(metric, this::registerHistogram)
         .initLabelValues(Metric.spellAll(labels));
+  }
+
+  /** What takes that histogram's observations, in seconds. It saves looking up the labels. */
+  public DoubleConsumer histogram(Metric metric, Object... labels) {
+    return histograms.computeIfAbsent(metric, this::registerHistogram).labelValues(Metric.spellAll(labels))::observe;
   }
 
   /** Each scrape calls {@code value}, on any thread. */

@@ -13,6 +13,7 @@ public enum Metric {
       "token",
       "outcome"),
   ACKNOWLEDGEMENT_SECONDS("The time from a batch's first byte to its acknowledgement."),
+  ACKNOWLEDGEMENT_PHASE_SECONDS("The parts of that time.", "phase"),
   QUESTION_SECONDS("The time from a question's first byte to its answer.", "route"),
   STALE_ANSWERS_TOTAL("Answers that this node has marked stale."),
   UNLOGGED_QUESTIONS_TOTAL("Questions that this node could not write to its question log."),

@@ -59,7 +59,8 @@ public final class ShardMessages {
     }
   }
 
-  public record Saved(long watermark) {
+  /** It has {@code times} if the leader has saved the batch for this very request. */
+  public record Saved(long watermark, @Since(FeatureLevels.THIRD) @Nullable ShardTimes times) {
     /** The reply to a fragment before the last, and to a probe for a batch that the shard lacks. */
     public static final Saved NOT_YET = new Saved(0);
 
@@ -68,6 +69,10 @@ public final class ShardMessages {
 
     /** Nothing was saved, because the routing has changed. */
     public static final Saved MISROUTED = new Saved(-1);
+
+    public Saved(long watermark) {
+      this(watermark, null);
+    }
   }
 
   /** Asks the leader to save several small, independent batches that share one message. */
@@ -81,16 +86,16 @@ public final class ShardMessages {
   public record AllSaved(List<SaveResult> fates) {}
 
   /** A batch's watermark, or else why it has none. */
-  record SaveResult(long watermark, @Nullable ErrorResponse failure) {
+  record SaveResult(long watermark, @Nullable ErrorResponse failure, @Since(FeatureLevels.THIRD) @Nullable ShardTimes times) {
     static SaveResult of(@Nullable Saved saved, Throwable thrown) {
       return saved != null
-          ? new SaveResult(saved.watermark(), null)
-          : new SaveResult(0, ErrorResponse.of(thrown));
+          ? new SaveResult(saved.watermark(), null, saved.times())
+          : new SaveResult(0, ErrorResponse.of(thrown), null);
     }
 
     void tell(CompletableFuture<Saved> reply) {
       if (failure == null) {
-        reply.complete(new Saved(watermark));
+        reply.complete(new Saved(watermark, times));
       } else {
         reply.completeExceptionally(failure.toException());
       }

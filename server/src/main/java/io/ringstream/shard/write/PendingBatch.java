@@ -14,6 +14,7 @@ record PendingBatch(
     ClientKey sender,
     List<BatchFragment> fragments,
     long bytes,
+    long arrivedMillis,
     long deadlineMillis,
     OptionalLong firstTryMillis,
     CompletableFuture<ShardMessages.Saved> reply)

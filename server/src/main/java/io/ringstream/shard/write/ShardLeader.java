@@ -1,5 +1,6 @@
 package io.ringstream.shard.write;
 
+import io.ringstream.shard.protocol.ShardTimes;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -120,7 +121,10 @@ public final class ShardLeader {
    */
   private record EntryContents(List<PendingFragment> small, List<PendingFragment> others) {}
 
-  private record Unacknowledged(long end, long deadlineMillis, CompletableFuture<Saved> reply) {}
+  private record Unacknowledged(long end, long deadlineMillis, @Nullable Logged logged, CompletableFuture<Saved> reply) {}
+
+  /** When a batch passed each step on its way into the log. */
+  private record Logged(long arrivedMillis, long appendedMillis, long appliedMillis) {}
 
   public ShardLeader(
       int shard,
@@ -173,7 +177,7 @@ public final class ShardLeader {
     if (known == null) {
       reply.complete(RetryCheck.isNewest(machine, origin) ? Saved.NONE_FROM_HERE : Saved.NOT_YET);
     } else {
-      settle(known, deadlineMillis, reply);
+      settle(known, deadlineMillis, null, reply);
     }
   }
 
@@ -194,7 +198,7 @@ public final class ShardLeader {
     CompletableFuture<Saved> reply;
     if (known != null) {
       reply = new CompletableFuture<>();
-      settle(known, loop.nowMillis() + save.timeoutMillis(), reply);
+      settle(known, loop.nowMillis() + save.timeoutMillis(), null, reply);
     } else if (save.fragment().index() == 0 && refusedSenders.contains(save.sender().token())) {
       throw overQuota(save.sender().token());
     } else {
@@ -411,7 +415,8 @@ public final class ShardLeader {
         PendingBatch batch = taken.get(i).batch();
         appendQueue.release(batch);
         disk.noteStored(batch);
-        settle(outcomes.get(i), batch.deadlineMillis(), batch.reply());
+        var logged = new Logged(batch.arrivedMillis(), lastEntryMillis, loop.nowMillis());
+        settle(outcomes.get(i), batch.deadlineMillis(), logged, batch.reply());
       }
     }
     proceed();
@@ -426,14 +431,14 @@ public final class ShardLeader {
     }
   }
 
-  private void settle(AppendResult outcome, long deadlineMillis, CompletableFuture<Saved> reply) {
+  private void settle(AppendResult outcome, long deadlineMillis, @Nullable Logged logged, CompletableFuture<Saved> reply) {
     switch (outcome) {
       case AppendResult.Stamped stamped -> reply.complete(new Saved(stamped.watermark()));
       case AppendResult.Refused refused ->
           reply.completeExceptionally(new Refusal(refused.code(), refused.why()));
       case AppendResult.Incomplete _ -> reply.completeExceptionally(inDoubt());
       case AppendResult.Stored stored -> {
-        var batch = new Unacknowledged(stored.end(), deadlineMillis, reply);
+        var batch = new Unacknowledged(stored.end(), deadlineMillis, logged, reply);
         if (hasEnded()) {
           reply.completeExceptionally(inDoubt());
         } else if (!acknowledge(batch)) {
@@ -447,13 +452,25 @@ public final class ShardLeader {
   private boolean acknowledge(Unacknowledged batch) {
     for (WatermarkRange range : watermarks) {
       if (range.covers(batch.end())) {
-        batch.reply().complete(new Saved(range.watermark()));
+        batch.reply().complete(new Saved(range.watermark(), timesOf(batch.logged())));
         return true;
       }
     }
     // The batch's watermark has been stored meanwhile, and the controller has forgotten it. A retry
     // will find it.
     return batch.end() <= coveredEnd && batch.reply().completeExceptionally(inDoubt());
+  }
+
+  private @Nullable ShardTimes timesOf(@Nullable Logged logged) {
+    if (logged == null || controller.featureLevel() < FeatureLevels.THIRD) {
+      return null;
+    }
+    long reportedMillis = Math.max(lastReportMillis, logged.appliedMillis());
+    return new ShardTimes(
+        logged.appendedMillis() - logged.arrivedMillis(),
+        logged.appliedMillis() - logged.appendedMillis(),
+        reportedMillis - logged.appliedMillis(),
+        loop.nowMillis() - reportedMillis);
   }
 
   private void report() {

@@ -14,6 +14,10 @@ import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.ManualRpc;
 import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.platform.rpc.RpcRequest;
+import io.ringstream.shard.protocol.SaveMessages.AwaitSaves;
+import io.ringstream.shard.protocol.SaveMessages.ManySaved;
+import io.ringstream.shard.protocol.SaveMessages.SaveMany;
 import io.ringstream.shard.protocol.ShardMessages.AllSaved;
 import io.ringstream.shard.protocol.ShardMessages.Save;
 import io.ringstream.shard.protocol.ShardMessages.SaveAll;
@@ -22,55 +26,65 @@ import io.ringstream.shard.write.AppendQueue;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** A gateway's coalescer, and node 0 that serves it. A batch's number decides its fate there. */
 class BatchCoalescerTest {
-  private static final int LEADER = 1;
+  private static final int SERVER = 0;
+  private static final int SAVED = 0;
+  private static final int REFUSED = 1;
+  private static final int MISDIRECTED = 2;
+  private static final int LATE = 3;
+  private static final int BUG = 4;
 
   private final ManualEventLoop loop = new ManualEventLoop();
-  private final ManualRpc peers = new ManualRpc();
-  private final BatchCoalescer coalescer = new BatchCoalescer(new LoopRpc(peers, loop));
+  private final ManualRpc gateway = new ManualRpc();
+  private final ManualRpc server = new ManualRpc();
+  private final CompletableFuture<Saved> late = new CompletableFuture<>();
+  private boolean hasThirdLevel = true;
+  private final BatchCoalescer coalescer =
+      new BatchCoalescer(new LoopRpc(gateway, loop), 0, () -> hasThirdLevel);
+
+  @BeforeEach
+  void serve() {
+    new SharedSaves(new LoopRpc(server, loop), this::decide, 1).serve();
+  }
 
   @Test
-  void afterAQuietSpellABatchLeavesAtOnceAndThoseBehindItLeaveTogether() {
-    coalescer.send(LEADER, save(0, 100));
+  void theBatchesOfOneTurnShareAMessageForEachNode() {
+    coalescer.send(1, save(0, 100));
+    coalescer.send(2, save(1, 100));
+    coalescer.send(1, save(2, 10_000));
     loop.runFor(0);
-    assertThat(parties()).containsExactly(1);
+    coalescer.send(1, save(3, 100));
+    loop.runFor(0);
 
-    coalescer.send(LEADER, save(1, 100));
-    loop.runFor(1);
-    coalescer.send(LEADER, save(2, 100));
-    loop.runFor(100);
-    assertThat(parties()).containsExactly(1, 2);
+    assertThat(sizes(gateway)).containsExactly(2, 1, 1);
   }
 
   @Test
   void aLargeBatchGoesAlone() {
-    coalescer.send(LEADER, save(0, 100_000));
+    coalescer.send(SERVER, save(0, 100_000));
 
-    assertThat(peers.waiting(Save.class)).hasSize(1);
+    assertThat(gateway.waiting(Save.class)).hasSize(1);
   }
 
-  @Test
-  void batchesForAnotherNodeDoNotShareTheMessage() {
-    coalescer.send(LEADER, save(0, 100));
-    coalescer.send(LEADER + 1, save(1, 100));
-    loop.runFor(100);
-
-    assertThat(parties()).containsExactly(1, 1);
-  }
-
-  @Test
-  void eachBatchOfAPartyLearnsItsOwnFate() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void eachBatchOfAMessageLearnsItsOwnFate(boolean isThird) {
+    hasThirdLevel = isThird;
     List<CompletableFuture<Saved>> replies =
-        IntStream.range(0, 3).mapToObj(i -> coalescer.send(LEADER, save(i, 100))).toList();
+        IntStream.of(SAVED, REFUSED, MISDIRECTED).mapToObj(this::send).toList();
     loop.runFor(0);
 
-    CompletableFuture<AllSaved> all =
-        BatchCoalescer.arrive(peers.waiting(SaveAll.class).getFirst(), BatchCoalescerTest::decide);
-    peers.reply(
-        SaveAll.class, _ -> true, CborCodec.decode(CborCodec.encode(all.join()), AllSaved.class));
-    loop.runFor(0);
+    if (isThird) {
+      deliver(SaveMany.class, ManySaved.class);
+    } else {
+      deliver(SaveAll.class, AllSaved.class);
+    }
 
     assertThat(replies.get(0)).isCompletedWithValue(new Saved(7));
     assertThat(replies.get(1).exceptionNow())
@@ -82,30 +96,94 @@ class BatchCoalescerTest {
   }
 
   @Test
-  void aBrokenInvariantIsNotTakenForOneBatchsFailure() {
-    var bug = new IllegalStateException();
-    var all = new SaveAll(List.of(save(0, 100)));
+  void aLateBatchHoldsUpTheOthersOnlyBriefly() {
+    CompletableFuture<Saved> slow = send(LATE);
+    CompletableFuture<Saved> quick = send(SAVED);
+    loop.runFor(0);
+    deliver(SaveMany.class, ManySaved.class);
 
-    assertThatThrownBy(
-            () ->
-                BatchCoalescer.arrive(
-                    all,
-                    _ -> {
-                      throw bug;
-                    }))
-        .isSameAs(bug);
+    loop.runFor(SharedSaves.PATIENCE_MILLIS);
+    assertThat(quick).isCompletedWithValue(new Saved(7));
+    deliver(AwaitSaves.class, ManySaved.class);
+    loop.runFor(2_000);
+    assertThat(slow).isNotDone();
+
+    late.complete(new Saved(9));
+    loop.runFor(0);
+    assertThat(slow).isCompletedWithValue(new Saved(9));
   }
 
-  private static CompletableFuture<Saved> decide(Save save) {
+  @Test
+  void aBatchThatHasArrivedIsInDoubtIfItsResultCannotBeFetched() {
+    CompletableFuture<Saved> slow = send(LATE);
+    send(SAVED);
+    loop.runFor(0);
+    deliver(SaveMany.class, ManySaved.class);
+    loop.runFor(SharedSaves.PATIENCE_MILLIS);
+
+    gateway.fail(AwaitSaves.class, RpcException.declined("out of reach"));
+    loop.runFor(0);
+
+    assertThat(slow.exceptionNow())
+        .isInstanceOfSatisfying(
+            RpcException.class, it -> assertThat(it.kind()).isEqualTo(RpcException.Kind.UNKNOWN));
+  }
+
+  @Test
+  void aRelayJoinsTheBatchesOfItsRowByLeader() {
+    server.ask(new SaveMany(List.of(save(0, 100), save(0, 100)), new int[] {5, 6}));
+    loop.runFor(SharedSaves.GATHER_MILLIS - 1);
+    server.ask(new SaveMany(List.of(save(0, 100), save(0, 100)), new int[] {5, SERVER}));
+    loop.runFor(1);
+
+    assertThat(sizes(server)).containsExactly(2, 1);
+  }
+
+  @Test
+  void aFullRelaySendsTheGatewayToTheLeader() {
+    int bytes = (int) SharedSaves.MAX_PASSING_BYTES;
+    var reply = server.ask(new SaveMany(List.of(save(0, bytes)), new int[] {5}));
+    loop.runFor(0);
+
+    var fate = new CompletableFuture<Saved>();
+    reply.resultNow().results().getFirst().tell(fate);
+    assertThat(fate.exceptionNow())
+        .isInstanceOfSatisfying(RpcException.class, it -> assertThat(it.askInstead()).isEqualTo(5));
+  }
+
+  @Test
+  void aBrokenInvariantIsNotTakenForOneBatchsFailure() {
+    server.ask(new SaveMany(List.of(save(BUG, 100)), new int[] {SERVER}));
+
+    assertThatThrownBy(() -> loop.runFor(0)).hasMessage("a bug");
+  }
+
+  private CompletableFuture<Saved> send(int fate) {
+    return coalescer.send(SERVER, save(fate, 100));
+  }
+
+  private <R, Q extends RpcRequest<R>> void deliver(Class<Q> type, Class<R> replyType) {
+    server
+        .ask(gateway.waiting(type).getFirst())
+        .thenAccept(
+            reply ->
+                gateway.reply(
+                    type, _ -> true, CborCodec.decode(CborCodec.encode(reply), replyType)));
+    loop.runFor(0);
+  }
+
+  private CompletableFuture<Saved> decide(Save save) {
     return switch ((int) save.fragment().batch()) {
-      case 0 -> completedFuture(new Saved(7));
-      case 1 -> failedFuture(AppendQueue.backpressure());
-      default -> throw RpcException.notLeader(2);
+      case SAVED -> completedFuture(new Saved(7));
+      case REFUSED -> failedFuture(AppendQueue.backpressure());
+      case MISDIRECTED -> throw RpcException.notLeader(2);
+      case LATE -> late;
+      default -> throw new IllegalStateException("a bug");
     };
   }
 
-  private List<Integer> parties() {
-    return peers.waiting(SaveAll.class).stream().map(all -> all.saves().size()).toList();
+  private static List<Integer> sizes(ManualRpc peers) {
+    return peers.waiting(SaveMany.class).stream().map(many -> many.saves().size()).toList();
   }
 
   private static Save save(int batch, int bytes) {

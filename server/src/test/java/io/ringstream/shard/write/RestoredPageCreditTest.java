@@ -35,6 +35,7 @@ class RestoredPageCreditTest {
         List.of(fragment),
         fragment.bytes(),
         0,
+        0,
         OptionalLong.empty(),
         new CompletableFuture<>());
   }

@@ -1,5 +1,6 @@
 package io.ringstream.shard.write;
 
+import io.ringstream.shard.protocol.ShardTimes;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -107,11 +108,26 @@ class ShardLeaderTest {
     assertThat(List.of(first, second)).noneMatch(CompletableFuture::isDone);
 
     cover(new WatermarkRange(0, 2, 7));
-    assertThat(first).isCompletedWithValue(new Saved(7));
+    assertThat(first.resultNow().watermark()).isEqualTo(7);
     assertThat(second).isNotDone();
 
     cover(new WatermarkRange(0, 2, 7), new WatermarkRange(2, 5, 9));
-    assertThat(second).isCompletedWithValue(new Saved(9));
+    assertThat(second.resultNow().watermark()).isEqualTo(9);
+  }
+
+  @Test
+  void anAcknowledgementSaysWhereTheTimeWent() {
+    grantCredit(AMPLE_CREDIT);
+    log.catchUp(2);
+    var reply = save("a", 2);
+    loop.runFor(20);
+    log.commit();
+    loop.runFor(300);
+    log.catchUp(2);
+    loop.runFor(40);
+    cover(new WatermarkRange(0, 2, 7));
+
+    assertThat(reply.resultNow().times()).isEqualTo(new ShardTimes(0, PACE_MILLIS + 20, 300, 40));
   }
 
   @Test
@@ -225,9 +241,9 @@ class ShardLeaderTest {
 
     cover(new WatermarkRange(0, 2, 7));
 
-    assertThat(first).isCompletedWithValue(new Saved(7));
-    assertThat(earlyRetry).isCompletedWithValue(new Saved(7));
-    assertThat(save("a", 2)).isCompletedWithValue(new Saved(7));
+    assertThat(first.resultNow().watermark()).isEqualTo(7);
+    assertThat(earlyRetry.resultNow().watermark()).isEqualTo(7);
+    assertThat(save("a", 2).resultNow().watermark()).isEqualTo(7);
     assertThat(log.waitingAppends()).isZero();
     assertThat(machine.store().end()).isEqualTo(2);
   }
@@ -245,7 +261,7 @@ class ShardLeaderTest {
     leader.end();
     beginTerm();
 
-    assertThat(save("a", 2)).isCompletedWithValue(new Saved(7));
+    assertThat(save("a", 2).resultNow().watermark()).isEqualTo(7);
   }
 
   @Test
@@ -426,8 +442,8 @@ class ShardLeaderTest {
 
     cover(new WatermarkRange(0, 2, 7));
 
-    assertThat(first).isCompletedWithValue(new Saved(7));
-    assertThat(probe).isCompletedWithValue(new Saved(7));
+    assertThat(first.resultNow().watermark()).isEqualTo(7);
+    assertThat(probe.resultNow().watermark()).isEqualTo(7);
   }
 
   @Test
