@@ -1,7 +1,7 @@
 # The fixed costs of small requests and of an idle node
 
 - **Decision:** all gateways release the small batches of idle connections at the same moments, five times a second. Busy leaders linger for the rest of a burst, and busy rounds are 60 ms apart.
-- **Stands:** yes. It halves the cost of small requests, and doubles their wait. Every target below is still missed.
+- **Stands:** yes, as part of [one beat for all batches](one-beat.md). It halves the cost of small requests, and doubles their wait. Every target below is still missed.
 - **Evidence:** profiles, and before and after, on a very busy machine. The later version also had other work in it, on the index and the forest.
 - **Repeat it:** start five nodes with `local start --pin`, open 625 connections to each, send one link a second on each, and read every thread's `schedstat` in `/proc` after 80 s.
 

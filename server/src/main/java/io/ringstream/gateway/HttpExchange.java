@@ -1,7 +1,5 @@
 package io.ringstream.gateway;
 
-import io.ringstream.api.Preview;
-import io.ringstream.platform.metrics.ServerTiming;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Ascii;
@@ -9,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.ringstream.api.Answer;
 import io.ringstream.api.Code;
+import io.ringstream.api.Preview;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Revision;
 import io.ringstream.api.Status;
@@ -26,6 +25,7 @@ import io.ringstream.gateway.request.ItemRefusals;
 import io.ringstream.gateway.request.RequestDeadline;
 import io.ringstream.gateway.request.Route;
 import io.ringstream.gateway.request.RoutePermission;
+import io.ringstream.platform.metrics.ServerTiming;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.ClusterApi.RefusedBatches;
 import io.ringstream.service.QuestionTimeline;

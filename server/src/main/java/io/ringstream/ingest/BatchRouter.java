@@ -1,13 +1,5 @@
 package io.ringstream.ingest;
 
-import io.ringstream.platform.loop.EventLoop;
-import io.ringstream.model.BatchTimeline.Phase;
-import java.util.function.IntConsumer;
-import java.util.PrimitiveIterator;
-import java.util.OptionalInt;
-import io.ringstream.platform.codec.FeatureLevels;
-import io.ringstream.platform.loop.RecentRate;
-import io.ringstream.platform.loop.Beat;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -18,9 +10,14 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.ShardRouting;
 import io.ringstream.model.Batch;
+import io.ringstream.model.BatchTimeline.Phase;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.fair.ClientKey;
+import io.ringstream.platform.loop.Beat;
+import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LeaderClient;
 import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.platform.loop.RecentRate;
 import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.service.ClusterApi;
@@ -33,8 +30,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.PrimitiveIterator;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -80,7 +79,8 @@ public final class BatchRouter implements ClusterApi.Links {
     IntConsumer leave =
         company -> {
           batch.timeline().set(Phase.BEAT, loop.nowMillis() - beganMillis);
-          loop.runInto(saved, () -> dispatch(new Trip(batch, beganMillis + timeoutMillis, company)));
+          loop.runInto(
+              saved, () -> dispatch(new Trip(batch, beganMillis + timeoutMillis, company)));
         };
     long periodMillis = periodFor(batch);
     if (periodMillis == 0) {
@@ -148,7 +148,9 @@ public final class BatchRouter implements ClusterApi.Links {
     return findEarlierTry(trip.batch(), metadata.placements().routing(), trip.deadlineMillis())
         .thenCompose(
             found ->
-                found.equals(Saved.NOT_YET) ? saveAtItsShard(trip, metadata) : completedFuture(found))
+                found.equals(Saved.NOT_YET)
+                    ? saveAtItsShard(trip, metadata)
+                    : completedFuture(found))
         .thenCompose(
             saved -> saved.equals(Saved.MISROUTED) ? dispatchAgain(trip) : completedFuture(saved));
   }
@@ -300,7 +302,13 @@ public final class BatchRouter implements ClusterApi.Links {
         saved ->
             !saved.equals(Saved.NOT_YET)
                 ? completedFuture(saved)
-                : send(node, node, shard, routingVersion, trip, fragments.subList(1, fragments.size())),
+                : send(
+                    node,
+                    node,
+                    shard,
+                    routingVersion,
+                    trip,
+                    fragments.subList(1, fragments.size())),
         endpoint.loop());
   }
 }

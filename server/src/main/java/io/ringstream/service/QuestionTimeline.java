@@ -1,8 +1,6 @@
 package io.ringstream.service;
 
 import io.ringstream.platform.metrics.ServerTiming;
-import java.util.Locale;
-import java.util.StringJoiner;
 
 /**
  * Where a question's time went at the head of its ring.

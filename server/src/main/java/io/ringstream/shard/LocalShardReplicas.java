@@ -1,6 +1,5 @@
 package io.ringstream.shard;
 
-import io.ringstream.shard.protocol.SharedSaves;
 import io.ringstream.controller.MinAppendInterval;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ControllerMessages.ReadFloor;
@@ -30,10 +29,9 @@ import io.ringstream.shard.index.IndexCopier;
 import io.ringstream.shard.index.IndexService;
 import io.ringstream.shard.index.Indexer;
 import io.ringstream.shard.index.PairCounter;
-import io.ringstream.shard.protocol.BatchCoalescer;
 import io.ringstream.shard.protocol.ShardMessages.Save;
-import io.ringstream.shard.protocol.ShardMessages.SaveAll;
 import io.ringstream.shard.protocol.ShardMessages.Saved;
+import io.ringstream.shard.protocol.SharedSaves;
 import io.ringstream.shard.read.BackupSource;
 import io.ringstream.shard.read.GenerationLinks;
 import io.ringstream.shard.read.ShardReadService;

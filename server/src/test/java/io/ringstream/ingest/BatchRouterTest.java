@@ -1,20 +1,19 @@
 package io.ringstream.ingest;
 
-import io.ringstream.model.BatchTimeline;
-import io.ringstream.shard.protocol.SaveMessages.SaveMany;
-import io.ringstream.platform.loop.Beat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.model.Batch;
+import io.ringstream.model.BatchTimeline;
 import io.ringstream.model.PackedChunk;
 import io.ringstream.platform.fair.ClientKey;
+import io.ringstream.platform.loop.Beat;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.ManualRpc;
+import io.ringstream.shard.protocol.SaveMessages.SaveMany;
 import io.ringstream.shard.protocol.ShardMessages.Save;
-import io.ringstream.shard.protocol.ShardMessages.SaveAll;
 import io.ringstream.shard.protocol.ShardMessages.Saved;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -75,9 +74,8 @@ class BatchRouterTest {
             List.of(new PackedChunk(new byte[100])),
             true,
             0,
- new BatchTimeline());
-    long endMillis =
-        (loop.nowMillis() / Beat.LONGEST_MILLIS + 1) * Beat.LONGEST_MILLIS;
+            new BatchTimeline());
+    long endMillis = (loop.nowMillis() / Beat.LONGEST_MILLIS + 1) * Beat.LONGEST_MILLIS;
 
     router.save(batch, 3_000);
     loop.runFor(endMillis - 1 - loop.nowMillis());

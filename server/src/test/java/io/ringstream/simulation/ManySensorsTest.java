@@ -64,12 +64,13 @@ class ManySensorsTest {
 
   @Test
   void eachNodeCallsOnlyItsRowAndItsColumn() {
-    fleet.network().measure((_, _, kind, requests, _) -> messages += kind == SaveMany.class ? requests : 0);
+    fleet
+        .network()
+        .measure((_, _, kind, requests, _) -> messages += kind == SaveMany.class ? requests : 0);
 
     send(SECONDS);
     awaitAll();
 
-    System.out.printf("ZZ %d/s p50 %d p99 %d%n", messages / NODES / SECONDS, percentile(50), percentile(99));
     assertThat(messages / NODES / BEATS).isLessThanOrEqualTo(2 * (int) Math.sqrt(NODES));
     assertThat(percentile(99)).isLessThan(500);
     assertThatEachLinkIsSavedOnce();

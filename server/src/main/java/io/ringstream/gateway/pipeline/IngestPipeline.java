@@ -315,7 +315,7 @@ public final class IngestPipeline implements AutoCloseable {
                       body.chunks(),
                       batch.deferrable(),
                       batch.attempt().waitedMillis(),
- batch.attempt().timeline()),
+                      batch.attempt().timeline()),
                   deadline.leftMillis() - REPLY_MARGIN_MILLIS);
       ingestWindow.sent(rawBytes);
       return saved

@@ -1,8 +1,8 @@
 package io.ringstream.gateway.request;
 
-import io.ringstream.model.BatchTimeline;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.ringstream.api.Code;
+import io.ringstream.model.BatchTimeline;
 import io.ringstream.service.ClusterApi;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;

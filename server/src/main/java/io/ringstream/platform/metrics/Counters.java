@@ -1,6 +1,5 @@
 package io.ringstream.platform.metrics;
 
-import java.util.function.DoubleConsumer;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -9,6 +8,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.DoubleConsumer;
 import java.util.function.DoubleSupplier;
 
 /**
@@ -55,7 +55,10 @@ public final class Counters {
 
   /** What takes that histogram's observations, in seconds. It saves looking up the labels. */
   public DoubleConsumer histogram(Metric metric, Object... labels) {
-    return histograms.computeIfAbsent(metric, this::registerHistogram).labelValues(Metric.spellAll(labels))::observe;
+    return histograms
+            .computeIfAbsent(metric, this::registerHistogram)
+            .labelValues(Metric.spellAll(labels))
+        ::observe;
   }
 
   /** Each scrape calls {@code value}, on any thread. */

@@ -86,7 +86,10 @@ public final class ShardMessages {
   public record AllSaved(List<SaveResult> fates) {}
 
   /** A batch's watermark, or else why it has none. */
-  record SaveResult(long watermark, @Nullable ErrorResponse failure, @Since(FeatureLevels.THIRD) @Nullable ShardTimes times) {
+  record SaveResult(
+      long watermark,
+      @Nullable ErrorResponse failure,
+      @Since(FeatureLevels.THIRD) @Nullable ShardTimes times) {
     static SaveResult of(@Nullable Saved saved, Throwable thrown) {
       return saved != null
           ? new SaveResult(saved.watermark(), null, saved.times())

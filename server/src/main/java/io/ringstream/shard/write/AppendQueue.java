@@ -104,7 +104,7 @@ public final class AppendQueue {
             save.sender(),
             batch.fragments(),
             batch.bytes(),
- nowMillis,
+            nowMillis,
             deadlineMillis,
             FairQueue.firstTry(nowMillis, save.waitedMillis()),
             new CompletableFuture<>());

@@ -1,6 +1,5 @@
 package io.ringstream.shard.write;
 
-import io.ringstream.shard.protocol.ShardTimes;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -28,6 +27,7 @@ import io.ringstream.shard.dedup.DedupSettings;
 import io.ringstream.shard.protocol.BatchFragment;
 import io.ringstream.shard.protocol.ShardMessages.Save;
 import io.ringstream.shard.protocol.ShardMessages.Saved;
+import io.ringstream.shard.protocol.ShardTimes;
 import io.ringstream.shard.state.AppendResult;
 import io.ringstream.shard.state.MergedBatches;
 import io.ringstream.shard.state.ProducerDedupTable;
@@ -121,7 +121,8 @@ public final class ShardLeader {
    */
   private record EntryContents(List<PendingFragment> small, List<PendingFragment> others) {}
 
-  private record Unacknowledged(long end, long deadlineMillis, @Nullable Logged logged, CompletableFuture<Saved> reply) {}
+  private record Unacknowledged(
+      long end, long deadlineMillis, @Nullable Logged logged, CompletableFuture<Saved> reply) {}
 
   /** When a batch passed each step on its way into the log. */
   private record Logged(long arrivedMillis, long appendedMillis, long appliedMillis) {}
@@ -431,7 +432,11 @@ public final class ShardLeader {
     }
   }
 
-  private void settle(AppendResult outcome, long deadlineMillis, @Nullable Logged logged, CompletableFuture<Saved> reply) {
+  private void settle(
+      AppendResult outcome,
+      long deadlineMillis,
+      @Nullable Logged logged,
+      CompletableFuture<Saved> reply) {
     switch (outcome) {
       case AppendResult.Stamped stamped -> reply.complete(new Saved(stamped.watermark()));
       case AppendResult.Refused refused ->

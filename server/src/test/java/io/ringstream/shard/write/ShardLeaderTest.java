@@ -1,6 +1,5 @@
 package io.ringstream.shard.write;
 
-import io.ringstream.shard.protocol.ShardTimes;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -32,6 +31,7 @@ import io.ringstream.shard.dedup.DedupSettings;
 import io.ringstream.shard.protocol.BatchFragment;
 import io.ringstream.shard.protocol.ShardMessages.Save;
 import io.ringstream.shard.protocol.ShardMessages.Saved;
+import io.ringstream.shard.protocol.ShardTimes;
 import io.ringstream.shard.state.AppendResult;
 import io.ringstream.shard.state.ShardStateMachine;
 import java.nio.file.Path;
