@@ -25,6 +25,8 @@ public final class SaveMessages {
   public record AwaitSaves(long ticket) implements RpcRequest<ManySaved> {}
 
   /**
+   * The results that have come since the last reply.
+   *
    * @param places of these results' batches in the request
    * @param ticket by which to await the other results, if there are any
    */
