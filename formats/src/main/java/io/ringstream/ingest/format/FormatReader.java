@@ -47,11 +47,7 @@ interface FormatReader {
     }
     var rules = new EventToLinks(packer, reading);
     LogFieldValues values = log.schema().newValues();
-    JsonObjectParser.Reader records =
-        json -> {
-          log.schema().read(json, values);
-          rules.apply(log, values.whole());
-        };
+    var records = new SchemaReader(log.schema(), values, () -> rules.apply(log, values.whole()));
     if (format == BodyFormat.ZEEK) {
       return ofLinesAndObjects(new ZeekTsvParser(rules, reading), records, packer, objects);
     }

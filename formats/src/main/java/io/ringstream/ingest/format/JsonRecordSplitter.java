@@ -103,8 +103,14 @@ final class JsonRecordSplitter {
       ByteBuffer record = null;
       try {
         if (next == '{') {
-          record = item();
-          objects.read(record.duplicate(), reader);
+          beginItem();
+          if (reader instanceof SchemaReader log && window.tryScan(log)) {
+            record = endItem(true);
+            log.rules().apply();
+          } else {
+            record = endItem(window.trySkipObject() || skipObject());
+            objects.read(record.duplicate(), reader);
+          }
         } else {
           punctuation(next);
         }
@@ -130,7 +136,7 @@ final class JsonRecordSplitter {
     return next;
   }
 
-  private ByteBuffer item() throws IOException, BadRecordException {
+  private void beginItem() throws BadRecordException {
     if (place == Place.AFTER_ITEM) {
       place = Place.AFTER_COMMA;
       throw new BadRecordException("a comma is missing between the objects of an array");
@@ -139,7 +145,9 @@ final class JsonRecordSplitter {
       place = Place.AFTER_ITEM;
     }
     window.beginRecord();
-    boolean closed = window.trySkipObject() || skipObject();
+  }
+
+  private ByteBuffer endItem(boolean closed) throws BadRecordException {
     followsObject = closed;
     ByteBuffer record = window.endRecord();
     if (!closed) {

@@ -1,6 +1,5 @@
 package io.ringstream.ingest.format;
 
-import com.fasterxml.jackson.core.JsonParser;
 import com.google.common.base.Splitter;
 import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.field.DeviceTimeParser;
@@ -12,7 +11,6 @@ import io.ringstream.ingest.format.mapping.Expression;
 import io.ringstream.ingest.format.mapping.Mapping;
 import io.ringstream.ingest.format.mapping.Scope;
 import io.ringstream.ingest.format.mapping.WordRows;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -44,8 +42,10 @@ final class MappedFormat {
 
   FormatReader reader(JsonObjectParser objects) {
     return switch (mapping.input()) {
-      case JSON ->
-          piece -> new JsonRecordSplitter(piece, packer, objects).readAll(this::readObject);
+      case JSON -> {
+        var records = new SchemaReader(mapping.schema(), scope.record(), this::applyRules);
+        yield piece -> new JsonRecordSplitter(piece, packer, objects).readAll(records);
+      }
       case WORDS -> {
         var rows = newRows.get();
         yield ofText(
@@ -66,11 +66,6 @@ final class MappedFormat {
             });
       }
     };
-  }
-
-  private void readObject(JsonParser json) throws IOException, BadRecordException {
-    mapping.schema().read(json, scope.record());
-    applyRules();
   }
 
   private FormatReader ofText(JsonObjectParser objects, LineSplitter.Reader rows) {

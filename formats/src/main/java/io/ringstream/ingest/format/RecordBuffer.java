@@ -114,12 +114,17 @@ final class RecordBuffer {
 
   /** Steps over the object that begins here, or returns false and stays. */
   boolean trySkipObject() {
-    int end = JsonObjectEnd.find(bytes, position, limit);
-    if (end == JsonObjectEnd.DECLINED) {
-      return false;
-    }
-    position = end;
-    return true;
+    return tryMoveTo(JsonObjectEnd.find(bytes, position, limit));
+  }
+
+  /** The same, but it also reads the object's values. */
+  boolean tryScan(SchemaReader log) {
+    return tryMoveTo(log.scan(bytes, position, limit));
+  }
+
+  private boolean tryMoveTo(int endOrDeclined) {
+    position = Math.max(position, endOrDeclined);
+    return position == endOrDeclined;
   }
 
   /** Only right after {@link #offer} has taken something. */

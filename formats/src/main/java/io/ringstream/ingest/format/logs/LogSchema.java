@@ -1,12 +1,12 @@
 package io.ringstream.ingest.format.logs;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.base.Ascii;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -20,15 +20,7 @@ public final class LogSchema {
   /** Where the values of one field are kept, the preferred path first. */
   public record Field(int[] slots) {}
 
-  private static final class Step {
-    final Map<String, Step> next = new HashMap<>();
-    int slot = UNWANTED;
-
-    /** Not empty if the objects here are headers, of which these are wanted. */
-    Set<String> headerNames = Set.of();
-  }
-
-  private final Step root = new Step();
+  private final SchemaStep root = new SchemaStep();
   private int slots;
 
   /** Declares a field whose values are those of the first path that a record has. */
@@ -52,7 +44,7 @@ public final class LogSchema {
   }
 
   public int slotOf(String path) {
-    Step step = root.next.get(path);
+    SchemaStep step = root.next(path);
     return step == null ? UNWANTED : step.slot;
   }
 
@@ -62,10 +54,19 @@ public final class LogSchema {
     readObject(json, root, into);
   }
 
-  private static void readObject(JsonParser json, Step step, LogFieldValues into)
+  /**
+   * The same for the object that begins at {@code from}, if the fast path takes it. Returns its
+   * end, or {@link JsonFieldScanner#DECLINED}.
+   */
+  public int scan(byte[] bytes, int from, int limit, LogFieldValues into) {
+    into.clear();
+    return JsonFieldScanner.read(bytes, from, limit, root, into);
+  }
+
+  private static void readObject(JsonParser json, SchemaStep step, LogFieldValues into)
       throws IOException {
     for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
-      Step next = step.next.get(key);
+      SchemaStep next = step.next(key);
       json.nextToken();
       if (next == null) {
         json.skipChildren();
@@ -75,7 +76,7 @@ public final class LogSchema {
     }
   }
 
-  private static void readValue(JsonParser json, Step step, LogFieldValues into)
+  private static void readValue(JsonParser json, SchemaStep step, LogFieldValues into)
       throws IOException {
     if (json.hasToken(JsonToken.START_OBJECT) && !step.headerNames.isEmpty()) {
       readHeader(json, step, into);
@@ -85,17 +86,14 @@ public final class LogSchema {
       while (json.nextToken() != JsonToken.END_ARRAY) {
         readValue(json, step, into);
       }
-    } else if (step.slot != UNWANTED
-        && step.headerNames.isEmpty()
-        && !json.hasToken(JsonToken.VALUE_NULL)) {
-      // In a column of numbers that has a gap, pandas writes the port 88 as 88.0.
-      String text = json.getText();
-      boolean isWhole = json.hasToken(JsonToken.VALUE_NUMBER_FLOAT) && text.endsWith(".0");
-      into.add(step.slot, isWhole ? text.substring(0, text.length() - ".0".length()) : text);
+    } else if (step.wantsValue() && json.currentToken().isNumeric()) {
+      step.addNumber(json.getText(), into);
+    } else if (step.wantsValue() && !json.hasToken(JsonToken.VALUE_NULL)) {
+      into.add(step.slot, json.getText());
     }
   }
 
-  private static void readHeader(JsonParser json, Step step, LogFieldValues into)
+  private static void readHeader(JsonParser json, SchemaStep step, LogFieldValues into)
       throws IOException {
     String name = "";
     String value = "";
@@ -113,17 +111,17 @@ public final class LogSchema {
     }
   }
 
-  private Step declare(String path) {
+  private SchemaStep declare(String path) {
     String[] keys = path.split("\\.", -1);
-    Step[] steps = new Step[keys.length + 1];
+    SchemaStep[] steps = new SchemaStep[keys.length + 1];
     steps[0] = root;
     for (int to = 1; to <= keys.length; to++) {
-      steps[to] = steps[to - 1].next.computeIfAbsent(keys[to - 1], _ -> new Step());
-      for (int from = 0; from < to - 1; from++) {
-        steps[from].next.put(String.join(".", Arrays.copyOfRange(keys, from, to)), steps[to]);
+      steps[to] = requireNonNullElseGet(steps[to - 1].next(keys[to - 1]), SchemaStep::new);
+      for (int from = 0; from < to; from++) {
+        steps[from].add(String.join(".", Arrays.copyOfRange(keys, from, to)), steps[to]);
       }
     }
-    Step last = steps[keys.length];
+    SchemaStep last = steps[keys.length];
     if (last.slot == UNWANTED) {
       last.slot = slots++;
     }
