@@ -153,7 +153,7 @@ final class AgentEvents {
   private static String recordsIn(String event, BodyFormat format) {
     if (event.startsWith("{") || event.startsWith("[")) {
       // UTF-8 cannot hold half a character. Escaped, it costs the record only if it is in a name.
-      return UTF_8.newEncoder().canEncode(event)
+      return !ShipperWrapper.hasSurrogate(event)
           ? event
           : LONE_SURROGATE
               .matcher(event)

@@ -1,13 +1,13 @@
 package io.ringstream.ingest.format;
 
+import static io.ringstream.ingest.format.field.ByteWords.EACH_BYTE;
+import static io.ringstream.ingest.format.field.ByteWords.HIGH_BITS;
+import static io.ringstream.ingest.format.field.ByteWords.WORDS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ringstream.api.Link;
 import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.field.TimestampParser;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,10 +21,6 @@ import java.util.List;
 final class FastLinkParser {
   static final int DECLINED = -1;
 
-  static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  static final long EACH_BYTE = 0x0101010101010101L;
-  static final long HIGH_BITS = 0x8080808080808080L;
   private static final long SRC = key("src");
   private static final long DST = key("dst");
   private static final long TIME = key("time");

@@ -62,7 +62,8 @@ final class FormatDetector {
 
   /** The format of an event, which may be any line of a log. Any text can pass for a table. */
   static Optional<BodyFormat> ofEvent(String event) {
-    return ZEEK_HEADER.matcher(event).lookingAt() || ZEEK_ROW.matcher(event).lookingAt()
+    return !event.startsWith("{")
+            && (ZEEK_HEADER.matcher(event).lookingAt() || ZEEK_ROW.matcher(event).lookingAt())
         ? Optional.of(BodyFormat.ZEEK)
         : of(event, null);
   }
@@ -207,7 +208,7 @@ final class FormatDetector {
     return isTable ? Optional.of(BodyFormat.CSV) : Optional.empty();
   }
 
-  /** Each key with its value, which is empty if it is nested. */
+  /** Only src and dst come with their values, unless those are nested. */
   private static Map<String, String> keysOfFirstObject(String text) {
     var keys = new HashMap<String, String>();
     try (JsonParser json = JSON.createParser(text)) {
@@ -224,7 +225,9 @@ final class FormatDetector {
             && key.equals("detail")
             && keys.containsKey("detail-type"))) {
           // EventBridge has the record in detail, so that one's keys are read too.
-          keys.put(key, json.getValueAsString(""));
+          if (key.equals("src") || key.equals("dst")) {
+            keys.put(key, json.getValueAsString(""));
+          }
           json.skipChildren();
         }
       }

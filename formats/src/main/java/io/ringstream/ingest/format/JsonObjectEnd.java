@@ -1,8 +1,8 @@
 package io.ringstream.ingest.format;
 
-import static io.ringstream.ingest.format.FastLinkParser.EACH_BYTE;
-import static io.ringstream.ingest.format.FastLinkParser.HIGH_BITS;
-import static io.ringstream.ingest.format.FastLinkParser.WORDS;
+import static io.ringstream.ingest.format.field.ByteWords.EACH_BYTE;
+import static io.ringstream.ingest.format.field.ByteWords.HIGH_BITS;
+import static io.ringstream.ingest.format.field.ByteWords.WORDS;
 
 /**
  * A fast path that finds the end of a JSON object on one line, eight bytes at a time. Where it

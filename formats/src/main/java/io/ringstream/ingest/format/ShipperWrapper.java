@@ -1,23 +1,29 @@
 package io.ringstream.ingest.format;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.filter.FilteringParserDelegate;
 import com.fasterxml.jackson.core.filter.JsonPointerBasedFilter;
 import com.fasterxml.jackson.core.filter.TokenFilter;
+import com.google.common.base.Suppliers;
 import com.google.common.hash.Hashing;
 import io.ringstream.ingest.format.field.BadRecordException;
 import io.ringstream.ingest.format.logs.EcsFormat;
+import io.ringstream.ingest.format.logs.JsonFieldScanner;
 import io.ringstream.ingest.format.logs.LogFieldValues;
 import io.ringstream.ingest.format.logs.LogSchema;
 import io.ringstream.ingest.format.logs.LogSchema.Field;
 import io.ringstream.ingest.format.mapping.Mapping;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /**
  * A JSON object from a shipper. It is either a record, or a wrapper that has a log's line in one
@@ -86,6 +92,7 @@ final class ShipperWrapper {
 
   private final String text;
   private final LogFieldValues fields;
+  private final Supplier<Optional<BodyFormat>> ownFormat = Suppliers.memoize(this::detectFormat);
 
   /** Text that is not one whole object has no fields, so it wraps nothing. */
   ShipperWrapper(String text) {
@@ -119,8 +126,12 @@ final class ShipperWrapper {
     return String.join("\n", fields.oneOfEach(ORIGIN));
   }
 
-  /** Every shipper adds {@code @timestamp}, so that alone does not make an event of ECS. */
   Optional<BodyFormat> ownFormat() {
+    return ownFormat.get();
+  }
+
+  /** Every shipper adds {@code @timestamp}, so that alone does not make an event of ECS. */
+  private Optional<BodyFormat> detectFormat() {
     return FormatDetector.ofEvent(text)
         .filter(it -> it != BodyFormat.ECS || hasFieldsOfEcs() || hasSeveralObjects());
   }
@@ -198,7 +209,7 @@ final class ShipperWrapper {
             .map(Mapping::schema);
     for (String pointer : INNER_OBJECTS) {
       String key = pointer.substring(pointer.lastIndexOf('/') + 1);
-      if (text.contains(key + '"') && ownFormat().isEmpty()) {
+      if (ownFormat().isEmpty() && text.contains(key + '"')) {
         Optional<String> inner =
             objectAt(pointer)
                 .filter(
@@ -279,10 +290,27 @@ final class ShipperWrapper {
     return fields.has(CLIENT) || fields.has(OTHER_END) || fields.has(CATEGORY);
   }
 
+  /** Without one, UTF-8 can hold the text as it is. */
+  static boolean hasSurrogate(String text) {
+    for (int at = 0; at < text.length(); at++) {
+      if (Character.isSurrogate(text.charAt(at))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static LogFieldValues valuesOf(LogSchema schema, String text) {
     LogFieldValues values = schema.newValues();
     if (!text.stripLeading().startsWith("{")) {
       return values;
+    }
+    if (text.startsWith("{") && !hasSurrogate(text)) {
+      byte[] bytes = text.getBytes(UTF_8);
+      byte[] padded = Arrays.copyOf(bytes, bytes.length + JsonFieldScanner.SLACK_BYTES);
+      if (schema.scan(padded, 0, bytes.length, values) == bytes.length) {
+        return values;
+      }
     }
     try (JsonParser json = JSON.createParser(text)) {
       json.nextToken();

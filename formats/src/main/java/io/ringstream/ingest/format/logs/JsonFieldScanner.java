@@ -1,10 +1,10 @@
 package io.ringstream.ingest.format.logs;
 
+import static io.ringstream.ingest.format.field.ByteWords.EACH_BYTE;
+import static io.ringstream.ingest.format.field.ByteWords.HIGH_BITS;
+import static io.ringstream.ingest.format.field.ByteWords.WORDS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +25,6 @@ public final class JsonFieldScanner {
   private static final int MAX_KEY_BYTES = 200;
   private static final int MAX_NUMBER_BYTES = 100;
 
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long EACH_BYTE = 0x0101010101010101L;
-  private static final long HIGH_BITS = 0x80 * EACH_BYTE;
   private static final String ESCAPES = "\"\\/bfnrt";
   private static final String ESCAPED = "\"\\/\b\f\n\r\t";
   private static final int UNICODE_ESCAPE_BYTES = 6;

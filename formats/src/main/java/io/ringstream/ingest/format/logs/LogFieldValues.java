@@ -6,6 +6,7 @@ import io.ringstream.ingest.format.field.EntityNameNormalizer;
 import io.ringstream.ingest.format.field.MissingValues;
 import io.ringstream.ingest.format.logs.LogSchema.Field;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -16,15 +17,15 @@ public final class LogFieldValues {
   /** More than a DNS message of 64 KiB has room for. */
   public static final int MAX_PER_FIELD = 16_384;
 
-  private final List<List<String>> slots = new ArrayList<>();
+  private static final List<String> NEVER_FILLED = new ArrayList<>();
+
+  private final List<List<String>> slots;
 
   /** A record fills few of a schema's slots, so only those are checked and cleared. */
   private final List<List<String>> filled = new ArrayList<>();
 
   LogFieldValues(int slotCount) {
-    for (int slot = 0; slot < slotCount; slot++) {
-      slots.add(new ArrayList<>());
-    }
+    slots = new ArrayList<>(Collections.nCopies(slotCount, NEVER_FILLED));
   }
 
   public void clear() {
@@ -32,7 +33,11 @@ public final class LogFieldValues {
     filled.clear();
   }
 
+  @SuppressWarnings("ReferenceEquality")
   public void add(int slot, String value) {
+    if (slots.get(slot) == NEVER_FILLED) {
+      slots.set(slot, new ArrayList<>(1));
+    }
     List<String> values = slots.get(slot);
     if (!EntityNameNormalizer.isBlank(value) && values.size() <= MAX_PER_FIELD) {
       if (values.isEmpty()) {

@@ -62,7 +62,9 @@ final class SchemaStep {
   private int bucket(byte[] bytes, int from, int to) {
     int length = to - from;
     int mixed =
-        length == 0 ? 0 : length ^ bytes[from] << 8 ^ bytes[from + length / 2] << 16 ^ bytes[to - 1] << 24;
+        length == 0
+            ? 0
+            : length ^ bytes[from] << 8 ^ bytes[from + length / 2] << 16 ^ bytes[to - 1] << 24;
     return Integer.rotateLeft(mixed * 0x9e3779b9, 12) & (byBytes.length - 1);
   }
 }
