@@ -85,10 +85,23 @@ public final class EntityNameNormalizer {
       return false;
     }
     String address = entity.substring("host:".length());
-    boolean isAddress =
-        isCanonicalIpv4(address)
-            || (address.indexOf('%') < 0 && InetAddresses.isInetAddress(address));
-    return isAddress && isPrivate(InetAddresses.forString(address));
+    if (isCanonicalIpv4(address)) {
+      return isPrivate(InetAddresses.fromInteger(bitsOfIpv4(address)));
+    }
+    return address.indexOf('%') < 0
+        && InetAddresses.isInetAddress(address)
+        && isPrivate(InetAddresses.forString(address));
+  }
+
+  private static int bitsOfIpv4(String canonical) {
+    int bits = 0;
+    int octet = 0;
+    for (int at = 0; at < canonical.length(); at++) {
+      char next = canonical.charAt(at);
+      bits = next == '.' ? (bits | octet) << Byte.SIZE : bits;
+      octet = next == '.' ? 0 : 10 * octet + (next - '0');
+    }
+    return bits | octet;
   }
 
   /** Whether the address can mean something else at each site. */
