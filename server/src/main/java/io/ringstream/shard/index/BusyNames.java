@@ -1,5 +1,6 @@
 package io.ringstream.shard.index;
 
+import java.util.Arrays;
 import static io.ringstream.shard.index.NameHashSet.ABSENT;
 
 import io.ringstream.model.Chunk;
@@ -14,7 +15,6 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
 
 /**
  * The busy names of one window, and where their links are. Names that share chunks get near
@@ -31,7 +31,7 @@ final class BusyNames {
   /** For each name, how many links it has that are not late. */
   final int[] links;
 
-  /** The times of those links. */
+  /** The range of those links' times. */
   final LongSummaryStatistics times = new LongSummaryStatistics();
 
   private final List<Stretch> stretches = new ArrayList<>();
@@ -61,22 +61,16 @@ final class BusyNames {
       LinkStore store, PositionRange span, long seed, long heapBytes, int threshold) {
     var busy = new NameHashSet(seed);
     var clusters = new ArrayList<Integer>();
-    var hash = new CRC32C();
     int[] chunks = new int[Integer.highestOneBit(Math.toIntExact(Math.max(64, heapBytes / 16)))];
     for (long at = span.from(); at < span.to() && busy.start(busy.size()) < heapBytes / 8; ) {
       List<StoredChunk> page = store.read(new PositionRange(at, span.to()), READ_LINKS);
       for (StoredChunk stored : page) {
-        StringDictionary words = stored.chunk().unpack().names();
-        int first = busy.size();
-        for (int word = 0; word < words.size(); word++) {
-          hash.reset();
-          hash.update(words.bytes(), words.start(word), words.length(word));
-          if (++chunks[(int) hash.getValue() & (chunks.length - 1)] >= threshold) {
-            first = Math.min(first, busy.add(words.bytes(), words.start(word), words.end(word)));
+        if (stored.links() > 0) {
+          StringDictionary words = stored.parts().getFirst().chunk().unpack().names();
+          int first = addBusy(words, chunks, threshold, busy);
+          while (clusters.size() < busy.size()) {
+            clusters.add(first < clusters.size() ? clusters.get(first) : first);
           }
-        }
-        while (clusters.size() < busy.size()) {
-          clusters.add(first < clusters.size() ? clusters.get(first) : first);
         }
       }
       at += SAMPLE_ONE_IN * (page.getLast().to() - at);
@@ -89,22 +83,47 @@ final class BusyNames {
     return clustered;
   }
 
+  /** Counts a chunk for each of its names. Returns the lowest number among the busy ones. */
+  private static int addBusy(StringDictionary words, int[] chunks, int threshold, NameHashSet busy) {
+    int[] counts = busy.hashesOf(words);
+    for (int word = 0; word < counts.length; word++) {
+      counts[word] = ++chunks[counts[word] & (chunks.length - 1)];
+    }
+    int[] numbers = new int[counts.length];
+    Arrays.fill(numbers, busy.size());
+    busy.addAll(words, NameHashSet.wordsWithAtLeast(threshold, counts), numbers);
+    return Arrays.stream(numbers).min().orElse(0);
+  }
+
   private boolean survey(PositionRange span, Chunk chunk, BitSet rows) {
     IntSummaryStatistics seen = stretchOver(span).numbers();
     int[] numbers = names.find(chunk.names());
-    for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
-      note(numbers[chunk.src()[row]], chunk.timeMillis()[row], seen);
-      note(numbers[chunk.dst()[row]], chunk.timeMillis()[row], seen);
+    int[] ends = new int[numbers.length];
+    long earliest = Long.MAX_VALUE;
+    long latest = Long.MIN_VALUE;
+    for (int from = rows.nextSetBit(0), to; from >= 0; from = rows.nextSetBit(to)) {
+      to = rows.nextClearBit(from);
+      for (int row = from; row < to; row++) {
+        ends[chunk.src()[row]]++;
+        ends[chunk.dst()[row]]++;
+        // ABSENT is the only negative number.
+        if ((numbers[chunk.src()[row]] & numbers[chunk.dst()[row]]) >= 0) {
+          earliest = Math.min(earliest, chunk.timeMillis()[row]);
+          latest = Math.max(latest, chunk.timeMillis()[row]);
+        }
+      }
+    }
+    if (earliest <= latest) {
+      times.accept(earliest);
+      times.accept(latest);
+    }
+    for (int word = 0; word < numbers.length; word++) {
+      if (numbers[word] != ABSENT && ends[word] > 0) {
+        links[numbers[word]] += ends[word];
+        seen.accept(numbers[word]);
+      }
     }
     return true;
-  }
-
-  private void note(int number, long timeMillis, IntSummaryStatistics seen) {
-    if (number != ABSENT) {
-      links[number]++;
-      times.accept(timeMillis);
-      seen.accept(number);
-    }
   }
 
   /** The two parts of a chunk have one span, and so one stretch. */

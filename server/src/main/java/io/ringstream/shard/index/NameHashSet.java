@@ -9,7 +9,6 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntPredicate;
 
 /**
  * A hash set of byte strings, numbered from 0 in the order of their arrival. It works on the bytes
@@ -74,16 +73,28 @@ public final class NameHashSet {
     return add((int) hash(seed, name, from, to), name, from, to);
   }
 
-  /** Adds some words of a dictionary. Returns their numbers, and anything for the other words. */
-  int[] addAll(StringDictionary words, IntPredicate isWanted) {
-    int[] hashes = hashesOf(words);
-    int[] numbers = guess(hashes);
-    for (int word = 0; word < numbers.length; word++) {
-      if (isWanted.test(word)) {
-        numbers[word] = add(hashes[word], words.bytes(), words.start(word), words.end(word));
-      }
+  /** Adds some words of a dictionary, and puts each one's number into its place in an array. */
+  void addAll(StringDictionary words, int[] wanted, int[] numbersByWord) {
+    int[] hashes = new int[wanted.length];
+    for (int i = 0; i < wanted.length; i++) {
+      hashes[i] = hashOf(words, wanted[i]);
     }
-    return numbers;
+    prefetch(hashes);
+    for (int i = 0; i < wanted.length; i++) {
+      int word = wanted[i];
+      numbersByWord[word] = add(hashes[i], words.bytes(), words.start(word), words.end(word));
+    }
+  }
+
+  /** The words whose value is at least {@code least}, for {@link #addAll}. */
+  static int[] wordsWithAtLeast(int least, int[] valuesByWord) {
+    int[] words = new int[valuesByWord.length];
+    int count = 0;
+    for (int word = 0; word < words.length; word++) {
+      words[count] = word;
+      count += (least - 1 - valuesByWord[word]) >>> (Integer.SIZE - 1);
+    }
+    return Arrays.copyOf(words, count);
   }
 
   /** A new set of the names that have those numbers. */
@@ -96,7 +107,8 @@ public final class NameHashSet {
   /** For each word of a dictionary, its number here, or {@link #ABSENT}. */
   public int[] find(StringDictionary words) {
     int[] hashes = hashesOf(words);
-    int[] numbers = guess(hashes);
+    prefetch(hashes);
+    int[] numbers = new int[hashes.length];
     for (int word = 0; word < numbers.length; word++) {
       int slot = slotOf(hashes[word], words.bytes(), words.start(word), words.end(word));
       numbers[word] = (int) slots[slot] - 1;
@@ -114,7 +126,7 @@ public final class NameHashSet {
   int[] hashesOf(StringDictionary words) {
     int[] hashes = new int[words.size()];
     for (int word = 0; word < hashes.length; word++) {
-      hashes[word] = (int) hash(seed, words.bytes(), words.start(word), words.end(word));
+      hashes[word] = hashOf(words, word);
     }
     return hashes;
   }
@@ -142,21 +154,22 @@ public final class NameHashSet {
     return keys.sorted();
   }
 
-  /**
-   * For each hash, the number in its first slot if the hashes agree. This brings the slots and the
-   * names of a large set into the processor's cache, many at once.
-   */
-  private int[] guess(int[] hashes) {
-    int[] numbers = new int[hashes.length];
-    if (size() >= CACHED_NAMES) {
-      for (int i = 0; i < hashes.length; i++) {
-        long entry = slots[hashes[i] & (slots.length - 1)];
-        long differing = (entry >>> Integer.SIZE) ^ Integer.toUnsignedLong(hashes[i]);
-        numbers[i] = ((int) entry - 1) | (int) (-differing >> (Long.SIZE - 1));
-      }
-      keys.prefetch(numbers, 0, numbers.length);
+  private int hashOf(StringDictionary words, int word) {
+    return (int) hash(seed, words.bytes(), words.start(word), words.end(word));
+  }
+
+  /** Brings each hash's first slot, and its name, into the processor's cache, many at once. */
+  private void prefetch(int[] hashes) {
+    if (size() < CACHED_NAMES) {
+      return;
     }
-    return numbers;
+    int[] numbers = new int[hashes.length];
+    for (int i = 0; i < hashes.length; i++) {
+      long entry = slots[hashes[i] & (slots.length - 1)];
+      long differing = (entry >>> Integer.SIZE) ^ Integer.toUnsignedLong(hashes[i]);
+      numbers[i] = ((int) entry - 1) | (int) (-differing >> (Long.SIZE - 1));
+    }
+    keys.prefetch(numbers, 0, numbers.length);
   }
 
   private int add(int hash, byte[] name, int from, int to) {
@@ -199,7 +212,7 @@ public final class NameHashSet {
     }
   }
 
-  private static long mix(long word, long seed) {
+  static long mix(long word, long seed) {
     long factor = (seed ^ ODD) | 1;
     return (word * factor) ^ Math.unsignedMultiplyHigh(word, factor);
   }

@@ -6,32 +6,28 @@ import io.ringstream.model.Chunk;
 import io.ringstream.model.StringDictionary;
 import io.ringstream.shard.store.PositionRange;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LongSummaryStatistics;
 
 /** Counts the links of some busy names by pair, in memory, for one file of {@link PairCounts}. */
 final class PairTable implements LayerRows.Visitor {
-  /** Two names, a direction and a pair are sorted as one long, with this many bits a number. */
+  /** Two names, a direction and a slot are sorted as one long, with this many bits a number. */
   private static final int BITS = 20;
 
   private static final int MASK = (1 << BITS) - 1;
   private static final int BYTES_PER_NAME = 24;
   private static final int BYTES_PER_PAIR = 56;
 
-  private final NameHashSet busy;
+  private static final int PREFETCHED_PAIRS = 64;
 
-  /** The busy names, with the same numbers, and then their neighbours. */
+  /** The busy names, with the numbers that they came with, and then their neighbours. */
   private final NameHashSet names;
 
-  /** The numbers of each pair's source and destination. */
-  private final NameHashSet pairs;
+  private final NameHashSet busy;
 
-  private final ByteBuffer pairKey = ByteBuffer.allocate(2 * Integer.BYTES);
-
-  /** For each pair: its links, their first time, and their last. */
-  private long[] totals = new long[3 * 64];
+  /** A key is the number of the source, and then that of the destination. */
+  private final PairTotals pairs;
 
   private final LongSummaryStatistics times = new LongSummaryStatistics();
   private final BitSet withPairs = new BitSet();
@@ -41,7 +37,7 @@ final class PairTable implements LayerRows.Visitor {
     this.maxBytes = maxBytes;
     this.busy = busy;
     names = new NameHashSet(seed);
-    pairs = new NameHashSet(seed);
+    pairs = new PairTotals(seed);
     for (int name = 0; name < busy.size(); name++) {
       names.add(busy.bytes(), busy.start(name), busy.end(name));
     }
@@ -62,17 +58,33 @@ final class PairTable implements LayerRows.Visitor {
   @Override
   public boolean visit(PositionRange span, Chunk chunk, BitSet rows) {
     int[] numbers = busy.find(chunk.names());
-    for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
-      int src = chunk.src()[row];
-      int dst = chunk.dst()[row];
-      if (isBusy(numbers[src]) || isBusy(numbers[dst])) {
-        pairKey.putInt(0, numberOf(chunk.names(), src, numbers));
-        pairKey.putInt(Integer.BYTES, numberOf(chunk.names(), dst, numbers));
-        count(chunk.timeMillis()[row]);
-        withPairs.set(numbers[src]);
-        withPairs.set(numbers[dst]);
+    int[] src = chunk.src();
+    int[] dst = chunk.dst();
+    int[] counted = new int[chunk.size()];
+    int links = 0;
+    boolean[] isNamed = new boolean[numbers.length];
+    for (int from = rows.nextSetBit(0), to; from >= 0; from = rows.nextSetBit(to)) {
+      to = rows.nextClearBit(from);
+      for (int row = from; row < to; row++) {
+        counted[links] = row;
+        // ABSENT is the only negative number.
+        links += ~(numbers[src[row]] & numbers[dst[row]]) >>> (Integer.SIZE - 1);
       }
     }
+    for (int link = 0; link < links; link++) {
+      isNamed[src[counted[link]]] = true;
+      isNamed[dst[counted[link]]] = true;
+    }
+    numberNeighbors(chunk.names(), isNamed, numbers);
+    long[] keys = new long[links];
+    long[] timesMillis = new long[links];
+    for (int link = 0; link < links; link++) {
+      int row = counted[link];
+      keys[link] = (long) numbers[src[row]] << BITS | numbers[dst[row]];
+      timesMillis[link] = chunk.timeMillis()[row];
+      times.accept(timesMillis[link]);
+    }
+    pairs.addAll(keys, timesMillis, links);
     return heapBytes() <= maxBytes;
   }
 
@@ -85,41 +97,43 @@ final class PairTable implements LayerRows.Visitor {
     return withPairs.get(busyName);
   }
 
-  private boolean isBusy(int name) {
-    return name != ABSENT && name < busy.size();
-  }
-
-  private int numberOf(StringDictionary words, int word, int[] numbers) {
-    if (numbers[word] == ABSENT) {
-      numbers[word] = names.add(words.bytes(), words.start(word), words.end(word));
+  private void numberNeighbors(StringDictionary words, boolean[] isNamed, int[] numbers) {
+    int[] neighbors = new int[numbers.length];
+    int count = 0;
+    for (int word = 0; word < numbers.length; word++) {
+      if (isNamed[word] && numbers[word] == ABSENT) {
+        neighbors[count++] = word;
+      } else if (isNamed[word]) {
+        withPairs.set(numbers[word]);
+      }
     }
-    return numbers[word];
-  }
-
-  private void count(long timeMillis) {
-    int at = 3 * pairs.add(pairKey.array(), 0, pairKey.capacity());
-    if (at == totals.length) {
-      totals = Arrays.copyOf(totals, 2 * at);
-    }
-    boolean isNew = totals[at]++ == 0;
-    totals[at + 1] = isNew ? timeMillis : Math.min(totals[at + 1], timeMillis);
-    totals[at + 2] = isNew ? timeMillis : Math.max(totals[at + 2], timeMillis);
-    times.accept(timeMillis);
+    names.addAll(words, Arrays.copyOf(neighbors, count), numbers);
   }
 
   /** Writes the pairs, with the busy names numbered from {@code firstNumber} on. */
   void writeTo(IndexRunWriter writer, int firstNumber, long earliestMillis) throws IOException {
     var out = new PairEntries(writer, names);
     int[] byRank = names.sorted();
-    for (long end : sortedBusyEnds(byRank)) {
-      int at = 3 * (int) (end & MASK);
-      out.addPair(
-          firstNumber + (int) (end >>> (2 * BITS + 1)),
-          byRank[(int) ((end >>> (BITS + 1)) & MASK)],
-          ((end >>> BITS) & 1) == 1,
-          Math.toIntExact(totals[at]),
-          totals[at + 1] - earliestMillis,
-          totals[at + 2] - totals[at + 1]);
+    long[] ends = sortedBusyEnds(byRank);
+    int[] slots = new int[PREFETCHED_PAIRS];
+    int[] neighbors = new int[PREFETCHED_PAIRS];
+    for (int first = 0; first < ends.length; first += PREFETCHED_PAIRS) {
+      int count = Math.min(PREFETCHED_PAIRS, ends.length - first);
+      for (int i = 0; i < count; i++) {
+        slots[i] = (int) (ends[first + i] & MASK);
+        neighbors[i] = byRank[(int) ((ends[first + i] >>> (BITS + 1)) & MASK)];
+      }
+      pairs.prefetch(slots, count);
+      names.keys().prefetch(neighbors, 0, count);
+      for (int i = 0; i < count; i++) {
+        out.addPair(
+            firstNumber + (int) (ends[first + i] >>> (2 * BITS + 1)),
+            neighbors[i],
+            ((ends[first + i] >>> BITS) & 1) == 1,
+            pairs.links(slots[i]),
+            pairs.firstMillis(slots[i]) - earliestMillis,
+            pairs.lastMillis(slots[i]) - pairs.firstMillis(slots[i]));
+      }
     }
   }
 
@@ -131,22 +145,23 @@ final class PairTable implements LayerRows.Visitor {
     }
     long[] ends = new long[2 * pairs.size()];
     int size = 0;
-    ByteBuffer keys = ByteBuffer.wrap(pairs.bytes());
-    for (int pair = 0; pair < pairs.size(); pair++) {
-      int src = keys.getInt(pairs.start(pair));
-      int dst = keys.getInt(pairs.start(pair) + Integer.BYTES);
-      if (isBusy(src)) {
-        ends[size++] = end(src, ranks[dst], 1, pair);
-      }
-      if (isBusy(dst) && dst != src) {
-        ends[size++] = end(dst, ranks[src], 0, pair);
+    for (int slot = 0; slot < pairs.slots(); slot++) {
+      if (pairs.links(slot) > 0) {
+        int src = (int) (pairs.key(slot) >>> BITS);
+        int dst = (int) (pairs.key(slot) & MASK);
+        if (src < busy.size()) {
+          ends[size++] = end(src, ranks[dst], 1, slot);
+        }
+        if (dst < busy.size() && dst != src) {
+          ends[size++] = end(dst, ranks[src], 0, slot);
+        }
       }
     }
     Arrays.sort(ends, 0, size);
     return Arrays.copyOf(ends, size);
   }
 
-  private static long end(long name, long neighborRank, long outgoing, int pair) {
-    return (name << (2 * BITS + 1)) | (neighborRank << (BITS + 1)) | (outgoing << BITS) | pair;
+  private static long end(long name, long neighborRank, long outgoing, int slot) {
+    return (name << (2 * BITS + 1)) | (neighborRank << (BITS + 1)) | (outgoing << BITS) | slot;
   }
 }

@@ -60,7 +60,8 @@ final class Postings {
         post(chunk.dst()[row], bucket, bucketEnds);
       }
     }
-    int[] numbers = names.addAll(chunk.names(), word -> bucketEnds[word] > 0);
+    int[] numbers = new int[bucketEnds.length];
+    names.addAll(chunk.names(), NameHashSet.wordsWithAtLeast(1, bucketEnds), numbers);
     for (int i = first; i < size; i++) {
       int word = (int) postings[i];
       postings[i] += numbers[word] - word;
