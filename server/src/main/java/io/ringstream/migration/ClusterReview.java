@@ -81,7 +81,7 @@ final class ClusterReview {
     var warnings = new ArrayList<String>();
     if (!mixed.isEmpty()) {
       warnings.add(
-          "The folders of nodes %s were mixed from two moments under an earlier release, and had missed a purge. It was repeated, and the groups are built again. Their index may be as old: stop each in turn, and delete the folders index, pairs and late-pairs of its shards in its data folder."
+          "The folders of nodes %s were mixed from two moments under an earlier release, and had missed a purge. It was repeated, and the groups are built again."
               .formatted(mixed));
     }
     if (!doubtful.isEmpty()) {

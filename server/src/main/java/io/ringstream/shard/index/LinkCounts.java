@@ -1,5 +1,6 @@
 package io.ringstream.shard.index;
 
+import java.nio.CharBuffer;
 import io.ringstream.shard.store.PositionRange;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -46,6 +47,10 @@ record LinkCounts(List<Stretch> stretches, char[] perBucket) {
       }
     }
     return new LinkCounts(stretches, counts);
+  }
+
+  long total() {
+    return CharBuffer.wrap(perBucket).chars().asLongStream().sum();
   }
 
   LinkCounts withoutLinks() {

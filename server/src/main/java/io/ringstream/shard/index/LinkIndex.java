@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
  * and any run that covers a position is right about it.
  *
  * <p>A purge makes runs <em>obsolete</em>. They go on serving readers while an {@link IndexPurge}
- * filters them.
+ * filters them. A run is <em>doubtful</em> if a {@link RunBinding} could not match it with the
+ * stored links. Its names are then no proof of a link, and it is neither merged nor copied.
  */
 public final class LinkIndex implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LinkIndex.class);
@@ -34,6 +35,7 @@ public final class LinkIndex implements AutoCloseable {
   private final IndexDirectory directory;
   private final Set<RunDraft> drafts = new HashSet<>();
   private final Map<IndexRun, Integer> filteredThrough = new ConcurrentHashMap<>();
+  private final Set<IndexRun> doubtful = ConcurrentHashMap.newKeySet();
   private final UnindexedChunks unindexedChunks = new UnindexedChunks();
   private final AwaitedCopies awaitedCopies = new AwaitedCopies();
   private volatile List<IndexRun> runs = List.of();
@@ -99,6 +101,11 @@ public final class LinkIndex implements AutoCloseable {
     }
   }
 
+  /** Whether the run may have names of links that are not stored, though no purge is due. */
+  public boolean isDoubtful(IndexRun run) {
+    return doubtful.contains(run) || !runs.contains(run);
+  }
+
   /** How many of the positions before {@code end} are in no run. */
   public long unindexed(long end) {
     return holes(runs, end).stream().mapToLong(PositionRange::length).sum();
@@ -161,6 +168,13 @@ public final class LinkIndex implements AutoCloseable {
   public synchronized void deleteRunsIn(PositionRange span) {
     unindexedChunks.forget(span);
     runs.stream().filter(run -> run.span().overlaps(span)).forEach(this::remove);
+    directory.sync();
+  }
+
+  /** Deletes all runs, and lets none be published that has been begun. */
+  synchronized void deleteAll() {
+    runs.forEach(this::remove);
+    drafts.forEach(RunDraft::abandon);
     directory.sync();
   }
 
@@ -231,7 +245,7 @@ public final class LinkIndex implements AutoCloseable {
   /** The runs that are purged at least that far, each marked with how far it is. */
   synchronized List<IndexRun> runsPurgedThrough(int jobs) {
     return runs.stream()
-        .filter(run -> !isObsolete(run))
+        .filter(run -> !isObsolete(run) && !isDoubtful(run))
         .map(run -> run.withPurgedThrough(purgedThrough(run)))
         .filter(run -> run.purgedThrough() >= jobs)
         .toList();
@@ -241,7 +255,19 @@ public final class LinkIndex implements AutoCloseable {
   synchronized void notePurged(IndexRun run) {
     if (runs.contains(run)) {
       filteredThrough.put(run, purge.through());
+      doubtful.remove(run);
     }
+  }
+
+  /** What is being merged from doubtful runs would hide them, and so is given up. */
+  synchronized void setDoubtful(List<IndexRun> some, boolean isDoubtful) {
+    if (!isDoubtful) {
+      some.forEach(doubtful::remove);
+      return;
+    }
+    var span = new PositionRange(some.getFirst().span().from(), some.getLast().span().to());
+    runs.stream().filter(run -> run.span().overlaps(span)).forEach(doubtful::add);
+    drafts.stream().filter(it -> it.run().span().overlaps(span)).forEach(RunDraft::abandon);
   }
 
   synchronized long nextSerial() {
@@ -291,7 +317,9 @@ public final class LinkIndex implements AutoCloseable {
 
   /** Adds a run whose files are finished, and deletes the runs that it makes redundant. */
   synchronized void publish(RunDraft draft) throws IOException {
-    requireOpen();
+    if (closed || draft.isAbandoned()) {
+      throw new Superseded();
+    }
     directory.admit(draft);
     add(draft.run());
   }
@@ -413,6 +441,7 @@ public final class LinkIndex implements AutoCloseable {
   private void remove(IndexRun run) {
     runs = runs.stream().filter(other -> !other.equals(run)).toList();
     filteredThrough.remove(run);
+    doubtful.remove(run);
     filesOf(run).forEach(IndexDirectory::delete);
   }
 }

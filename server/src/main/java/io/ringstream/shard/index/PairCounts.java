@@ -53,6 +53,8 @@ public final class PairCounts implements AutoCloseable {
   public PairCounts(Path replicaFolder, long end, int purgedThrough) {
     main = new LinkIndex(replicaFolder.resolve(FOLDERS.getFirst()), end, purgedThrough);
     late = new LinkIndex(replicaFolder.resolve(FOLDERS.getLast()), end, purgedThrough);
+    deleteUnproven(main, purgedThrough);
+    deleteUnproven(late, purgedThrough);
     for (Window window : windows()) {
       try {
         if (window.late() != null && window.late().serial() != lateSerialFor(window.main())) {
@@ -113,6 +115,12 @@ public final class PairCounts implements AutoCloseable {
     return left == 0;
   }
 
+  /** Call it once jobs have been purged a second time, since the first may have missed links. */
+  public void deleteAll() {
+    main.deleteAll();
+    late.deleteAll();
+  }
+
   /** A late file fits only the main file that it was counted for, so its serial names that one. */
   long lateSerialFor(IndexRun mainFile) throws IOException {
     long fingerprint =
@@ -135,6 +143,23 @@ public final class PairCounts implements AutoCloseable {
   public void close() {
     main.close();
     late.close();
+  }
+
+  /**
+   * Only the record of purges vouches for these files. An earlier release may have listed one there
+   * on trust, and a record that is behind a file has been taken back.
+   */
+  private static void deleteUnproven(LinkIndex files, int purgedThrough) {
+    for (IndexRun file : files.runs()) {
+      try {
+        if (file.purgedThrough() > purgedThrough
+            || (purgedThrough > 0 && PairFileWriter.isOfEarlierRelease(files, file))) {
+          files.deleteRunsIn(file.span());
+        }
+      } catch (IOException failure) {
+        files.discard(file, failure);
+      }
+    }
   }
 
   private @Nullable IndexRun lateFileOf(PositionRange span) {

@@ -31,11 +31,17 @@ final class PairFileWriter implements AutoCloseable {
                 times.getMax(),
                 IndexRun.Layout.NO_LATE_LINKS));
     try {
-      writer = draft.startFile(IndexLayer.MAIN, new LinkCounts(List.of(), new char[0]));
+      var stretch = new LinkCounts.Stretch(span, times.getMin());
+      writer = draft.startFile(IndexLayer.MAIN, new LinkCounts(List.of(stretch), new char[0]));
     } catch (IOException | RuntimeException failure) {
       draft.close();
       throw failure;
     }
+  }
+
+  /** Releases before 0.4 named no stretch in a file's counts. */
+  static boolean isOfEarlierRelease(LinkIndex files, IndexRun file) throws IOException {
+    return files.counts(file, IndexLayer.MAIN).stretches().isEmpty();
   }
 
   PositionRange span() {

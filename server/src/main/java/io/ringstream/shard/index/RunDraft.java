@@ -19,6 +19,7 @@ final class RunDraft implements AutoCloseable {
   private final IndexRun run;
   private final Map<Path, FileChannel> files = new LinkedHashMap<>();
   private final Map<IndexLayer, Path> results = new EnumMap<>(IndexLayer.class);
+  private boolean isAbandoned;
 
   RunDraft(LinkIndex index, IndexRun run) {
     this.index = index;
@@ -27,6 +28,15 @@ final class RunDraft implements AutoCloseable {
 
   IndexRun run() {
     return run;
+  }
+
+  /** Keeps it from being published. The index calls this and the next under its lock. */
+  void abandon() {
+    isAbandoned = true;
+  }
+
+  boolean isAbandoned() {
+    return isAbandoned;
   }
 
   /** The files that are to be published. */

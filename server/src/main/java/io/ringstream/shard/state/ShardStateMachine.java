@@ -1,5 +1,6 @@
 package io.ringstream.shard.state;
 
+import io.ringstream.shard.index.RunBinding;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -66,6 +67,9 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
   private final ProducerDedupTable producers = new ProducerDedupTable();
   private final EmptyBatchPositions emptyBatches = new EmptyBatchPositions();
   private @Nullable LinkStore store;
+  /** Above {@code purgedThrough} while jobs are purged a second time. */
+  private int mostPurged;
+
   private @Nullable LinkIndex index;
   private @Nullable PairCounts pairCounts;
   private @Nullable ProducerArchive archive;
@@ -165,7 +169,17 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
   /** Records a purge of the links before {@code end}, up to which the log must have been erased. */
   public void notePurged(int through, long end) {
     purgedEnd = Math.max(purgedEnd, end);
+    new RunBinding(index(), store()).markDoubtful();
+    if (purgedThrough < mostPurged) {
+      pairCounts().deleteAll();
+    }
+    mostPurged = Math.max(mostPurged, through);
     notePurged(through);
+  }
+
+  /** Deletes a run of the index that was built from other links. No purge may be due. */
+  public void settleDoubtfulRun() {
+    new RunBinding(index(), store()).settleOne();
   }
 
   public void notePurged(int through) {
@@ -290,6 +304,8 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
     saveHistory();
     index = new LinkIndex(folder.resolve("index"), end, purgedThrough);
     index.deleteRunsOlderThan(mark.files());
+    new RunBinding(index, store).markDoubtful();
+    mostPurged = purgedThrough;
     pairCounts = new PairCounts(folder, end, purgedThrough);
     pairCounts.deleteFilesOlderThan(mark.files());
     snapshotSpills = producers.spillCount();
