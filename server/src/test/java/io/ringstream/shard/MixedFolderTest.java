@@ -1,5 +1,7 @@
 package io.ringstream.shard;
 
+import static java.util.Objects.requireNonNull;
+import io.ringstream.shard.index.IndexFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -157,6 +159,60 @@ class MixedFolderTest {
 
     try (var replica = new Replica(mixed)) {
       assertThat(replica.machine.purgedThrough()).isZero();
+    }
+  }
+
+  @Test
+  void anOlderIndexThatAnEarlierReleaseListedOnTrustIsBuiltAgain() throws IOException {
+    for (int older = 0; older < JOBS.size(); older++) {
+      try (var replica = new Replica(listedOnTrust(MOMENTS.getLast(), MOMENTS.get(older)))) {
+        assertThat(replica.machine.purgedThrough()).isEqualTo(JOBS.size());
+        IndexRun first = requireNonNull(replica.machine.index().sourceAt(0).run());
+        assertThat(replica.namesIn(first)).contains("first-0");
+        assertThat(replica.machine.index().isDoubtful(first)).isTrue();
+        assertThat(replica.machine.pairCounts().windows()).isEmpty();
+
+        replica.purgeThrough(JOBS.size());
+        replica.index();
+
+        assertThat(replica.machine.index().unindexed(LINKS)).isZero();
+        assertThat(replica.machine.pairCounts().windows()).isNotEmpty();
+        replica.assertHolds(linksAfter(JOBS.size()), "index of moment " + older);
+      }
+    }
+  }
+
+  /** The review after an upgrade finds such links, and has the jobs purged again. */
+  @Test
+  void whatWasBuiltFromOlderLinksGoesWhenTheyArePurgedAgain() throws IOException {
+    try (var replica = new Replica(listedOnTrust(MOMENTS.getFirst(), Map.of()))) {
+      replica.index();
+      assertThat(replica.machine.purgedThrough()).isEqualTo(JOBS.size());
+      assertThat(replica.machine.pairCounts().windows()).isNotEmpty();
+
+      replica.machine.notePurged(0);
+      replica.purgeThrough(JOBS.size());
+      replica.index();
+
+      assertThat(replica.machine.index().unindexed(LINKS)).isZero();
+      replica.assertHolds(linksAfter(JOBS.size()), "purged again");
+    }
+  }
+
+  /** The links of one moment with the index of another, all of it recorded as purged. */
+  private static Map<String, byte[]> listedOnTrust(
+      Map<String, byte[]> links, Map<String, byte[]> index) throws IOException {
+    var mixed = new TreeMap<>(Maps.filterKeys(links, name -> !name.matches(".*(index|purged.*)")));
+    mixed.putAll(Maps.filterKeys(index, name -> name.endsWith(".index")));
+    try (var replica = new Replica(mixed)) {
+      for (String name : replica.files().keySet()) {
+        if (name.contains("pairs/")) {
+          IndexFiles.writeAsEarlierRelease(replica.disk.getPath(name));
+        }
+      }
+      replica.machine.listPurgedFiles();
+      replica.machine.notePurged(JOBS.size());
+      return replica.files();
     }
   }
 

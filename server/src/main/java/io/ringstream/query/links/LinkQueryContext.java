@@ -1,5 +1,7 @@
 package io.ringstream.query.links;
 
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.shard.scan.ShorteningAllowance;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -55,7 +57,7 @@ final class LinkQueryContext {
    * @param workUntilMillis it starts nothing new after this, and answers with what it has
    * @param refuseAtMillis it is refused if a shard has not replied by then
    * @param bytes for the names and links that it holds
-   * @param optional it fails at once if no replica of some shard has an index that has caught up
+   * @param optional it fails at once if no replica of some shard has an index that has caught up, or a node is too busy
    */
   record Limits(
       long workUntilMillis, long refuseAtMillis, long bytes, boolean optional, String token) {}
@@ -185,7 +187,8 @@ final class LinkQueryContext {
             Math.clamp(limits.workUntilMillis() - nowMillis, CALL_MILLIS / 6, maxMillis),
             (int) Math.max(MIN_REPLY_BYTES, limits.bytes() / Math.max(4, shards())),
             limits.optional() || !wasCompared,
-            limits.token());
+            limits.token(),
+            limits.optional() && metadataCache.metadata().featureLevel() >= FeatureLevels.THIRD);
     long timeoutMillis =
         Math.min(budget.millis() + SLACK_MILLIS, limits.refuseAtMillis() - nowMillis);
     int node = replicas.best(shard);
@@ -196,7 +199,7 @@ final class LinkQueryContext {
               if (RpcException.cause(failure) instanceof Refusal refusal
                   && refusal.code() == Code.BACKPRESSURE) {
 
-                return wasCompared
+                return wasCompared || ShorteningAllowance.isSpent(refusal)
                     ? failedFuture(failure)
                     : replicas.compare(shard, end(shard)).thenCompose(_ -> ask(shard, request));
               }

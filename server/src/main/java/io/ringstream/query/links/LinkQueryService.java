@@ -1,5 +1,6 @@
 package io.ringstream.query.links;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -58,16 +59,24 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
   /** By then the forest's chain is returned, whatever the shards are doing. */
   private static final long PATH_MILLIS = 3_500;
 
+  /**
+   * After a shard has refused such a search, none is begun for this long for each shard. Every try
+   * costs every shard a request, and the more shards there are, the more gateways try.
+   */
+  private static final long PAUSE_PER_SHARD_MILLIS = 200;
+
   private final LinkQueryStarter contexts;
   private final EventLoop timer;
   private final FairSemaphore places;
+  private final AtomicLong shortensFromMillis;
 
   /** {@code timer} is a loop that is never held up. */
   public LinkQueryService(LinkQueryStarter contexts, EventLoop timer) {
-    this(contexts, timer, new FairSemaphore(MAX_QUESTIONS));
+    this(contexts, timer, new FairSemaphore(MAX_QUESTIONS), new AtomicLong(Long.MIN_VALUE));
   }
 
-  private LinkQueryService(LinkQueryStarter contexts, EventLoop timer, FairSemaphore places) {
+  private LinkQueryService(LinkQueryStarter contexts, EventLoop timer, FairSemaphore places, AtomicLong shortensFromMillis) {
+    this.shortensFromMillis = shortensFromMillis;
     this.contexts = contexts;
     this.timer = timer;
     this.places = places;
@@ -75,7 +84,7 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
 
   /** The same questions, within the same limits, about the generation that {@code forest} reads. */
   public LinkQueryService in(ViewScope view, GroupQueryService forest) {
-    return new LinkQueryService(new LinkQueryStarter(contexts, view, forest), timer, places);
+    return new LinkQueryService(new LinkQueryStarter(contexts, view, forest), timer, places, shortensFromMillis);
   }
 
   @Override
@@ -264,7 +273,7 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
     boolean direct = !chain.truncated() && chain.links().size() <= 1;
     long leftMillis =
         Math.min(SHORTEN_MILLIS + FETCH_MILLIS, startMillis + PATH_MILLIS - timer.nowMillis());
-    if (!chain.connected() || direct || leftMillis <= 0) {
+    if (!chain.connected() || direct || leftMillis <= 0 || timer.nowMillis() < shortensFromMillis.get()) {
       return completedFuture(path(chain, chain.connected() && direct));
     }
     var answer = new CompletableFuture<Answer.Path>();
@@ -287,6 +296,10 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
               Throwable cause = failure == null ? null : RpcException.cause(failure);
               if (cause != null && !(cause instanceof Refusal || cause instanceof RpcException)) {
                 LOG.error("The search for a shorter chain failed", cause);
+              }
+              if (cause instanceof Refusal refusal && refusal.code() == Code.BACKPRESSURE) {
+                long shards = tree.snapshot().positions().length;
+                shortensFromMillis.set(timer.nowMillis() + PAUSE_PER_SHARD_MILLIS * shards);
               }
               if (placed) {
                 release(options.sender());

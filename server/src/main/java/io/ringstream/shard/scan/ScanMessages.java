@@ -53,8 +53,13 @@ public final class ScanMessages {
    * @param optional the question can ask another replica or do without a reply, so a replica whose
    *     index is far behind refuses with {@code BACKPRESSURE} and does not scan
    * @param token whose share of the replica's memory the request takes
+   * @param onlyShortens the question has a chain already, so see {@link ShorteningAllowance}
    */
-  public record Budget(long millis, int replyBytes, boolean optional, String token) {}
+  public record Budget(long millis, int replyBytes, boolean optional, String token, @Since(FeatureLevels.THIRD) boolean onlyShortens) {
+    public Budget(long millis, int replyBytes, boolean optional, String token) {
+      this(millis, replyBytes, optional, token, false);
+    }
+  }
 
   /** A request that reads links. Its reply may be long, so it must not hold up a heartbeat. */
   public interface Scan<R> extends RpcRequest<R> {

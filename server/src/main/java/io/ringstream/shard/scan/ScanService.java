@@ -37,6 +37,7 @@ public final class ScanService {
   private final LoopRpc endpoint;
   private final EventLoop loop;
   private final WatermarkLinkReader.Factory readers;
+  private final ShorteningAllowance shortening;
 
   /**
    * In bytes, shared by token. It is taken on the network's thread, so that requests cannot pile up
@@ -53,6 +54,7 @@ public final class ScanService {
     this.endpoint = endpoint;
     this.loop = endpoint.loop();
     this.readers = readers;
+    shortening = new ShorteningAllowance(loop);
     serve(FindLinks.class, FindLinksTask::new);
     serve(ScanMessages.FindLinksAt.class, FindLinksAtTask::new);
     serve(Expand.class, ExpandFrontierTask::new);
@@ -103,7 +105,9 @@ public final class ScanService {
                         ScopedLinkSource source = ScopedLinkSource.open(readers, request.scope());
                         refuseIfOptionalAndBehind(source, request);
                         var reply = new CompletableFuture<R>();
-                        run(source, newTask.apply(source, request), untilMillis, reply);
+                        ScanTask<R> task = newTask.apply(source, request);
+                        Runnable step = request.budget().onlyShortens() ? () -> shortening.spendOn(task::step) : task::step;
+                        run(source, task, step, untilMillis, reply);
                         return reply;
                       })
                   .whenComplete((_, _) -> release(asker, bytes));
@@ -132,16 +136,16 @@ public final class ScanService {
 
   /** Runs a task for at least one step, so that a caller who asks again always makes progress. */
   private <R> void run(
-      ScopedLinkSource source, ScanTask<R> task, long untilMillis, CompletableFuture<R> reply) {
+      ScopedLinkSource source, ScanTask<R> task, Runnable step, long untilMillis, CompletableFuture<R> reply) {
     try {
       if (!task.isDone()) {
-        task.step();
+        step.run();
       }
       if (task.isDone() || loop.nowMillis() >= untilMillis) {
         source.reader().requireNoLaterCut();
         reply.complete(task.result());
       } else {
-        loop.execute(() -> run(source, task, untilMillis, reply));
+        loop.execute(() -> run(source, task, step, untilMillis, reply));
       }
     } catch (UncheckedIOException diskFailed) {
       throw diskFailed;

@@ -1,5 +1,7 @@
 package io.ringstream.query.links;
 
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.KnownBug;
@@ -66,6 +68,7 @@ class TightBudgetTest {
   private Subgraph truth;
   private Formula where;
   private long stepMillis = 20;
+  private long restMillisPerStep;
   private long watermark = 1;
 
   @BeforeEach
@@ -304,6 +307,37 @@ class TightBudgetTest {
                     .find(1)))
         .isInstanceOfSatisfying(
             ShortestPathSearch.Found.class, found -> assertThat(found.links()).hasSize(1));
+  }
+
+  @Test
+  void searchesForAShorterChainPauseOnABusyNodeAndOthersDoNot() {
+    Function<LinkQueryContext, CompletableFuture<?>> search =
+        context -> {
+          var result =
+              new ShortestPathSearch(
+                      context, ChainRule.ANY, HUB, name(1), 100, ReplyMemory.unlimited())
+                  .find(1);
+          loop.runFor(500);
+          return result;
+        };
+    for (int i = 0; i < 100; i++) {
+      assertThat(search.apply(context(ANY, 1).optional())).as("on an idle node").isCompleted();
+    }
+
+    restMillisPerStep = 3_000;
+    List<CompletableFuture<?>> busy =
+        Stream.<CompletableFuture<?>>generate(() -> search.apply(context(ANY, 1).optional()))
+            .limit(100)
+            .toList();
+    List<CompletableFuture<?>> refused =
+        busy.stream().filter(CompletableFuture::isCompletedExceptionally).toList();
+
+    assertThat(busy.subList(0, 3)).as("the first ones").doesNotContainAnyElementsOf(refused);
+    assertThat(refused).hasSizeBetween(50, 95);
+    assertThat(refused.getFirst().exceptionNow()).hasMessageContaining("too busy");
+    assertThat(search.apply(context(ANY, 1))).as("one that has no other answer").isCompleted();
+    loop.runFor(32_000);
+    assertThat(search.apply(context(ANY, 1).optional())).as("after the rest").isCompleted();
   }
 
   @Test
@@ -560,6 +594,11 @@ class TightBudgetTest {
   }
 
   private final class SlowLoop implements EventLoop {
+    @Override
+    public LongSupplier startBackgroundStep() {
+      return () -> restMillisPerStep;
+    }
+
     @Override
     public long nowMillis() {
       return loop.nowMillis();

@@ -1,5 +1,9 @@
 package io.ringstream.shard.index;
 
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import java.nio.channels.FileChannel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,6 +46,25 @@ public final class IndexFiles {
       throw new UncheckedIOException(failure);
     }
     return names;
+  }
+
+  /** Writes a file of the counts of pairs again, as releases before 0.4 wrote it. */
+  public static void writeAsEarlierRelease(Path pairFile) throws IOException {
+    Path copy = pairFile.resolveSibling("copy");
+    IndexRunFile file = IndexRunFile.open(pairFile);
+    var counts = new LinkCounts(List.of(), new char[0]);
+    try (FileChannel out = FileChannel.open(copy, CREATE_NEW, WRITE);
+        var writer = new IndexRunWriter(file.run(), IndexLayer.MAIN, counts, out);
+        file) {
+      var cursor = new IndexFileCursor(file);
+      for (boolean more = cursor.seek(new byte[0], 0, 0); more; more = cursor.next()) {
+        int[] number = {cursor.nextBucket()};
+        int numbers = number[0] == IndexRunCursor.NO_BUCKET ? 0 : 1;
+        writer.add(cursor.keyBytes(), 0, cursor.keyLength(), number, 0, numbers);
+      }
+      writer.finish();
+    }
+    Files.move(copy, pairFile, REPLACE_EXISTING);
   }
 
   /** Returns how many bytes that wrote. */
