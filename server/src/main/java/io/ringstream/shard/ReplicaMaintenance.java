@@ -165,6 +165,9 @@ final class ReplicaMaintenance {
         rest();
       }
     } else {
+      if (log.isCaughtUp()) {
+        machine.settleDoubtfulRun();
+      }
       tidy();
       compactor.convertOnce();
       if (metadata.featureLevel() >= FeatureLevels.THIRD) {

@@ -1,8 +1,7 @@
 package io.ringstream.shard;
 
-import static java.util.Objects.requireNonNull;
-import io.ringstream.shard.index.IndexFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -33,6 +32,7 @@ import io.ringstream.platform.raft.ReplicatedStateMachine;
 import io.ringstream.platform.rpc.ManualRpc;
 import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.StringExpr;
+import io.ringstream.shard.index.IndexFiles;
 import io.ringstream.shard.index.IndexRun;
 import io.ringstream.shard.index.Indexer;
 import io.ringstream.shard.index.PairCounter;

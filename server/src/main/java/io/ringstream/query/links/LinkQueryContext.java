@@ -1,7 +1,5 @@
 package io.ringstream.query.links;
 
-import io.ringstream.platform.codec.FeatureLevels;
-import io.ringstream.shard.scan.ShorteningAllowance;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -12,6 +10,7 @@ import io.ringstream.api.Refusal;
 import io.ringstream.metadata.AppliedJobs;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcException;
@@ -21,6 +20,7 @@ import io.ringstream.shard.scan.ScanMessages.Budget;
 import io.ringstream.shard.scan.ScanMessages.FindLinks;
 import io.ringstream.shard.scan.ScanMessages.Scan;
 import io.ringstream.shard.scan.ScanMessages.Scope;
+import io.ringstream.shard.scan.ShorteningAllowance;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -57,7 +57,8 @@ final class LinkQueryContext {
    * @param workUntilMillis it starts nothing new after this, and answers with what it has
    * @param refuseAtMillis it is refused if a shard has not replied by then
    * @param bytes for the names and links that it holds
-   * @param optional it fails at once if no replica of some shard has an index that has caught up, or a node is too busy
+   * @param optional it fails at once if no replica of some shard has an index that has caught up,
+   *     or a node is too busy
    */
   record Limits(
       long workUntilMillis, long refuseAtMillis, long bytes, boolean optional, String token) {}

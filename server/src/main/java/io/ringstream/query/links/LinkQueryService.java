@@ -1,6 +1,5 @@
 package io.ringstream.query.links;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -26,6 +25,7 @@ import io.ringstream.shard.scan.ScanMessages.SortLinks;
 import io.ringstream.shard.scan.ScanMessages.SortedLinks;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -75,7 +75,11 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
     this(contexts, timer, new FairSemaphore(MAX_QUESTIONS), new AtomicLong(Long.MIN_VALUE));
   }
 
-  private LinkQueryService(LinkQueryStarter contexts, EventLoop timer, FairSemaphore places, AtomicLong shortensFromMillis) {
+  private LinkQueryService(
+      LinkQueryStarter contexts,
+      EventLoop timer,
+      FairSemaphore places,
+      AtomicLong shortensFromMillis) {
     this.shortensFromMillis = shortensFromMillis;
     this.contexts = contexts;
     this.timer = timer;
@@ -84,7 +88,8 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
 
   /** The same questions, within the same limits, about the generation that {@code forest} reads. */
   public LinkQueryService in(ViewScope view, GroupQueryService forest) {
-    return new LinkQueryService(new LinkQueryStarter(contexts, view, forest), timer, places, shortensFromMillis);
+    return new LinkQueryService(
+        new LinkQueryStarter(contexts, view, forest), timer, places, shortensFromMillis);
   }
 
   @Override
@@ -273,7 +278,10 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
     boolean direct = !chain.truncated() && chain.links().size() <= 1;
     long leftMillis =
         Math.min(SHORTEN_MILLIS + FETCH_MILLIS, startMillis + PATH_MILLIS - timer.nowMillis());
-    if (!chain.connected() || direct || leftMillis <= 0 || timer.nowMillis() < shortensFromMillis.get()) {
+    if (!chain.connected()
+        || direct
+        || leftMillis <= 0
+        || timer.nowMillis() < shortensFromMillis.get()) {
       return completedFuture(path(chain, chain.connected() && direct));
     }
     var answer = new CompletableFuture<Answer.Path>();

@@ -1,6 +1,5 @@
 package io.ringstream.shard.index;
 
-import java.util.Arrays;
 import static io.ringstream.shard.index.NameHashSet.ABSENT;
 
 import io.ringstream.model.Chunk;
@@ -9,6 +8,7 @@ import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.PositionRange;
 import io.ringstream.shard.store.StoredChunk;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.IntSummaryStatistics;
@@ -84,7 +84,8 @@ final class BusyNames {
   }
 
   /** Counts a chunk for each of its names. Returns the lowest number among the busy ones. */
-  private static int addBusy(StringDictionary words, int[] chunks, int threshold, NameHashSet busy) {
+  private static int addBusy(
+      StringDictionary words, int[] chunks, int threshold, NameHashSet busy) {
     int[] counts = busy.hashesOf(words);
     for (int word = 0; word < counts.length; word++) {
       counts[word] = ++chunks[counts[word] & (chunks.length - 1)];

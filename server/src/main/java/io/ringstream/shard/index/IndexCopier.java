@@ -109,13 +109,19 @@ public final class IndexCopier implements Indexer.Copies {
     } else if (leads) {
       settle(false, List.of());
       rest();
-    } else if (lag > 0
-        || index.awaitsCopies()
-        || nowMillis - polledMillis >= CAUGHT_UP_POLL_MILLIS) {
+    } else if (isWorthListing(lag, nowMillis - polledMillis)) {
       list(sources.subList(0, 1), true, false);
     } else {
       rest();
     }
+  }
+
+  /** The newest links may wait many seconds for their run, and every listing is a request. */
+  private boolean isWorthListing(long lag, long sinceLastMillis) {
+    if (index.awaitsCopies() || !expected.isEmpty() || lag >= settings.unreadTailLinks()) {
+      return true;
+    }
+    return sinceLastMillis >= (lag == 0 ? CAUGHT_UP_POLL_MILLIS : settings.tailMillis() / 5);
   }
 
   private void reviewAwaited(boolean leads, long nowMillis) {

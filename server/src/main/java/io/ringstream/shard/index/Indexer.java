@@ -239,7 +239,9 @@ public final class Indexer {
   }
 
   private List<IndexRun> current(List<IndexRun> runs) {
-    return runs.stream().filter(run -> !run.isOutdated() && !index.isObsolete(run) && !index.isDoubtful(run)).toList();
+    return runs.stream()
+        .filter(run -> !run.isOutdated() && !index.isObsolete(run) && !index.isDoubtful(run))
+        .toList();
   }
 
   private Reservation reserve(long bytes) throws IOException {

@@ -1,8 +1,8 @@
 package io.ringstream.shard.index;
 
-import java.nio.CharBuffer;
 import io.ringstream.shard.store.PositionRange;
 import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.List;
 

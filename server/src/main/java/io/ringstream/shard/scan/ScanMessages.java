@@ -55,7 +55,12 @@ public final class ScanMessages {
    * @param token whose share of the replica's memory the request takes
    * @param onlyShortens the question has a chain already, so see {@link ShorteningAllowance}
    */
-  public record Budget(long millis, int replyBytes, boolean optional, String token, @Since(FeatureLevels.THIRD) boolean onlyShortens) {
+  public record Budget(
+      long millis,
+      int replyBytes,
+      boolean optional,
+      String token,
+      @Since(FeatureLevels.THIRD) boolean onlyShortens) {
     public Budget(long millis, int replyBytes, boolean optional, String token) {
       this(millis, replyBytes, optional, token, false);
     }

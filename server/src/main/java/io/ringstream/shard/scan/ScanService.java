@@ -106,7 +106,10 @@ public final class ScanService {
                         refuseIfOptionalAndBehind(source, request);
                         var reply = new CompletableFuture<R>();
                         ScanTask<R> task = newTask.apply(source, request);
-                        Runnable step = request.budget().onlyShortens() ? () -> shortening.spendOn(task::step) : task::step;
+                        Runnable step =
+                            request.budget().onlyShortens()
+                                ? () -> shortening.spendOn(task::step)
+                                : task::step;
                         run(source, task, step, untilMillis, reply);
                         return reply;
                       })
@@ -136,7 +139,11 @@ public final class ScanService {
 
   /** Runs a task for at least one step, so that a caller who asks again always makes progress. */
   private <R> void run(
-      ScopedLinkSource source, ScanTask<R> task, Runnable step, long untilMillis, CompletableFuture<R> reply) {
+      ScopedLinkSource source,
+      ScanTask<R> task,
+      Runnable step,
+      long untilMillis,
+      CompletableFuture<R> reply) {
     try {
       if (!task.isDone()) {
         step.run();

@@ -38,7 +38,10 @@ record ScopedLinkSource(
 
   /** Returns true if every name in the run is certain to have a link in the scope. */
   boolean includesAllOf(IndexRun run) {
-    return where == null && run.span().to() <= scope.end() && reader.keepsAll(scope.muted()) && !reader.index().isDoubtful(run);
+    return where == null
+        && run.span().to() <= scope.end()
+        && reader.keepsAll(scope.muted())
+        && !reader.index().isDoubtful(run);
   }
 
   /** Returns false if the filter rules out every link with a time in that range. */

@@ -1,6 +1,5 @@
 package io.ringstream.shard.state;
 
-import io.ringstream.shard.index.RunBinding;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -20,6 +19,7 @@ import io.ringstream.shard.dedup.ProducerArchive;
 import io.ringstream.shard.dedup.ProducerCalendar;
 import io.ringstream.shard.index.LinkIndex;
 import io.ringstream.shard.index.PairCounts;
+import io.ringstream.shard.index.RunBinding;
 import io.ringstream.shard.protocol.BatchFragment;
 import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.PurgedFiles;
@@ -67,6 +67,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
   private final ProducerDedupTable producers = new ProducerDedupTable();
   private final EmptyBatchPositions emptyBatches = new EmptyBatchPositions();
   private @Nullable LinkStore store;
+
   /** Above {@code purgedThrough} while jobs are purged a second time. */
   private int mostPurged;
 

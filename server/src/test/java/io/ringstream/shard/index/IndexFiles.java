@@ -1,10 +1,9 @@
 package io.ringstream.shard.index;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
-import java.nio.channels.FileChannel;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.model.search.SearchKeys;
@@ -13,6 +12,7 @@ import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.shard.store.LinkStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
