@@ -1,5 +1,6 @@
 package io.ringstream.controller;
 
+import io.ringstream.controller.reconcile.BusyNodeDetector;
 import io.ringstream.controller.build.BuildReconciler;
 import io.ringstream.controller.job.JobScheduler;
 import io.ringstream.controller.reconcile.DirectoryReconciler;
@@ -31,6 +32,7 @@ final class Reconcilers {
   private final EventLoop loop;
   private final ViewReconciler views;
   private final SlowNodeDetector slowNodes;
+  private final BusyNodeDetector busyNodes;
   private final ReplicaReconciler replicas;
   private final ShardQuorumRecovery recovery;
   private final RoutingReconciler routing;
@@ -63,6 +65,7 @@ final class Reconcilers {
     this.jobs = new JobScheduler(liveness, ringProgress, builds, loop::nowMillis);
     this.retention = new ArchiveRetention(liveness::isUp);
     this.slowNodes = new SlowNodeDetector(liveness, loop::nowMillis);
+    this.busyNodes = new BusyNodeDetector(liveness, loop::nowMillis);
     this.recovery = new ShardQuorumRecovery(liveness);
   }
 
@@ -77,6 +80,7 @@ final class Reconcilers {
     new BackupLineageKeeper(liveness).reconcile(pendingState);
     SignOnUpdater.endUnconfirmed(pendingState);
     slowNodes.reconcile(pendingState);
+    busyNodes.reconcile(pendingState);
     retention.reconcile(pendingState, jobs.purgedEverywhere());
     new AlertRetention(liveness.archives(), liveness::isUp).reconcile(pendingState);
     if (!GapAcceptance.isAnyOpen(pendingState)) {

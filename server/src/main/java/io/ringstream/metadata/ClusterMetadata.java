@@ -101,7 +101,7 @@ public record ClusterMetadata(
         1,
         FeatureLevels.SUPPORTED.newest(),
         key,
-        new Membership(founders, List.of(), List.of(), List.of(), List.of(), zones, null),
+        new Membership(founders, List.of(), List.of(), List.of(), List.of(), List.of(), zones, null),
         new Placements(
             foundingPlacement(founders, 0), shards, ShardRouting.founding(shards.size())),
         new Forests(
@@ -152,11 +152,16 @@ public record ClusterMetadata(
   }
 
   /**
-   * Whether that node should get no work that another replica can do: no shard to lead, no home,
-   * window, read or task of a build, and no client. Unlike a slow node, it is waited for.
+   * Whether that node should get no work that another replica can do: no shard to lead, no window,
+   * read or task of a build, and no client. Unlike a slow node, it is waited for.
    */
   public boolean isSpared(int node) {
-    return isReserved(node);
+    return isReserved(node) || membership.busyMark(node).isPresent();
+  }
+
+  /** Whether that node should have no homes either. */
+  public boolean isSparedHomes(int node) {
+    return isReserved(node) || membership.busyMark(node).filter(it -> !it.keepsHomes()).isPresent();
   }
 
   /** Those of the nodes that are not spared, or all if each is. */
@@ -484,6 +489,10 @@ public record ClusterMetadata(
 
   public ClusterMetadata withSlow(List<SlowNode> lagging) {
     return edit(copy -> copy.slow = List.copyOf(lagging));
+  }
+
+  public ClusterMetadata withBusy(List<BusyNode> marked) {
+    return edit(copy -> copy.busy = List.copyOf(marked));
   }
 
   public ClusterMetadata withStopping(List<Integer> nodes) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param draining members that are to hold nothing, so that they can be removed
  * @param removed former members, whose ids are never given again, for they might come back
  * @param slow members that lag behind their peers, from which work is kept away
+ * @param busy members whose cores are too full; always empty unless the cluster is large
  * @param stopping members that have been told to stop, and have not started again since
  * @param zones as the members last stated them
  * @param certificates null until one is known, and so always without TLS
@@ -22,6 +23,7 @@ public record Membership(
     List<Integer> draining,
     List<Integer> removed,
     List<SlowNode> slow,
+    List<BusyNode> busy,
     List<Integer> stopping,
     Zones zones,
     @Nullable NodeCertificates certificates) {
@@ -76,6 +78,12 @@ public record Membership(
   /** Whether work is kept away from that node, because it lags or is about to stop. */
   public boolean isSlow(int node) {
     return stopping.contains(node) || slow.stream().anyMatch(lagging -> lagging.node() == node);
+  }
+
+  public Optional<BusyNode> busyMark(int node) {
+    return busy.isEmpty()
+        ? Optional.empty()
+        : busy.stream().filter(marked -> marked.node() == node).findFirst();
   }
 
   /**

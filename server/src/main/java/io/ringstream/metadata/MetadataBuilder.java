@@ -33,6 +33,7 @@ final class MetadataBuilder {
   AccessTokens accessTokens;
   SignOnState signOn;
   List<SlowNode> slow;
+  List<BusyNode> busy;
   List<Integer> stopping;
   Zones zones;
   long upgradedMillis;
@@ -69,6 +70,7 @@ final class MetadataBuilder {
     accessTokens = from.access().tokens();
     signOn = from.access().signOn();
     slow = from.membership().slow();
+    busy = from.membership().busy();
     stopping = from.membership().stopping();
     zones = from.membership().zones();
     upgradedMillis = from.inheritance().upgradedMillis();
@@ -110,7 +112,7 @@ final class MetadataBuilder {
         version,
         featureLevel,
         key,
-        new Membership(members, draining, removed, slow, stopping, zones, certificates),
+        new Membership(members, draining, removed, slow, busy, stopping, zones, certificates),
         new Placements(control, shards, routing),
         new Forests(forests, views, lastGenerationId),
         new JobList(jobs, retiredJobs, failedTaggings, retiredFailures),

@@ -20,6 +20,8 @@ public sealed interface MetadataChange {
 
   record SlowNodes(List<SlowNode> nodes) implements MetadataChange {}
 
+  record BusyNodes(List<BusyNode> nodes) implements MetadataChange {}
+
   record StoppingNodes(List<Integer> nodes) implements MetadataChange {}
 
   record TimeJumps(List<ClockJump> jumps) implements MetadataChange {}

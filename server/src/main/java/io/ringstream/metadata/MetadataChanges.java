@@ -65,6 +65,7 @@ public final class MetadataChanges {
         next.removed = it.removed();
       }
       case MetadataChange.SlowNodes it -> next.slow = it.nodes();
+      case MetadataChange.BusyNodes it -> next.busy = it.nodes();
       case MetadataChange.StoppingNodes it -> next.stopping = it.nodes();
       case MetadataChange.TimeJumps it -> next.clockJumps = it.jumps();
       case MetadataChange.Certificates it -> next.certificates = it.certificates();
@@ -125,6 +126,7 @@ public final class MetadataChanges {
             new MetadataChange.Members(
                 it.membership().members(), it.membership().draining(), it.membership().removed()));
     compareWhole(it -> new MetadataChange.SlowNodes(it.membership().slow()));
+    compareWhole(it -> new MetadataChange.BusyNodes(it.membership().busy()));
     compareWhole(it -> new MetadataChange.StoppingNodes(it.membership().stopping()));
     compareWhole(it -> new MetadataChange.TimeJumps(it.clockJumps()));
     compareWhole(it -> new MetadataChange.Certificates(it.membership().certificates()));

@@ -53,12 +53,14 @@ record StoredMetadata(
     @Nullable StoredRestore restore,
     @Since(FeatureLevels.SECOND) List<ClockJump> clockJumps,
     @Since(FeatureLevels.SECOND) @Nullable NodeCertificates certificates,
+    @Since(FeatureLevels.THIRD) List<BusyNode> busy,
     @Since(FeatureLevels.THIRD) List<String> knownTags) {
   StoredMetadata {
     // Metadata versions saved by version 0.1 lack this field.
     slow = slow == null ? List.of() : slow;
     zones = Objects.requireNonNullElse(zones, Zones.NONE);
     clockJumps = Objects.requireNonNullElse(clockJumps, List.of());
+    busy = Objects.requireNonNullElse(busy, List.of());
     knownTags = Objects.requireNonNullElse(knownTags, List.of());
     signOn = Objects.requireNonNullElse(signOn, SignOnState.OFF);
     backups = Objects.requireNonNullElse(backups, BackupCatalog.EMPTY);
@@ -103,6 +105,7 @@ record StoredMetadata(
         from.restore(),
         from.clockJumps(),
         from.membership().certificates(),
+        from.membership().busy(),
         from.retention().knownTags());
   }
 
@@ -111,7 +114,7 @@ record StoredMetadata(
         version,
         featureLevel,
         key,
-        new Membership(members, draining, removed, slow, stopping, zones, certificates),
+        new Membership(members, draining, removed, slow, busy, stopping, zones, certificates),
         new Placements(control, shards, routing),
         new Forests(forests, views, lastGenerationId),
         new JobList(jobs, retiredJobs, failedTaggings, retiredFailures),

@@ -1,5 +1,6 @@
 package io.ringstream.node;
 
+import io.ringstream.platform.os.CoreLoad;
 import com.github.luben.zstd.util.Native;
 import com.sun.management.OperatingSystemMXBean;
 import io.ringstream.backup.store.BackupStore;
@@ -120,6 +121,7 @@ public final class Main {
             ThreadEventLoop::deferring,
             BackupStore.Factory.of(System.getenv()),
             machine(folder),
+            new CoreLoad(Path.of("/proc"))::busyPercent,
             peers.counters(),
             forestLimits(config),
             DedupSettings.standard(loops.main()::nowMillis));

@@ -125,6 +125,7 @@ public final class Node implements ClusterApi {
   private final UpgradeService upgrades;
   private final RestoreService restores;
   private final LatencyProbes probes;
+  private final CoreLoadProbe coreLoad;
   private final PlannedStop plannedStop;
   private final ClientReadiness readiness = new ClientReadiness();
   private volatile Optional<HealthWatchdog> health = Optional.empty();
@@ -292,6 +293,7 @@ public final class Node implements ClusterApi {
         new InboundProbe(
             config.self(), world.machine().loop(), world.peers(), controller::cannotCall);
     this.probes = new LatencyProbes(world.machine(), world.peers(), metadataCache, inbound);
+    this.coreLoad = new CoreLoadProbe(world.machine().loop(), world.busyPercent());
     replicaHandle.resignWhile(() -> inbound.isUnreachable() || probes.isDiskHung());
     this.upgrades = new UpgradeService(main, metadataCache, controller);
     var refusals =
@@ -589,6 +591,7 @@ public final class Node implements ClusterApi {
         replicas,
         ring.nodeReport(),
         directory.report(),
-        probes.delays(health.map(HealthWatchdog::overdueMillis).orElse(0)));
+        probes.delays(health.map(HealthWatchdog::overdueMillis).orElse(0)),
+        featureLevel() >= FeatureLevels.THIRD ? coreLoad.busyPercent() : 0);
   }
 }

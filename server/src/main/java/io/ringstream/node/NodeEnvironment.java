@@ -1,5 +1,6 @@
 package io.ringstream.node;
 
+import java.util.function.IntSupplier;
 import io.ringstream.backup.store.BackupStore;
 import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.protocol.NodeReport;
@@ -22,6 +23,7 @@ import java.util.random.RandomGenerator;
  * @param random for the main loop alone; it must be fit to make secrets
  * @param calendar the time of day, which dates jobs, tokens and the audit log, and times policies
  * @param newBlockingLoop makes a loop of that name, for work that waits for a store
+ * @param busyPercent how busy the cores have been since its last call
  */
 public record NodeEnvironment(
     Rpc peers,
@@ -35,6 +37,7 @@ public record NodeEnvironment(
     Function<String, EventLoop> newBlockingLoop,
     BackupStore.Factory backupStores,
     LatencyProbes.Machine machine,
+    IntSupplier busyPercent,
     Counters counters,
     ForestMemoryLimits forest,
     DedupSettings dedup) {
@@ -52,6 +55,7 @@ public record NodeEnvironment(
         newBlockingLoop,
         backupStores,
         machine,
+        busyPercent,
         counters,
         forest,
         dedup);

@@ -145,6 +145,7 @@ final class Host implements ReplicatedLog.Factory {
                 name -> life.newLoop(name, this::latenessMicros),
                 BackupStore.Factory.of(Map.of()),
                 new LatencyProbes.Machine(life.newLoop("probes", () -> 0), () -> 0, this::sync),
+                life::takeBusyPercent,
                 new Counters(),
                 forest,
                 dedup));
@@ -217,6 +218,21 @@ final class Host implements ReplicatedLog.Factory {
             speedUp();
           }
         });
+  }
+
+  /** Has another program take that share of the core, until the node is sped up. */
+  void occupy(int percent) {
+    speedUp();
+    occupy(percent, slowdowns);
+  }
+
+  private void occupy(int percent, int slowdown) {
+    if (slowdown == slowdowns) {
+      if (isUp()) {
+        life.charge(percent * MILLI / 10);
+      }
+      world.after(10 * MILLI, () -> occupy(percent, slowdown));
+    }
   }
 
   void speedUp() {

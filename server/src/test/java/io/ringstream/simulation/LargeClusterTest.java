@@ -125,6 +125,39 @@ class LargeClusterTest {
     assertThat(metadata().forests().serving().ringEpoch()).isEqualTo(ringEpoch);
   }
 
+  @Test
+  void aFullNodeShedsItsWorkInTwoStepsAndGetsItBackOnlyWithIdleTime() throws IOException {
+    ForestGeneration before = metadata().forests().serving();
+    int node = before.ring().homes().node(NODES - 4);
+    Host full = fleet.hosts().get(node);
+    assertThat(status().shards()).anyMatch(shard -> shard.leader() == node);
+
+    full.occupy(90);
+    world.runFor(15 * SECOND);
+    assertThat(full.node().isSpared()).isTrue();
+    assertThat(status().shards()).noneMatch(shard -> shard.leader() == node);
+    assertThat(metadata().forests().serving().ring().homes().avoided()).contains(node);
+    assertThat(metadata().forests().serving().ringEpoch()).isEqualTo(before.ringEpoch());
+
+    world.runFor(20 * SECOND);
+    assertThat(homes()).doesNotContain(node);
+    assertThat(status().whole()).isTrue();
+
+    full.occupy(50);
+    world.runFor(80 * SECOND);
+    assertThat(homes()).doesNotContain(node);
+
+    full.speedUp();
+    world.runFor(80 * SECOND);
+    assertThat(homes()).contains(node);
+    assertThat(status().shards()).anyMatch(shard -> shard.leader() == node);
+    assertThat(full.node().isSpared()).isFalse();
+  }
+
+  private List<Integer> homes() throws IOException {
+    return metadata().forests().serving().ring().homes().nodesByPartition();
+  }
+
   private ClusterMetadata metadata() throws IOException {
     Host active = fleet.hosts().get(status().controlLeader());
     return MetadataCache.read(active.disk().data().resolve("plan"));

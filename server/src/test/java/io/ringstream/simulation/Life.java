@@ -17,6 +17,7 @@ final class Life {
   private final long clockOffsetMillis;
   private long asleepUntilMicros;
   private long busyUntilMicros;
+  private long chargedMicros;
   private boolean dead;
   private final Map<String, Runnable> afterTurn = new HashMap<>();
 
@@ -41,6 +42,14 @@ final class Life {
   /** Takes the only core for that long, after all that has been charged before. */
   void charge(long micros) {
     busyUntilMicros = Math.max(busyUntilMicros, world.nowMicros()) + micros;
+    chargedMicros += micros;
+  }
+
+  /** What has been charged since the last call, as a share of a second. */
+  int takeBusyPercent() {
+    long percent = 100 * chargedMicros / World.SECOND;
+    chargedMicros = 0;
+    return (int) Math.min(100, percent);
   }
 
   void end() {

@@ -41,6 +41,12 @@ final class ManyNodes {
   /** With {@code -Dmessage.micros=225}, each end pays for a message as a virtual machine did. */
   private static final long MESSAGE_MICROS = Long.getLong("message.micros", 0);
 
+  /** With {@code -Dweak.every=16}, one node in 16 pays two and a half times as much. */
+  private static final int WEAK_EVERY = Integer.getInteger("weak.every", Integer.MAX_VALUE);
+
+  /** With {@code -Dstalls=5}, five times a second some node loses its core for 50 to 300 ms. */
+  private static final int STALLS_PER_SECOND = Integer.getInteger("stalls", 0);
+
   private static final int BATCHES_PER_NODE_SECOND = 14;
   private static final int SCAN_ATTACKS_PER_BATCH = 32;
   private static final int QUESTIONS_PER_SECOND = 20;
@@ -82,7 +88,7 @@ final class ManyNodes {
     world.runFor(30 * SECOND);
     await(ClusterApi::status, Status::whole);
     measure("Idle", this::idle);
-    measure("Ordinary load", () -> load(5, 1));
+    measure("Ordinary load", () -> load(Integer.getInteger("ordinary.seconds", 5), 1));
     measure("Scan", () -> load(scanSeconds, SCAN_ATTACKS_PER_BATCH));
     check(false);
     if (!Boolean.getBoolean("without.cut")) {
@@ -101,8 +107,8 @@ final class ManyNodes {
         .measure(
             (from, to, kind, requests, bytes) -> {
               traffic.add(from, to, kind, requests, bytes);
-              fleet.hosts().get(from).life().charge(MESSAGE_MICROS);
-              fleet.hosts().get(to).life().charge(MESSAGE_MICROS);
+              chargeForAMessage(from);
+              chargeForAMessage(to);
             });
     refusals = 0;
     long start = world.nowMicros();
@@ -112,6 +118,11 @@ final class ManyNodes {
         "  %d links, %.2f s, %d refusals; head and controller: %s%n",
         links, seconds, refusals, fleet.network().headAndLeader());
     traffic.print(seconds, links, fleet.network().headAndLeader());
+  }
+
+  private void chargeForAMessage(int node) {
+    boolean isWeak = (node + 1) % WEAK_EVERY == 0;
+    fleet.hosts().get(node).life().charge(isWeak ? MESSAGE_MICROS * 5 / 2 : MESSAGE_MICROS);
   }
 
   private long idle() {
@@ -129,6 +140,10 @@ final class ManyNodes {
         BATCHES_PER_NODE_SECOND * nodes,
         () -> save(scan.next(attacksPerBatch), saveMillis, sendToAnswerMillis));
     scatter(seconds, QUESTIONS_PER_SECOND, () -> askConnected(world.nowMicros(), answerMillis));
+    scatter(
+        seconds,
+        STALLS_PER_SECOND,
+        () -> world.oneOf(fleet.hosts()).life().charge(world.between(50 * MILLI, 300 * MILLI)));
     world.runFor(seconds * SECOND);
     assertThat(world.runUntil(() -> unanswered == 0, PATIENCE_MICROS)).isTrue();
     printWaits("saves", saveMillis);

@@ -78,6 +78,9 @@ final class Storm {
             this::stopLog,
             this::drain);
     all.stream().filter(_ -> world.chance(0.4)).forEach(faults::add);
+    if (world.hasManyNodes()) {
+      faults.add(host -> host.occupy(90));
+    }
   }
 
   void start() {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param incarnation differs each time its process starts
  * @param stageCapacity the blocks that one of its stages holds
  * @param purgedThrough its disk holds nothing that this many of the first jobs dropped
+ * @param busyPercent of its cores, lately, by whatever program, without work of low priority
  */
 public record NodeReport(
     long incarnation,
@@ -29,7 +30,22 @@ public record NodeReport(
     List<ReplicaStatus> copies,
     List<JournalStatus> journals,
     List<Partition> partitions,
-    Status.Delays delays) {
+    Status.Delays delays,
+    @Since(FeatureLevels.THIRD) int busyPercent) {
+
+  /** A report that does not say how busy the node is. */
+  public NodeReport(
+      long incarnation,
+      long metadataVersion,
+      Disk disk,
+      int stageCapacity,
+      int purgedThrough,
+      List<ReplicaStatus> copies,
+      List<JournalStatus> journals,
+      List<Partition> partitions,
+      Status.Delays delays) {
+    this(incarnation, metadataVersion, disk, stageCapacity, purgedThrough, copies, journals, partitions, delays, 0);
+  }
 
   /**
    * The room that a cut needs for a second forest counts as used.

@@ -1,5 +1,6 @@
 package io.ringstream.controller.reconcile;
 
+import io.ringstream.controller.state.CoreLoads;
 import static java.util.Objects.requireNonNull;
 
 import io.ringstream.controller.protocol.NodeReport;
@@ -46,11 +47,13 @@ final class HomePlacer {
 
   /**
    * A node that held up rounds is avoided for this long, and each further time for four times as
-   * long.
+   * long. After that it must also have as much idle time as the others, or it would do so again.
    */
   static final long MIN_AVOID_MILLIS = 60_000;
 
   private static final long MAX_AVOID_MILLIS = 3_600_000;
+
+  private static final int AS_BUSY_WITHIN_PERCENT = 5;
 
   private final NodeLiveness liveness;
   private final LongSupplier clock;
@@ -58,7 +61,7 @@ final class HomePlacer {
   private final Map<Long, BetterHomes> better = new HashMap<>();
   private final Map<Long, Long> slowSinceMillis = new HashMap<>();
 
-  private record Penalty(long millis, long untilMillis) {}
+  private record Penalty(long millis, long untilMillis, boolean isOver) {}
 
   private record BetterHomes(List<Integer> nodes, long sinceMillis) {}
 
@@ -117,6 +120,7 @@ final class HomePlacer {
 
   /** A spared node feeds windows while one of its shards has no other replica that would. */
   List<Integer> avoided(ClusterMetadata metadata) {
+    endPenalties(metadata);
     List<Integer> members = metadata.membership().memberIds();
     Set<Integer> ailing =
         members.stream()
@@ -150,7 +154,7 @@ final class HomePlacer {
           isRepeat
               ? Math.min(MAX_AVOID_MILLIS, 4 * requireNonNull(last).millis())
               : MIN_AVOID_MILLIS;
-      penalties.put(node, new Penalty(millis, now + millis));
+      penalties.put(node, new Penalty(millis, now + millis, false));
     }
   }
 
@@ -213,8 +217,8 @@ final class HomePlacer {
             new BetterHomes(best, now),
             (old, fresh) -> old.nodes().equals(best) ? old : fresh);
     boolean spares =
-        homes.nodesByPartition().stream().filter(metadata::isSpared).count()
-            > best.stream().filter(metadata::isSpared).count();
+        homes.nodesByPartition().stream().filter(metadata::isSparedHomes).count()
+            > best.stream().filter(metadata::isSparedHomes).count();
     long settleMillis = spares ? SPARE_AFTER_MILLIS : SETTLE_MILLIS;
     return Optional.of(spares ? "a home is on a spared node" : "the homes are spread evenly again")
         .filter(_ -> replayIsShort && now - known.sinceMillis() >= settleMillis);
@@ -231,7 +235,7 @@ final class HomePlacer {
                             (Integer node) -> fitness(metadata, generation, partition, node))
                         .thenComparing(liveness::isSuspect)
                         .thenComparing(node -> incarnation(generation, node).isEmpty())
-                        .thenComparing(metadata::isSpared)))
+                        .thenComparing(metadata::isSparedHomes)))
         .toList();
   }
 
@@ -243,7 +247,7 @@ final class HomePlacer {
     IntStream earlier =
         IntStream.range(0, partition)
             .filter(other -> directory.replicas(other).getFirst() == first);
-    return metadata.isSpared(first) && earlier.count() % 2 == 1 ? replicas.reversed() : replicas;
+    return metadata.isSparedHomes(first) && earlier.count() % 2 == 1 ? replicas.reversed() : replicas;
   }
 
   /** A new controller goes by the last ring epoch until it hears from a node. */
@@ -298,6 +302,21 @@ final class HomePlacer {
   private boolean isSlow(ClusterMetadata metadata, int node) {
     Penalty penalty = penalties.get(node);
     return metadata.membership().isSlow(node)
-        || (penalty != null && clock.getAsLong() < penalty.untilMillis());
+        || (penalty != null && !penalty.isOver());
+  }
+
+  private void endPenalties(ClusterMetadata metadata) {
+    long now = clock.getAsLong();
+    penalties.replaceAll(
+        (node, penalty) ->
+            penalty.isOver() || now < penalty.untilMillis() || lacksIdleTime(metadata, node)
+                ? penalty
+                : new Penalty(penalty.millis(), now, true));
+  }
+
+  private boolean lacksIdleTime(ClusterMetadata metadata, int node) {
+    var loads = new CoreLoads(metadata, liveness);
+    return loads.of(node)
+        > Math.max(BusyNodeDetector.FITS_HOMES_PERCENT, loads.median() + AS_BUSY_WITHIN_PERCENT);
   }
 }

@@ -88,6 +88,18 @@ class HomePlacerTest {
   }
 
   @Test
+  void aNodeThatHeldUpRoundsIsAvoidedUntilItHasIdleTime() {
+    placer.heldUp(0);
+    pass(10 * HomePlacer.MIN_AVOID_MILLIS, 0, 1, 2);
+
+    liveness.heard(0, BusyNodeDetectorTest.report(60));
+    assertThat(placer.avoided(metadata)).containsExactly(0);
+
+    liveness.heard(0, BusyNodeDetectorTest.report(20));
+    assertThat(placer.avoided(metadata)).isEmpty();
+  }
+
+  @Test
   void aNodeThatHoldsUpRoundsAgainIsAvoidedForLonger() {
     placer.heldUp(0);
     assertThat(placer.whyMove(metadata, generation, true)).contains("a home is slow");

@@ -1,0 +1,143 @@
+package io.ringstream.controller.reconcile;
+
+import io.ringstream.controller.state.CoreLoads;
+import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.metadata.BusyNode;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.ReplicaPlacement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which nodes of a large cluster the metadata lists as {@linkplain BusyNode busy}. A node
+ * sheds its work in two steps, and takes it back in the same two. Each step back needs so much idle
+ * time that the work will fit. A new leader keeps the marks, and starts counting again.
+ */
+public final class BusyNodeDetector {
+  private static final Logger LOG = LoggerFactory.getLogger(BusyNodeDetector.class);
+  private static final long JUDGE_EVERY_MILLIS = 1_000;
+
+  static final int FULL_PERCENT = 75;
+
+  /** Work moves only to nodes that are less busy by this much. */
+  static final int MARGIN_PERCENT = 20;
+
+  static final int FITS_HOMES_PERCENT = 25;
+  static final int FITS_THE_REST_PERCENT = 40;
+
+  static final int SPARE_AFTER_SECONDS = 5;
+  static final int MOVE_HOMES_AFTER_SECONDS = 15;
+  static final int RETURN_AFTER_SECONDS = 30;
+
+  /** At most one worker in so many is marked. */
+  private static final int WORKERS_PER_MARK = 10;
+
+  private final NodeLiveness liveness;
+  private final LongSupplier clock;
+
+  // For how many judgements in a row each node has been so.
+  private final Map<Integer, Integer> fullSeconds = new HashMap<>();
+  private final Map<Integer, Integer> idleSeconds = new HashMap<>();
+
+  private long nextJudgementMillis = Long.MIN_VALUE;
+
+  public BusyNodeDetector(NodeLiveness liveness, LongSupplier clock) {
+    this.liveness = liveness;
+    this.clock = clock;
+  }
+
+  public void reconcile(NextControllerState pendingState) {
+    if (clock.getAsLong() >= nextJudgementMillis) {
+      nextJudgementMillis = clock.getAsLong() + JUDGE_EVERY_MILLIS;
+      ClusterMetadata metadata = pendingState.metadata();
+      List<BusyNode> busy = metadata.isLarge() ? judge(metadata) : List.of();
+      if (!busy.equals(metadata.membership().busy())) {
+        pendingState.revise(metadata.withBusy(busy));
+      }
+    }
+  }
+
+  /** The busy nodes after one more second. */
+  List<BusyNode> judge(ClusterMetadata metadata) {
+    var loads = new CoreLoads(metadata, liveness);
+    List<Integer> workers =
+        metadata.membership().workers().stream().filter(it -> !metadata.isReserved(it)).toList();
+    fullSeconds.keySet().retainAll(workers);
+    idleSeconds.keySet().retainAll(workers);
+    int fullFrom = Math.max(FULL_PERCENT, loads.median() + MARGIN_PERCENT);
+    workers.forEach(node -> count(fullSeconds, node, liveness.isUp(node) && loads.of(node) >= fullFrom));
+
+    var busy = new ArrayList<BusyNode>();
+    metadata.membership().busy().stream()
+        .filter(marked -> workers.contains(marked.node()))
+        .forEach(marked -> review(marked, loads.of(marked.node())).ifPresent(busy::add));
+    if (busy.size() < metadata.membership().workers().size() / WORKERS_PER_MARK) {
+      workers.stream()
+          .filter(node -> fullSeconds.getOrDefault(node, 0) >= SPARE_AFTER_SECONDS)
+          .filter(node -> !metadata.isSpared(node) && neighboursHaveRoom(metadata, loads, node))
+          .max(Comparator.comparingInt(loads::of))
+          .ifPresent(node -> busy.add(mark(node, loads)));
+    }
+    return busy;
+  }
+
+  /** Its neighbours get its work, so all are measured afresh. */
+  private BusyNode mark(int node, CoreLoads loads) {
+    LOG.info(
+        "Node {} is {}% busy, against {}% on the others, and hands over its shards and clients",
+        node, loads.of(node), loads.median());
+    fullSeconds.clear();
+    return new BusyNode(node, true);
+  }
+
+  /** The node's mark from now on, if it keeps one. */
+  private Optional<BusyNode> review(BusyNode marked, int percent) {
+    int node = marked.node();
+    int fitsPercent = marked.keepsHomes() ? FITS_THE_REST_PERCENT : FITS_HOMES_PERCENT;
+    if (count(idleSeconds, node, percent <= fitsPercent) >= RETURN_AFTER_SECONDS) {
+      idleSeconds.remove(node);
+      LOG.info(
+          "Node {} has idle time, and gets its {} back",
+          node,
+          marked.keepsHomes() ? "shards and clients" : "homes");
+      return marked.keepsHomes() ? Optional.empty() : Optional.of(new BusyNode(node, true));
+    }
+    if (marked.keepsHomes() && fullSeconds.getOrDefault(node, 0) >= MOVE_HOMES_AFTER_SECONDS) {
+      LOG.info("Node {} is still {}% busy, and gives up its homes", node, percent);
+      return Optional.of(new BusyNode(node, false));
+    }
+    return Optional.of(marked);
+  }
+
+  /** Each of its shards must have another replica to lead it, and any of those may get that. */
+  private boolean neighboursHaveRoom(ClusterMetadata metadata, CoreLoads loads, int node) {
+    for (ReplicaPlacement shard : metadata.placements().shards()) {
+      if (shard.target().contains(node)) {
+        List<Integer> takers =
+            shard.target().stream()
+                .filter(it -> it != node && liveness.isUp(it))
+                .filter(it -> !metadata.isSpared(it) && !metadata.membership().isSlow(it))
+                .toList();
+        if (takers.isEmpty()
+            || takers.stream().anyMatch(it -> loads.of(it) > loads.of(node) - MARGIN_PERCENT)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private static int count(Map<Integer, Integer> seconds, int node, boolean isSo) {
+    int next = isSo ? seconds.getOrDefault(node, 0) + 1 : 0;
+    seconds.put(node, next);
+    return next;
+  }
+}

@@ -1,0 +1,83 @@
+package io.ringstream.platform.os;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Measures how busy the cores are on which this process may run, as proc_stat(5) counts it. That
+ * includes what the process cannot see: other programs, the network's interrupts, and the time that
+ * a virtual machine's host takes away. Threads of low priority do not count, since they give way.
+ * One thread uses it.
+ */
+public final class CoreLoad {
+  private static final String ALLOWED = "Cpus_allowed_list:";
+  private static final Splitter WORDS = Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
+
+  // A line is: cpuN user nice system idle iowait irq softirq steal, and two that repeat a part.
+  private static final int NICE = 2;
+  private static final int IDLE = 4;
+  private static final int IOWAIT = 5;
+  private static final int STEAL = 8;
+
+  private final Path proc;
+  private long busyTicks;
+  private long allTicks;
+
+  /** {@code proc} is the folder /proc. */
+  public CoreLoad(Path proc) {
+    this.proc = proc;
+    busyPercent();
+  }
+
+  /** The busy share of the time since the last call, or 0 if the system does not say. */
+  public int busyPercent() {
+    long busyBefore = busyTicks;
+    long allBefore = allTicks;
+    try {
+      count(allowedCores());
+    } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException unknown) {
+      return 0;
+    }
+    return allTicks > allBefore
+        ? Math.clamp(100 * (busyTicks - busyBefore) / (allTicks - allBefore), 0, 100)
+        : 0;
+  }
+
+  private void count(BitSet cores) throws IOException {
+    long busy = 0;
+    long all = 0;
+    for (String line : Files.readAllLines(proc.resolve("stat"))) {
+      if (line.startsWith("cpu") && Character.isDigit(line.charAt(3))) {
+        List<String> words = WORDS.splitToList(line);
+        if (cores.get(Integer.parseInt(words.getFirst().substring(3)))) {
+          for (int column = 1; column <= STEAL; column++) {
+            long ticks = Long.parseLong(words.get(column));
+            all += ticks;
+            busy += column == NICE || column == IDLE || column == IOWAIT ? 0 : ticks;
+          }
+        }
+      }
+    }
+    busyTicks = busy;
+    allTicks = all;
+  }
+
+  /** The list looks like "0-3,8". */
+  private BitSet allowedCores() throws IOException {
+    var cores = new BitSet();
+    for (String line : Files.readAllLines(proc.resolve("self/status"))) {
+      if (line.startsWith(ALLOWED)) {
+        for (String range : Splitter.on(',').trimResults().split(line.substring(ALLOWED.length()))) {
+          List<String> ends = Splitter.on('-').splitToList(range);
+          cores.set(Integer.parseInt(ends.getFirst()), Integer.parseInt(ends.getLast()) + 1);
+        }
+      }
+    }
+    return cores;
+  }
+}

@@ -1,0 +1,71 @@
+package io.ringstream.controller.reconcile;
+
+import static io.ringstream.controller.reconcile.BusyNodeDetector.SPARE_AFTER_SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Status;
+import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.state.NodeLiveness;
+import io.ringstream.metadata.BusyNode;
+import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.TestMetadata;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+class BusyNodeDetectorTest {
+  private static final int NODES = 40;
+
+  private long nowMillis;
+  private final NodeLiveness liveness = new NodeLiveness(() -> nowMillis);
+  private final BusyNodeDetector detector = new BusyNodeDetector(liveness, () -> nowMillis);
+  private ClusterMetadata metadata = TestMetadata.founding(NODES);
+
+  @Test
+  void nobodyIsSparedWhenAllAreFull() {
+    assertThat(after(60, node -> node == 20 ? 100 : 85)).isEmpty();
+  }
+
+  @Test
+  void aShortPeakIsNotEnough() {
+    after(SPARE_AFTER_SECONDS - 1, node -> node == 20 ? 90 : 50);
+    after(1, _ -> 50);
+
+    assertThat(after(SPARE_AFTER_SECONDS - 1, node -> node == 20 ? 90 : 50)).isEmpty();
+    assertThat(after(1, node -> node == 20 ? 90 : 50)).containsExactly(new BusyNode(20, true));
+  }
+
+  @Test
+  void workDoesNotMoveToANeighbourThatIsNearlyAsBusy() {
+    assertThat(after(60, node -> node == 20 ? 90 : node == 22 ? 74 : 50)).isEmpty();
+  }
+
+  @Test
+  void atMostATenthIsSpared() {
+    assertThat(after(120, node -> node % 5 == 4 ? 90 : 50)).hasSize(NODES / 10);
+  }
+
+  @Test
+  void aNodeThatWasRelievedEnoughKeepsItsHomesAndItsMark() {
+    after(SPARE_AFTER_SECONDS, node -> node == 20 ? 90 : 50);
+
+    assertThat(after(600, node -> node == 20 ? 60 : 50)).containsExactly(new BusyNode(20, true));
+  }
+
+  private List<BusyNode> after(int seconds, IntUnaryOperator percent) {
+    for (int second = 0; second < seconds; second++) {
+      nowMillis += 1_000;
+      for (int node = 0; node < NODES; node++) {
+        liveness.heard(node, report(percent.applyAsInt(node)));
+      }
+      metadata = metadata.withBusy(detector.judge(metadata));
+    }
+    return metadata.membership().busy();
+  }
+
+  static NodeReport report(int busyPercent) {
+    var disk = new NodeReport.Disk(0, false);
+    return new NodeReport(
+        1, 1, disk, 100, 0, List.of(), List.of(), List.of(), Status.Delays.NONE, busyPercent);
+  }
+}
