@@ -44,8 +44,6 @@ final class ActiveController implements CommitBatcher.Listener {
   /** The author of a read that waits for the next round, as a change does. */
   static final Author READER = Author.cluster(AuditEntryBuilder.CLUSTER);
 
-  private static final long RECONCILE_EVERY_MILLIS = 80;
-
   private final int self;
   private final long tenureId;
   private final NodeConfig config;
@@ -69,7 +67,7 @@ final class ActiveController implements CommitBatcher.Listener {
   private final TimeGuard timeGuard;
   private final ClientMarkCheck clientMarks;
   private final JobLogger jobLogger;
-  private long nextReconcileMillis = Long.MIN_VALUE;
+  private final ReconcileSchedule schedule;
 
   ActiveController(
       LoopRpc endpoint,
@@ -101,6 +99,7 @@ final class ActiveController implements CommitBatcher.Listener {
     this.detector = new FailureDetector(endpoint, liveness, () -> rounds.state().metadata());
     this.jobLogger = new JobLogger(rounds.state().metadata());
     this.pace = new BuildPace(loop::nowMillis);
+    this.schedule = new ReconcileSchedule(liveness, ringProgress, pace, loop::nowMillis);
     this.polls = new LongPolls(loop, rounds::state, pace);
     this.fence = new ChangeFence(log, loop.nowMillis());
     this.shardReports = new ShardReports(rounds, liveness, ringProgress, fence, loop::nowMillis);
@@ -230,6 +229,7 @@ final class ActiveController implements CommitBatcher.Listener {
 
   void hear(Heartbeat beat) {
     heartbeats.heard(beat, rounds.state().metadata());
+    schedule.heard(beat, rounds.state().metadata());
   }
 
   HeartbeatResponse reply(Heartbeat beat, ControllerState state) {
@@ -289,8 +289,7 @@ final class ActiveController implements CommitBatcher.Listener {
   @Override
   public void afterPendingRequests(NextControllerState pendingState) {
     watches.renamings().reconcile(pendingState);
-    if (loop.nowMillis() >= nextReconcileMillis) {
-      nextReconcileMillis = loop.nowMillis() + pace.waitMillis(RECONCILE_EVERY_MILLIS);
+    if (schedule.takeTurn(pendingState.metadata())) {
       reconcilers.reconcile(pendingState, rounds.state().metadata(), watches.switchGuard());
     }
   }

@@ -10,11 +10,16 @@ package io.ringstream.controller;
  */
 final class BurstLimit {
   private static final long MAX_LINKS = 250_000;
+
+  /** A ring on many nodes is faster, and so are the bursts that it is meant for. */
+  private static final long MAX_LINKS_PER_SHARD = 15_625;
+
   private static final long MIN_LINKS = 32_000;
   private static final long TARGET_MILLIS = 2_000;
   private static final long TOO_LATE_MILLIS = 3_500;
   private static final long NOT_TIMING = -1;
 
+  private long maxLinks = MAX_LINKS;
   private long links = MAX_LINKS;
   private long backlogEnd = NOT_TIMING;
   private long backlogLinks;
@@ -24,6 +29,13 @@ final class BurstLimit {
 
   long links() {
     return links;
+  }
+
+  /** Takes the number of shards that the ring's nodes feed. A limit that has shrunk stays so. */
+  void scaleTo(int shards) {
+    long next = Math.max(MAX_LINKS, MAX_LINKS_PER_SHARD * shards);
+    links = links == maxLinks ? next : Math.min(links, next);
+    maxLinks = next;
   }
 
   /** The time for which a ring is down says nothing about its speed. */
@@ -44,7 +56,7 @@ final class BurstLimit {
   }
 
   private void adjust(long tookMillis) {
-    long inTime = Math.clamp(backlogLinks * TARGET_MILLIS / tookMillis, MIN_LINKS, MAX_LINKS);
+    long inTime = Math.clamp(backlogLinks * TARGET_MILLIS / tookMillis, MIN_LINKS, maxLinks);
     long before = links;
     if (tookMillis < TOO_LATE_MILLIS) {
       links = Math.max(links, inTime);
@@ -54,7 +66,7 @@ final class BurstLimit {
       return;
     } else if (hasJustShrunk && tookMillis > lastTookMillis * 4 / 5) {
       // The delay does not come from the backlog, so a low limit would only cost throughput.
-      links = MAX_LINKS;
+      links = maxLinks;
     } else {
       links = inTime;
     }

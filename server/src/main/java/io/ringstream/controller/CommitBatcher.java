@@ -199,13 +199,16 @@ final class CommitBatcher {
     round = Phase.IN_PROGRESS;
     List<PendingRequest<?>> batch = pendingRequests;
     pendingRequests = new ArrayList<>();
-    int direct = batch.size() - gatheredRequests;
-    long intervalMillis = MinAppendInterval.afterRoundMillis(direct, gatheredRequests);
+    int gathered = gatheredRequests;
     gatheredRequests = 0;
     var pendingState = new NextControllerState(state());
     listener.beforePendingRequests(pendingState);
     batch.forEach(pendingRequest -> pendingRequest.decide(pendingState));
     listener.afterPendingRequests(pendingState);
+    // The gatherers keep in step with the rounds, even with those that change nothing.
+    if (pendingState.isChanged() || gathered > 0) {
+      pace(batch.size() - gathered, gathered);
+    }
     if (!pendingState.isChanged()) {
       round = Phase.IDLE;
       if (!batch.isEmpty()) {
@@ -215,12 +218,16 @@ final class CommitBatcher {
       }
       return;
     }
-    pacer.setInterval(Math.max(paceMillis, intervalMillis));
-    pacer.noteAppend(loop.nowMillis(), direct);
     loop.when(
         log.append(CborCodec.encode(pendingState.toRound())),
         applied -> finish(batch, applied),
         _ -> finish(batch, false));
+  }
+
+  /** Beside gathered reports, the direct ones are those that were late, and must not wait more. */
+  private void pace(int direct, int gathered) {
+    pacer.setInterval(Math.max(paceMillis, MinAppendInterval.afterRoundMillis(direct, gathered)));
+    pacer.noteAppend(loop.nowMillis(), gathered > 0 ? 0 : direct);
   }
 
   private void finish(List<PendingRequest<?>> batch, boolean applied) {

@@ -79,6 +79,7 @@ final class IngestCredits {
 
   void setLargeRounds(boolean large) {
     hasLargeRounds = large;
+    burst.scaleTo(large ? claims.length : 0);
   }
 
   void ringStands() {

@@ -19,6 +19,6 @@ public final class MinAppendInterval {
    * counts twice, since it has a row's reports. That is 40 ms on 64 nodes, and 80 on 256.
    */
   static long afterRoundMillis(int direct, int gathered) {
-    return Math.min((direct + 2L * gathered) * 5 / 2, 400);
+    return Math.min(Math.max(direct, 2L * gathered) * 5 / 2, 400);
   }
 }

@@ -53,6 +53,7 @@ final class HomePlacer {
 
   private static final long MAX_AVOID_MILLIS = 3_600_000;
 
+  private static final int QUIET_PERCENT = 40;
   private static final int AS_BUSY_WITHIN_PERCENT = 5;
 
   private final NodeLiveness liveness;
@@ -221,7 +222,13 @@ final class HomePlacer {
             > best.stream().filter(metadata::isSparedHomes).count();
     long settleMillis = spares ? SPARE_AFTER_MILLIS : SETTLE_MILLIS;
     return Optional.of(spares ? "a home is on a spared node" : "the homes are spread evenly again")
-        .filter(_ -> replayIsShort && now - known.sinceMillis() >= settleMillis);
+        .filter(_ -> replayIsShort && now - known.sinceMillis() >= settleMillis)
+        .filter(_ -> spares || !isInABurst(metadata));
+  }
+
+  /** Among many nodes, even homes gain little, and a replay in a burst takes seconds. */
+  private boolean isInABurst(ClusterMetadata metadata) {
+    return metadata.isLarge() && new CoreLoads(metadata, liveness).median() > QUIET_PERCENT;
   }
 
   /** Among equals the first replica wins, because the directory spreads first places evenly. */
