@@ -75,13 +75,14 @@ final class ReconcileSchedule {
     return true;
   }
 
-  /** Jobs, new generations and silent nodes go by timers and by figures that change all the time. */
+  /**
+   * Jobs, new generations and silent nodes go by timers and by figures that change all the time.
+   */
   private boolean isCalm(ClusterMetadata metadata) {
     return metadata.isLarge()
         && metadata.jobs().current().isEmpty()
         && metadata.forests().generations().stream().allMatch(metadata.forests()::serves)
-        && metadata.membership().memberIds().stream()
-            .noneMatch(node -> isInDoubt(node));
+        && metadata.membership().memberIds().stream().noneMatch(node -> isInDoubt(node));
   }
 
   private boolean isInDoubt(int node) {

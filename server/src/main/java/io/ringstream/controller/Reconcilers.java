@@ -1,8 +1,8 @@
 package io.ringstream.controller;
 
-import io.ringstream.controller.reconcile.BusyNodeDetector;
 import io.ringstream.controller.build.BuildReconciler;
 import io.ringstream.controller.job.JobScheduler;
+import io.ringstream.controller.reconcile.BusyNodeDetector;
 import io.ringstream.controller.reconcile.DirectoryReconciler;
 import io.ringstream.controller.reconcile.ForestRebuilder;
 import io.ringstream.controller.reconcile.GapAcceptance;

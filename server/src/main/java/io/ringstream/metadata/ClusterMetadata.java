@@ -101,7 +101,8 @@ public record ClusterMetadata(
         1,
         FeatureLevels.SUPPORTED.newest(),
         key,
-        new Membership(founders, List.of(), List.of(), List.of(), List.of(), List.of(), zones, null),
+        new Membership(
+            founders, List.of(), List.of(), List.of(), List.of(), List.of(), zones, null),
         new Placements(
             foundingPlacement(founders, 0), shards, ShardRouting.founding(shards.size())),
         new Forests(

@@ -1,6 +1,5 @@
 package io.ringstream.node;
 
-import io.ringstream.platform.os.CoreLoad;
 import com.github.luben.zstd.util.Native;
 import com.sun.management.OperatingSystemMXBean;
 import io.ringstream.backup.store.BackupStore;
@@ -25,6 +24,7 @@ import io.ringstream.platform.loop.ScrubSchedule;
 import io.ringstream.platform.loop.ThreadEventLoop;
 import io.ringstream.platform.metrics.Metric;
 import io.ringstream.platform.os.CompilerPriority;
+import io.ringstream.platform.os.CoreLoad;
 import io.ringstream.platform.os.ThreadPriorities;
 import io.ringstream.platform.raft.RatisLogFactory;
 import io.ringstream.platform.rpc.TcpRpc;

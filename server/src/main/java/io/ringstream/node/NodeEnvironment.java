@@ -1,6 +1,5 @@
 package io.ringstream.node;
 
-import java.util.function.IntSupplier;
 import io.ringstream.backup.store.BackupStore;
 import io.ringstream.controller.client.ClusterClock;
 import io.ringstream.controller.protocol.NodeReport;
@@ -14,6 +13,7 @@ import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.shard.dedup.DedupSettings;
 import io.ringstream.watch.WebhookSender;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 

@@ -41,8 +41,10 @@ final class ManyNodes {
   /** With {@code -Dmessage.micros=225}, each end pays for a message as a virtual machine did. */
   private static final long MESSAGE_MICROS = Long.getLong("message.micros", 0);
 
-  /** With {@code -Dweak.every=16}, one node in 16 pays two and a half times as much. */
+  /** With {@code -Dweak.every=16}, one node in 16 pays {@code weak.factor} times as much. */
   private static final int WEAK_EVERY = Integer.getInteger("weak.every", Integer.MAX_VALUE);
+
+  private static final int WEAK_FACTOR = Integer.getInteger("weak.factor", 3);
 
   /** With {@code -Dstalls=5}, five times a second some node loses its core for 50 to 300 ms. */
   private static final int STALLS_PER_SECOND = Integer.getInteger("stalls", 0);
@@ -122,7 +124,7 @@ final class ManyNodes {
 
   private void chargeForAMessage(int node) {
     boolean isWeak = (node + 1) % WEAK_EVERY == 0;
-    fleet.hosts().get(node).life().charge(isWeak ? MESSAGE_MICROS * 5 / 2 : MESSAGE_MICROS);
+    fleet.hosts().get(node).life().charge(isWeak ? MESSAGE_MICROS * WEAK_FACTOR : MESSAGE_MICROS);
   }
 
   private long idle() {

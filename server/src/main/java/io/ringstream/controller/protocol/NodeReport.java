@@ -44,7 +44,17 @@ public record NodeReport(
       List<JournalStatus> journals,
       List<Partition> partitions,
       Status.Delays delays) {
-    this(incarnation, metadataVersion, disk, stageCapacity, purgedThrough, copies, journals, partitions, delays, 0);
+    this(
+        incarnation,
+        metadataVersion,
+        disk,
+        stageCapacity,
+        purgedThrough,
+        copies,
+        journals,
+        partitions,
+        delays,
+        0);
   }
 
   /**

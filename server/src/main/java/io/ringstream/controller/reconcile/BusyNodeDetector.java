@@ -73,7 +73,8 @@ public final class BusyNodeDetector {
     fullSeconds.keySet().retainAll(workers);
     idleSeconds.keySet().retainAll(workers);
     int fullFrom = Math.max(FULL_PERCENT, loads.median() + MARGIN_PERCENT);
-    workers.forEach(node -> count(fullSeconds, node, liveness.isUp(node) && loads.of(node) >= fullFrom));
+    workers.forEach(
+        node -> count(fullSeconds, node, liveness.isUp(node) && loads.of(node) >= fullFrom));
 
     var busy = new ArrayList<BusyNode>();
     metadata.membership().busy().stream()

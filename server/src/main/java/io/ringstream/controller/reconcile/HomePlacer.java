@@ -1,9 +1,9 @@
 package io.ringstream.controller.reconcile;
 
-import io.ringstream.controller.state.CoreLoads;
 import static java.util.Objects.requireNonNull;
 
 import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.state.CoreLoads;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
@@ -254,7 +254,9 @@ final class HomePlacer {
     IntStream earlier =
         IntStream.range(0, partition)
             .filter(other -> directory.replicas(other).getFirst() == first);
-    return metadata.isSparedHomes(first) && earlier.count() % 2 == 1 ? replicas.reversed() : replicas;
+    return metadata.isSparedHomes(first) && earlier.count() % 2 == 1
+        ? replicas.reversed()
+        : replicas;
   }
 
   /** A new controller goes by the last ring epoch until it hears from a node. */
@@ -308,8 +310,7 @@ final class HomePlacer {
 
   private boolean isSlow(ClusterMetadata metadata, int node) {
     Penalty penalty = penalties.get(node);
-    return metadata.membership().isSlow(node)
-        || (penalty != null && !penalty.isOver());
+    return metadata.membership().isSlow(node) || (penalty != null && !penalty.isOver());
   }
 
   private void endPenalties(ClusterMetadata metadata) {

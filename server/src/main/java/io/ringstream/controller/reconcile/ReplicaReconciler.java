@@ -204,7 +204,10 @@ public final class ReplicaReconciler {
             .thenComparingLong(node -> load(metadata, node))
             .thenComparing(metadata.placements().control().target()::contains);
     return group == ClusterMetadata.CONTROLLER_GROUP && metadata.isLarge()
-        ? new ControllerPlacer(metadata).apartFrom(staying).thenComparing(metadata::isSpared).thenComparing(byLoad)
+        ? new ControllerPlacer(metadata)
+            .apartFrom(staying)
+            .thenComparing(metadata::isSpared)
+            .thenComparing(byLoad)
         : byLoad;
   }
 

@@ -12,10 +12,10 @@ public final class CoreLoads {
 
   public CoreLoads(ClusterMetadata metadata, NodeLiveness liveness) {
     for (int node : metadata.membership().workers()) {
-        liveness
-            .nodeReport(node)
-            .map(NodeReport::busyPercent)
-            .ifPresent(percent -> byNode.put(node, percent));
+      liveness
+          .nodeReport(node)
+          .map(NodeReport::busyPercent)
+          .ifPresent(percent -> byNode.put(node, percent));
     }
     this.median = byNode.values().stream().sorted().skip(byNode.size() / 2).findFirst().orElse(0);
   }

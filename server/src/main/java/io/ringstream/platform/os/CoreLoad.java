@@ -72,7 +72,8 @@ public final class CoreLoad {
     var cores = new BitSet();
     for (String line : Files.readAllLines(proc.resolve("self/status"))) {
       if (line.startsWith(ALLOWED)) {
-        for (String range : Splitter.on(',').trimResults().split(line.substring(ALLOWED.length()))) {
+        for (String range :
+            Splitter.on(',').trimResults().split(line.substring(ALLOWED.length()))) {
           List<String> ends = Splitter.on('-').splitToList(range);
           cores.set(Integer.parseInt(ends.getFirst()), Integer.parseInt(ends.getLast()) + 1);
         }

@@ -1,0 +1,46 @@
+# A node whose core is full sheds work, and gets it back when it has idle time
+
+- **Decision:** heartbeats say how busy each node's cores are, by `/proc/stat`. In a large cluster, a node that is full while its neighbours are not hands over its shards, windows and clients, and later its homes. In any cluster, a node that held up rounds gets its homes back only once it is as idle as the others.
+- **Stands:** yes. The thresholds are reasoned from one set of machines, and have not been tried on them.
+- **Evidence:** simulated, before and after, in one run each.
+- **Repeat it:** `BusyNodeDetectorTest`, `LargeClusterTest`, and [`ManyNodes`](many-nodes.md) with `-Dmessage.micros=225 -Dweak.every=16 -Dweak.factor=12 -Dordinary.seconds=45` and the arguments `64 8`.
+
+## The problem
+
+Every round waits for the slowest node. On 64 machines a mean node was 43% idle in the scan, but some were only 19 to 23% idle, and the host took up to 33% of single machines' time.
+The probes for slow nodes hardly saw that. They look for faults, and subtract the node's own load on purpose. A node that held up rounds lost its homes, but got them back after a minute whatever its state. Each of those moves is a replay, of 3 to 8 s on the machines.
+
+## The options
+
+| Measure | Verdict |
+|---|---|
+| A small benchmark on each node | It finds a slow core, but neither stolen time nor a node that has more work than the others. |
+| The process's CPU time | It lacks the network's tunnel and the stolen time, which were 24 of a mean node's 57 points. |
+| **All time of its cores that is not idle or of low priority** | Chosen. A build or the index fills every core, but gives way, so it does not count. |
+
+| Remedy | Verdict |
+|---|---|
+| List the node as slow | That exists, but it raises an alert, fails `/readyz`, and lets shards go on without that replica. Nothing is wrong with a busy node. |
+| Always leave out the slowest tenth | Its work goes to at most four neighbours, which would then be the slowest. |
+| Move everything at once | Stolen time comes and goes, and a replay costs more than a few busy seconds. |
+| **Two steps, if all neighbours are 20 points less busy** | Chosen. Leaders, windows and clients move for nothing. Homes follow after 15 more seconds. |
+
+A relieved node has idle time because it was relieved. So each step back needs enough for the work to fit: at most 25% busy for its homes, and 40% for the rest, for 30 s each.
+
+A large cluster also leaves its homes uneven while its median node is over 40% busy. One node's share is worth less there than a replay in a burst.
+
+## What it gains by itself
+
+A simulated scan of 900,000 links a second on 64 nodes. Four of them pay twelve times as much for a message, which makes them 78% busy. Times are ms, as median/p99.
+
+| | Acknowledgement | Send to answer |
+|---|--:|--:|
+| No node is spared | 50/131 | 170/423 |
+| The four are spared | 48/103 | 86/192 |
+
+The first step was enough, and no home moved. The other nodes were only 14% busy here, so this is the best case. At first the weak nodes paid 2.5 times as much, at 0.6 ms a message. They then stayed below the threshold, and nothing changed.
+
+## What stands in the way
+
+- A node that stalls often but has idle time is not spared.
+- The reserved nodes are chosen by their place, and not by their speed. A weak one stays the head or the controller.
