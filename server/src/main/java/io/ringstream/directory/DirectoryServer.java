@@ -173,9 +173,9 @@ public final class DirectoryServer {
 
   /**
    * Moves a finished file of a base or an era into this node's replica of its partition, and syncs
-   * it. The other replicas copy it once its stage is sealed. It counts only if the stage is then
-   * retired in that ring epoch. If this node has no such replica, it declines and leaves the file
-   * alone. Any thread may call.
+   * its bytes. The other replicas copy it once its stage is sealed. It counts only if the stage is
+   * then retired in that ring epoch. If this node has no such replica, it declines and leaves the
+   * file alone. Any thread may call.
    *
    * @param finished a committed {@link PagedFile} in the data folder, outside {@code forest}
    */
@@ -298,7 +298,7 @@ public final class DirectoryServer {
       return read(
           store.get(partition, files -> files.provisional().path(key)), key.file(), request);
     } catch (CorruptPageException damage) {
-      store.change(partition, files -> files.provisional().remove(key));
+      store.change(partition, files -> files.discard(key));
       throw RpcException.declined(String.valueOf(damage.getMessage()));
     }
   }

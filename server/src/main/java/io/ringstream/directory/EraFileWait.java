@@ -21,7 +21,7 @@ import java.util.function.Function;
 record EraFileWait(
     LoopRpc endpoint, MetadataCache metadataCache, Function<ReadPages, Pages> reader) {
   private static final long LOOK_EVERY_MILLIS = 40;
-  private static final long MAX_WAIT_MILLIS = 1_500;
+  private static final long MAX_WAIT_MILLIS = EraSpread.MAX_MILLIS + 1_000;
 
   CompletableFuture<Pages> read(ReadPages request) {
     return readBy(request, endpoint.loop().nowMillis() + MAX_WAIT_MILLIS);

@@ -56,8 +56,7 @@ final class LocalPartitions {
 
   /** Opening loads no filter, so it needs no lock. */
   void open(int partition) {
-    Path own = folder.resolve(Integer.toString(partition));
-    var store = new PartitionStore(generation, partition, layout, own, filters);
+    var store = new PartitionStore(generation, partition, layout, folderOf(partition), filters);
     synchronized (this) {
       partitions.put(partition, store);
     }
@@ -145,6 +144,13 @@ final class LocalPartitions {
     replaced.forEach(ForestFolders::delete);
   }
 
+  /** Deletes a file that was to be added, unless a copy has taken its place meanwhile. */
+  void dropUnlisted(ForestFileId file) {
+    if (!get(file.partition(), store -> store.files().contains(file))) {
+      ForestFolders.delete(path(file));
+    }
+  }
+
   /**
    * Takes a synced file from elsewhere on this disk. It never replaces one, which another replica
    * may be copying. Only the directory's loop may call.
@@ -155,10 +161,26 @@ final class LocalPartitions {
       ForestFolders.delete(finished);
       return;
     }
-    Path path = get(partition, store -> store.provisional().path(key));
-    ForestFolders.move(finished, path);
-    DurableFiles.syncDirectory(requireNonNull(path.getParent()));
+    ForestFolders.move(finished, get(partition, store -> store.provisional().path(key)));
+    add(key);
+  }
+
+  /**
+   * Adds a provisional file whose bytes are synced. The controller hears only of whole stages, so
+   * the names are synced once for each. Only the directory's loop may call, which also makes the
+   * reports.
+   */
+  void add(ProvisionalFiles.Key key) {
+    int partition = key.file().partition();
+    int stagesBefore = get(partition, PartitionStore::firstMissing).from();
     change(partition, store -> store.add(key));
+    if (get(partition, PartitionStore::firstMissing).from() != stagesBefore) {
+      DurableFiles.syncDirectory(folderOf(partition));
+    }
+  }
+
+  private Path folderOf(int partition) {
+    return folder.resolve(Integer.toString(partition));
   }
 
   /** Deletes the damaged file, and returns the failure for the request that found it. */

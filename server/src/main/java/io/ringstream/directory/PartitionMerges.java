@@ -3,6 +3,7 @@ package io.ringstream.directory;
 import io.ringstream.forest.DirectoryRunMerger;
 import io.ringstream.forest.NameRunMerger;
 import io.ringstream.forest.RunMerger;
+import io.ringstream.forest.SortedRun;
 import io.ringstream.forest.file.CorruptPageException;
 import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.forest.file.PagedFile;
@@ -18,11 +19,19 @@ import java.util.function.BooleanSupplier;
 
 /** Merges the runs of one replica of a partition, in steps on the directory's loop. */
 final class PartitionMerges {
-  /** Merges give way to fetches, because a stage stays in the ring until those are done. */
-  private static final long PAUSE_MILLIS = 4;
+  /**
+   * All partitions become ready for a merge after the same era, and every round waits for the
+   * busiest node. So a merge takes a few percent of the core, and more only as it falls behind.
+   */
+  private static final long PAUSE_MILLIS = 32;
+
+  /** Even then it gives way to fetches, because a stage stays in the ring until those are done. */
+  private static final long LATE_PAUSE_MILLIS = 4;
 
   /** Only the first replica gets lookups, so the others spread their merges over more time. */
-  private static final long STANDBY_PAUSE_MILLIS = 24;
+  private static final int STANDBY_SLOWDOWN = 6;
+
+  private static final int WARM_PAGES = 512;
 
   private final EventLoop loop;
   private final LocalPartitions store;
@@ -100,13 +109,43 @@ final class PartitionMerges {
     try {
       if (!merge.merger().step()) {
         merge.room().noteWritten(merge.writer().writtenBytes());
-        loop.after(
-            getsLookups.getAsBoolean() ? PAUSE_MILLIS : STANDBY_PAUSE_MILLIS, () -> step(merge));
+        loop.after(pauseMillis(merge.file()), () -> step(merge));
+        return;
+      }
+    } catch (CorruptPageException damage) {
+      store.discard(damage);
+      end(merge);
+      return;
+    }
+    warmFilters(merge, 0);
+  }
+
+  /** It halves each time that a sixteenth as many eras have retired as the merge covers. */
+  private long pauseMillis(ForestFileId output) {
+    int newer = store.get(partition, PartitionStore::completeStages) - output.to();
+    int halvings = Math.clamp(16L * newer / output.stages(), 0, Integer.SIZE);
+    return Math.max(LATE_PAUSE_MILLIS, PAUSE_MILLIS >> halvings)
+        * (getsLookups.getAsBoolean() ? 1 : STANDBY_SLOWDOWN);
+  }
+
+  /**
+   * Reads the filters of a finished run into the page cache, and only then lets it replace its
+   * inputs. The next claims need all of them, and would wait for the disk once for each frame.
+   */
+  private void warmFilters(Merge merge, long firstPage) {
+    if (!running.contains(merge)) {
+      return;
+    }
+    try (var file = new PagedFile(store.path(merge.file()), merge.file())) {
+      long pagesLeft = getsLookups.getAsBoolean() ? SortedRun.filterPages(file) - firstPage : 0;
+      file.readPages(firstPage, Math.clamp(pagesLeft, 0, WARM_PAGES));
+      if (pagesLeft > WARM_PAGES) {
+        loop.after(LATE_PAUSE_MILLIS, () -> warmFilters(merge, firstPage + WARM_PAGES));
         return;
       }
       store.add(merge.file());
-    } catch (CorruptPageException damage) {
-      store.discard(damage);
+    } catch (CorruptPageException _) {
+      store.dropUnlisted(merge.file());
     }
     end(merge);
   }

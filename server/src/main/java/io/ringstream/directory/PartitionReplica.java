@@ -7,6 +7,7 @@ import io.ringstream.forest.file.CorruptPageException;
 import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.forest.file.PagedFile;
 import io.ringstream.forest.file.PagedFileWriter;
+import io.ringstream.forest.file.PagedFileWriter.Durability;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.HomeAssignment;
 import io.ringstream.metadata.RingEpochId;
@@ -47,6 +48,9 @@ final class PartitionReplica {
   /** Beyond this, merging goes on: after a failover, a lookup checks the filter of every run. */
   static final int MAX_POSTPONED_RUNS = 32;
 
+  /** The partitions ask for a new stage in turn, within this share of the {@link EraSpread}. */
+  private static final double TURNS_SHARE = 0.6;
+
   private static final int SCRUB_PAGES = 512;
 
   private final LoopRpc endpoint;
@@ -58,6 +62,7 @@ final class PartitionReplica {
   private final DiskLedger ledger;
   private final PartitionMerges merges;
   private final Deque<ForestFileId> unscrubbed = new ArrayDeque<>();
+  private final EraSpread spread = new EraSpread();
   private ForestGeneration generation;
   private @Nullable Fetch fetch;
 
@@ -114,6 +119,7 @@ final class PartitionReplica {
   }
 
   private void follow() {
+    spread.update(directory.metadataCache().metadata(), generation, endpoint.loop().nowMillis());
     store.change(
         partition,
         files -> files.follow(generation.directory().lastRetired(), generation.ringEpoch()));
@@ -166,7 +172,9 @@ final class PartitionReplica {
         merges.startNext();
       }
       scrub();
-      endpoint.loop().after(TICK_MILLIS, this::tick);
+      // All replicas of a node wake together.
+      long nowMillis = endpoint.loop().nowMillis();
+      endpoint.loop().after(TICK_MILLIS - Math.floorMod(nowMillis, TICK_MILLIS), this::tick);
     }
   }
 
@@ -178,21 +186,36 @@ final class PartitionReplica {
     if ((!mayGrow.getAsBoolean() || lacksRoom()) && !replacesDamage(wanted)) {
       return;
     }
-    List<Source> sources =
-        wanted.from() < generation.directory().sealed() ? sources(wanted) : List.of();
+    if (wanted.from() >= generation.directory().sealed()) {
+      return;
+    }
+    long waitMillis = millisUntilItsTurn(wanted);
+    if (waitMillis > 0) {
+      retryAfter(Math.min(waitMillis, TICK_MILLIS));
+      return;
+    }
+    List<Source> sources = sources(wanted);
     if (!sources.isEmpty()) {
       fetch = new Fetch(sources.get(failedFetches % sources.size()), wanted);
       fetch.request();
     }
   }
 
-  private void retrySoon() {
+  /** The host of a new stage serves every partition, while all questions pass through it. */
+  private long millisUntilItsTurn(ForestFileId wanted) {
+    double place = (double) partition / generation.directory().partitions().size();
+    return wanted.from() < generation.directory().retired()
+        ? 0
+        : spread.millisAt(TURNS_SHARE * place) - endpoint.loop().nowMillis();
+  }
+
+  private void retryAfter(long millis) {
     if (!retryIsDue) {
       retryIsDue = true;
       endpoint
           .loop()
           .after(
-              NOT_YET_MILLIS,
+              millis,
               () -> {
                 retryIsDue = false;
                 startFetch();
@@ -331,7 +354,7 @@ final class PartitionReplica {
       }
       if (reply.length() == Pages.NOT_YET && file.from() >= generation.directory().retired()) {
         close();
-        retrySoon();
+        retryAfter(NOT_YET_MILLIS);
         return;
       }
       if (!followsOn(reply)) {
@@ -365,7 +388,7 @@ final class PartitionReplica {
         store.add(file);
       } else if (!store.get(partition, files -> files.has(file))) {
         finished.writer().commit();
-        store.change(partition, files -> files.add(provisional));
+        store.add(provisional);
       }
     }
 
@@ -377,11 +400,9 @@ final class PartitionReplica {
           provisional == null
               ? store.path(file)
               : store.get(partition, files -> files.provisional().path(provisional));
+      Durability durability = provisional == null ? Durability.SYNCED : Durability.WITHOUT_NAME;
       return room.map(
-          reserved ->
-              new Output(
-                  new PagedFileWriter(path, file, "fetch", PagedFileWriter.Durability.SYNCED),
-                  reserved));
+          reserved -> new Output(new PagedFileWriter(path, file, "fetch", durability), reserved));
     }
 
     private void adaptTo(long askedMillis, boolean replied) {
@@ -414,7 +435,7 @@ final class PartitionReplica {
         failedFetches = (failedFetches + 1) & Integer.MAX_VALUE;
         close();
         if (provisional != null) {
-          retrySoon();
+          retryAfter(NOT_YET_MILLIS);
         }
       }
     }

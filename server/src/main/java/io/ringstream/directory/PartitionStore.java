@@ -25,6 +25,7 @@ import java.util.SequencedCollection;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +57,10 @@ final class PartitionStore {
 
   /** At least this many stages are complete. */
   private int knownComplete;
+
+  // Every tick and report asks for these, and they change only with the files.
+  private @Nullable ForestFileId firstMissing;
+  private boolean mayHaveMerge;
 
   /**
    * The inputs are named together with the output. A lookup may discard one at any time, and the
@@ -115,7 +120,7 @@ final class PartitionStore {
 
   /** The number of stages for which this replica has every file, and none is provisional. */
   int completeStages() {
-    while (missingOf(knownComplete).findAny().isEmpty()) {
+    while (firstMissing == null && missingOf(knownComplete).findAny().isEmpty()) {
       knownComplete++;
     }
     return knownComplete;
@@ -123,12 +128,14 @@ final class PartitionStore {
 
   /** The provisional files of the present ring epoch are not missing. */
   ForestFileId firstMissing() {
-    for (int stage = completeStages(); ; stage++) {
-      Optional<ForestFileId> missing = missingOf(stage).filter(file -> !has(file)).findFirst();
-      if (missing.isPresent()) {
-        return missing.get();
+    if (firstMissing == null) {
+      int stage = completeStages();
+      while (missingOf(stage).allMatch(this::has)) {
+        stage++;
       }
+      firstMissing = missingOf(stage).filter(file -> !has(file)).findFirst().orElseThrow();
     }
+    return firstMissing;
   }
 
   /** Whether it has that file, for good or in the present ring epoch. */
@@ -155,6 +162,7 @@ final class PartitionStore {
 
   /** The same, but {@code deleter} gets those runs. */
   void add(ForestFileId file, Consumer<Path> deleter) {
+    noteChange();
     stagesEverHeld = Math.max(stagesEverHeld, file.to());
     Optional<ForestFileId> known = containing(file);
     if (known.isPresent()) {
@@ -183,6 +191,7 @@ final class PartitionStore {
    */
   void follow(Retired known, long presentEpoch) {
     accept(known);
+    noteChange();
     ringEpoch = presentEpoch;
     provisional.all().stream()
         .filter(key -> key.ringEpoch() < ringEpoch)
@@ -202,7 +211,7 @@ final class PartitionStore {
           ForestFolders.move(provisional.path(key), path(key.file()));
           add(key.file());
         }
-        provisional.remove(key);
+        discard(key);
       }
     }
   }
@@ -215,15 +224,26 @@ final class PartitionStore {
     }
   }
 
+  void discard(ProvisionalFiles.Key key) {
+    noteChange();
+    provisional.remove(key);
+  }
+
   /** A standby gets no lookups, so it merges less. */
   void setStandby(boolean standby) {
+    mayHaveMerge |= standby != isStandby;
     isStandby = standby;
   }
 
   /** The narrowest allowed run that several of the present ones make up. */
   Optional<Merge> nextMerge(Predicate<ForestFileId> isAllowed) {
-
-    return Stream.concat(nameRuns.mergeable(isStandby), runs.mergeable(isStandby))
+    if (!mayHaveMerge) {
+      return Optional.empty();
+    }
+    List<ForestFileId> possible =
+        Stream.concat(nameRuns.mergeable(isStandby), runs.mergeable(isStandby)).toList();
+    mayHaveMerge = !possible.isEmpty();
+    return possible.stream()
         .filter(isAllowed)
         .min(Comparator.comparingInt(ForestFileId::stages))
         .map(merged -> new Merge(merged, seriesOf(merged).orElseThrow().within(merged)));
@@ -290,7 +310,13 @@ final class PartitionStore {
     return file.kind() == Kind.RUN ? Optional.of(runs) : Optional.empty();
   }
 
+  private void noteChange() {
+    firstMissing = null;
+    mayHaveMerge = true;
+  }
+
   private Path forget(ForestFileId file) {
+    noteChange();
     seriesOf(file).ifPresent(series -> series.remove(file));
     sizes.remove(file);
     knownComplete = Math.min(knownComplete, file.from());

@@ -1,6 +1,7 @@
 package io.ringstream.forest;
 
 import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.forest.file.PagedFile;
 
 /** An open file of the directory in which labels are looked up. */
 public interface SortedRun extends AutoCloseable {
@@ -13,4 +14,9 @@ public interface SortedRun extends AutoCloseable {
 
   @Override
   void close();
+
+  /** How many pages at the start of a run's file have its header and its filters. */
+  static long filterPages(PagedFile run) {
+    return BucketedRun.recordsOffset(run.field(1)) / PagedFile.PAYLOAD_BYTES;
+  }
 }

@@ -19,13 +19,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the names of an era that has ended as one name run for each of the home's partitions, and
- * hands the runs to this node's replicas. It works in short steps on the directory's loop.
+ * hands the runs to this node's replicas. It works in short steps on the directory's loop, and
+ * pauses between them.
  */
 final class EraWriter {
-  private static final int STEP_NAMES = 16_384;
+  private static final int STEP_NAMES = 4_096;
   private static final int PREFETCH_NAMES = 128;
   private static final long MAX_BYTES_PER_NAME = 64;
   private static final long RETRY_MILLIS = 500;
+
+  /** The other replicas copy the last run in the rest of the time. */
+  private static final double WRITING_SHARE = 0.75;
 
   private final EventLoop loop;
   private final DirectoryServer directory;
@@ -35,6 +39,7 @@ final class EraWriter {
   private final CompletableFuture<Done> finished = new CompletableFuture<>();
   private @Nullable OpenRun open;
   private int[][] entriesByPartition = {};
+  private long pauseMillis;
 
   private record OpenRun(PagedFileWriter file, Reservation room) {}
 
@@ -51,12 +56,18 @@ final class EraWriter {
     this.era = era;
   }
 
-  /** Any thread may call. */
-  CompletableFuture<Done> start(List<Integer> partitions) {
+  /**
+   * Any thread may call.
+   *
+   * @param spreadMillis see {@link io.ringstream.directory.EraSpread}
+   */
+  CompletableFuture<Done> start(List<Integer> partitions, long spreadMillis) {
     loop.execute(
         () -> {
-          entriesByPartition =
-              generation.directory().partitioning().sortedPlaces(era.fingerprints());
+          long[] fingerprints = era.fingerprints();
+          entriesByPartition = generation.directory().partitioning().sortedPlaces(fingerprints);
+          int steps = fingerprints.length / 2 / STEP_NAMES + partitions.size();
+          pauseMillis = (long) (WRITING_SHARE * spreadMillis / steps);
           writeNext(partitions);
         });
     return finished;
@@ -125,7 +136,7 @@ final class EraWriter {
       era.copyTo(run, entries[i]);
     }
     if (to < entries.length) {
-      loop.execute(() -> write(run, entries, to, whenWritten));
+      loop.after(pauseMillis, () -> write(run, entries, to, whenWritten));
     } else {
       run.commit();
       requireNonNull(open).room().close();

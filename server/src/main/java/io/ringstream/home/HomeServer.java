@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.directory.DirectoryServer;
+import io.ringstream.directory.EraSpread;
 import io.ringstream.directory.ForestFolders;
 import io.ringstream.forest.NameLookupResults;
 import io.ringstream.forest.StageLookupRange;
@@ -233,6 +234,7 @@ public final class HomeServer {
     final Home home;
     private final List<Integer> partitions;
     private final TreeMap<Integer, EraWriter> writers = new TreeMap<>();
+    private final EraSpread spread = new EraSpread();
     private ForestGeneration generation;
     private boolean tickIsDue;
     private boolean closed;
@@ -251,6 +253,7 @@ public final class HomeServer {
 
     void update(ForestGeneration next) {
       generation = next;
+      spread.update(metadataCache.metadata(), next, endpoint.loop().nowMillis());
       while (home.erasOnDisk() < next.directory().retired() && hasStored(home.erasOnDisk())) {
         release(home.retireOldest());
       }
@@ -293,7 +296,7 @@ public final class HomeServer {
       endpoint
           .loop()
           .when(
-              writer.start(partitions),
+              writer.start(partitions, spread.millis()),
               _ -> endpoint.loop().after(REWRITE_AFTER_MILLIS, () -> writers.remove(era)),
               _ -> {});
       return writer;

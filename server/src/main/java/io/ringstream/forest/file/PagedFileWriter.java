@@ -36,6 +36,8 @@ public final class PagedFileWriter implements AutoCloseable {
   /** Whether the finished file must survive a power loss. */
   public enum Durability {
     SYNCED,
+    /** Its bytes are synced. The caller syncs the folder, once for several files. */
+    WITHOUT_NAME,
     TRANSIENT
   }
 
@@ -69,7 +71,7 @@ public final class PagedFileWriter implements AutoCloseable {
           channel.position(first * PagedFile.PAGE_BYTES), ByteBuffer.wrap(bytes, 0, length));
       writtenBytes += length;
       unsyncedBytes += length;
-      if (durability == Durability.SYNCED && unsyncedBytes >= SYNC_EVERY_BYTES) {
+      if (durability != Durability.TRANSIENT && unsyncedBytes >= SYNC_EVERY_BYTES) {
         FileIo.sync(channel, false);
         unsyncedBytes = 0;
       }
@@ -82,7 +84,7 @@ public final class PagedFileWriter implements AutoCloseable {
   /** Gives the file its name. Every page, the header included, must have been written. */
   public void commit() {
     try {
-      if (durability == Durability.SYNCED) {
+      if (durability != Durability.TRANSIENT) {
         FileIo.sync(channel, false);
       }
       channel.close();

@@ -8,8 +8,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds syncs in the places that the whole cluster waits for. A sync can take hundreds of
- * milliseconds, and every round is as slow as its slowest node. Such a sync fails a test. A running
- * node only warns of it, since it is slow and not wrong.
+ * milliseconds, and every round is as slow as its slowest node. Such a sync fails the simulated
+ * test of a calm cluster. A running node only warns of it, since it is slow and not wrong.
  */
 public final class SyncGuard {
   private static final Logger LOG = LoggerFactory.getLogger(SyncGuard.class);
