@@ -3,22 +3,23 @@ package io.ringstream.forest;
 import io.ringstream.model.LinkAddress;
 import io.ringstream.model.Varints;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * One section of a window's bundle, which is either written or read from its start. It grows as it
  * is written. An address is stored as a zigzag varint of its step from the address before.
  */
-final class VarintBuffer {
+public final class VarintBuffer {
   static final int MAX_VARINT_BYTES = 10;
 
   private ByteBuffer bytes;
   private long lastAddress;
 
-  VarintBuffer() {
+  public VarintBuffer() {
     this(ByteBuffer.allocate(256));
   }
 
-  VarintBuffer(ByteBuffer bytes) {
+  public VarintBuffer(ByteBuffer bytes) {
     this.bytes = bytes;
   }
 
@@ -26,7 +27,7 @@ final class VarintBuffer {
     return bytes.position();
   }
 
-  boolean hasRemaining() {
+  public boolean hasRemaining() {
     return bytes.hasRemaining();
   }
 
@@ -35,12 +36,12 @@ final class VarintBuffer {
     lastAddress = LinkAddress.endLast(address);
   }
 
-  VarintBuffer put(long number) {
+  public VarintBuffer put(long number) {
     Varints.put(withRoom(), number);
     return this;
   }
 
-  VarintBuffer putLong(long word) {
+  public VarintBuffer putLong(long word) {
     withRoom().putLong(word);
     return this;
   }
@@ -50,24 +51,29 @@ final class VarintBuffer {
     return this;
   }
 
-  VarintBuffer putAddress(long address) {
+  public VarintBuffer putAddress(long address) {
     long step = LinkAddress.endLast(address) - lastAddress;
     lastAddress += step;
     return put(step << 1 ^ step >> 63);
   }
 
-  long get() {
+  public long get() {
     return Varints.get(bytes);
   }
 
-  long getLong() {
+  public long getLong() {
     return bytes.getLong();
   }
 
-  long getAddress() {
+  public long getAddress() {
     long code = get();
     lastAddress += code >>> 1 ^ -(code & 1);
     return LinkAddress.ofEndLast(lastAddress);
+  }
+
+  /** A copy of what has been written. */
+  public byte[] toArray() {
+    return Arrays.copyOf(bytes.array(), bytes.position());
   }
 
   /** Moves what has been written to {@code out}, and begins anew. */

@@ -7,6 +7,7 @@ import io.ringstream.home.HomeMessages.RoundStep;
 import io.ringstream.home.HomeMessages.Stop;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.rpc.Futures;
+import io.ringstream.platform.rpc.RpcException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -96,8 +97,12 @@ final class Gatherings {
 
     private void sendOn() {
       Straggler last = first.plan() == null ? Straggler.NONE : lastSender;
-      Futures.relay(
-          onward.send(held, last, letters).thenApply(all -> all.afterSender(last)), replies);
+      try {
+        Futures.relay(
+            onward.send(held, last, letters).thenApply(all -> all.afterSender(last)), replies);
+      } catch (RpcException declined) {
+        replies.completeExceptionally(declined);
+      }
       letters = new ArrayList<>();
       replies = new CompletableFuture<>();
       held = 0;

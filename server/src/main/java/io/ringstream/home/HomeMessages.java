@@ -37,9 +37,16 @@ public final class HomeMessages {
    *     and has their states.
    * @param sets labels to look up on the way, two longs each
    * @param retired the stages through which to look
+   * @param growths see {@code GrowthOffers}
    */
   public record BindNames(
-      RingEpochId ringEpoch, int era, byte[] binds, int[] awaited, long[] sets, int retired)
+      RingEpochId ringEpoch,
+      int era,
+      byte[] binds,
+      int[] awaited,
+      long[] sets,
+      int retired,
+      @Since(FeatureLevels.THIRD) byte @Nullable [] growths)
       implements RpcRequest<NameStates> {
     @Override
     public boolean resumable() {
@@ -58,14 +65,34 @@ public final class HomeMessages {
    * @param sets the encoded {@link io.ringstream.forest.LabelLookupResults}, or null if the home
    *     was asked for none or lacks a stage
    */
-  public record NameStates(byte[] states, byte @Nullable [] sets) {
+  public record NameStates(
+      byte[] states,
+      byte @Nullable [] sets,
+      @Since(FeatureLevels.THIRD) @Nullable TakenGrowths growths) {
     static final NameStates NONE = new NameStates(new byte[0], null);
+
+    NameStates(byte[] states, byte @Nullable [] sets) {
+      this(states, sets, null);
+    }
   }
+
+  /**
+   * Which of a window's growths the home has taken into its sums.
+   *
+   * @param offers the bytes of a bit set
+   * @param bundle the sums of all windows, for this one to pass on to the head; or else empty
+   * @param blocks the most that the bundle adds to the builder
+   */
+  public record TakenGrowths(byte[] offers, byte[] bundle, int blocks) {}
 
   /** At most one request, for the home on that node. */
   public record Letter(int home, @Nullable ClaimNames claim, @Nullable BindNames bind) {
     boolean hasNothing() {
       return claim == null && bind == null;
+    }
+
+    byte @Nullable [] growths() {
+      return bind == null ? null : bind.growths();
     }
 
     RpcRequest<NameStates> request() {
@@ -136,7 +163,12 @@ public final class HomeMessages {
       Straggler awaited,
       Stop to,
       int count,
-      int expected) {}
+      int expected) {
+    /** Whether these are the first binds of a round in which the homes sum growths. */
+    boolean bringsGrowths() {
+      return plan != null && plan.sumsGrowths() && step.number() == 1;
+    }
+  }
 
   /**
    * Brings letters to any stop, from feature level 3 on. {@code LetterCodec} packs them, and their

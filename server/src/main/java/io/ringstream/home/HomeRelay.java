@@ -161,7 +161,7 @@ final class HomeRelay {
     /** Empty letters travel too, since a later stop learns its next ones only from them. */
     ALL_HOMES;
 
-    /** A home counts claims, so that it knows when a name that it lacks is not in the round. */
+    /** A home counts windows to learn that it has all of a round's claims, or all its growths. */
     static Reach of(Leg leg) {
       if (!leg.step().isCommon()) {
         return NEEDED_NODES;
@@ -169,7 +169,8 @@ final class HomeRelay {
       if (leg.plan() == null) {
         return leg.to() == Stop.HOME ? NEEDED_NODES : NEXT_STOPS;
       }
-      return leg.to() == Stop.HOME && leg.step().number() > 0 ? NEEDED_NODES : ALL_HOMES;
+      boolean homeCounts = leg.step().number() == 0 || leg.bringsGrowths();
+      return leg.to() != Stop.HOME || homeCounts ? ALL_HOMES : NEEDED_NODES;
     }
   }
 

@@ -53,7 +53,7 @@ final class HomeRouter {
     return some;
   }
 
-  private int homeOf(long low) {
+  int homeOf(long low) {
     return homeOfPartition[partitioning.ofLabel(low)];
   }
 }

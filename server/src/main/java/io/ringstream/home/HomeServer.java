@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.ringstream.directory.DirectoryServer;
 import io.ringstream.directory.EraSpread;
 import io.ringstream.directory.ForestFolders;
+import io.ringstream.forest.LabelLookupResults;
 import io.ringstream.forest.NameLookupResults;
 import io.ringstream.forest.StageLookupRange;
 import io.ringstream.home.HomeMessages.BindNames;
@@ -21,6 +22,7 @@ import io.ringstream.home.HomeMessages.NameRecords;
 import io.ringstream.home.HomeMessages.NameStates;
 import io.ringstream.home.HomeMessages.RelayLetters;
 import io.ringstream.home.HomeMessages.Stop;
+import io.ringstream.home.HomeMessages.TakenGrowths;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.HomeAssignment;
@@ -35,6 +37,7 @@ import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.platform.rpc.RpcException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +45,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
  * Runs the homes that the metadata assigns to this node, writes their eras to disk, and serves
@@ -70,6 +73,7 @@ public final class HomeServer {
 
   private final LoopRpc endpoint;
   private final HomeRelay relay;
+  private final Gatherings growths;
   private final EventLoop directoryLoop;
   private final long incarnation;
   private final MetadataCache metadataCache;
@@ -86,6 +90,7 @@ public final class HomeServer {
       DirectoryServer directory) {
     this.endpoint = new LoopRpc(peers, loops.home());
     this.relay = new HomeRelay(endpoint);
+    this.growths = new Gatherings(endpoint.loop());
     this.directoryLoop = loops.directory();
     this.incarnation = incarnation;
     this.metadataCache = metadataCache;
@@ -125,6 +130,9 @@ public final class HomeServer {
   }
 
   private CompletableFuture<LetterReplies> deliver(Leg leg, List<Letter> letters) {
+    if (leg.bringsGrowths()) {
+      return growths.add(leg, letters, (_, _, all) -> deliver(all).thenApply(it -> sum(all, it)));
+    }
     if (leg.step().number() > 0) {
       return deliver(letters);
     }
@@ -161,21 +169,48 @@ public final class HomeServer {
         0,
         home -> {
           CompletableFuture<byte[]> awaited = home.bind(request);
-          byte[] sets = lookUpSets(request);
+          byte[] sets =
+              request.sets().length == 0
+                  ? null
+                  : lookUpSets(request, request.sets())
+                      .map(LabelLookupResults::encode)
+                      .orElse(null);
           return awaited.thenApply(states -> new NameStates(states, sets));
         });
   }
 
-  private byte @Nullable [] lookUpSets(BindNames request) {
-    if (request.sets().length == 0) {
-      return null;
+  /** Adds the growths that the home has taken to its replies. */
+  private LetterReplies sum(List<Letter> letters, LetterReplies replies) {
+    int[] offering =
+        IntStream.range(0, letters.size()).filter(i -> letters.get(i).growths() != null).toArray();
+    if (offering.length == 0) {
+      return replies;
     }
+    var sums = new GrowthSums();
+    IntStream.of(offering).forEach(i -> sums.add(requireNonNull(letters.get(i).growths())));
+    List<TakenGrowths> taken =
+        lookUpSets(requireNonNull(letters.get(offering[0]).bind()), sums.labels())
+            .map(found -> sums.replies(found, endpoint.self()))
+            .orElse(List.of());
+    var states = new ArrayList<>(replies.states());
+    for (int i = 0; i < taken.size(); i++) {
+      NameStates own = states.get(offering[i]);
+      states.set(offering[i], new NameStates(own.states(), own.sets(), taken.get(i)));
+    }
+    return LetterReplies.of(states);
+  }
+
+  /** Looks in the stages of that request. It finds nothing if this node lacks one. */
+  private Optional<LabelLookupResults> lookUpSets(BindNames request, long[] labels) {
     ForestGeneration generation = requireNonNull(homes.get(request.ringEpoch())).generation;
     StageLookupRange stages = WindowSets.stages(generation, request.retired());
     try {
-      return directory.lookUpSets(generation.id(), request.sets(), stages).encode();
+      return Optional.of(
+          stages.isEmpty()
+              ? new LabelLookupResults(labels.length / 2)
+              : directory.lookUpSets(generation.id(), labels, stages));
     } catch (RpcException behind) {
-      return null;
+      return Optional.empty();
     }
   }
 

@@ -7,6 +7,7 @@ import io.ringstream.home.HomeMessages.ClaimNames;
 import io.ringstream.home.HomeMessages.Letter;
 import io.ringstream.home.HomeMessages.LetterReplies;
 import io.ringstream.home.HomeMessages.NameStates;
+import io.ringstream.home.HomeMessages.TakenGrowths;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.model.Varints;
 import java.nio.ByteBuffer;
@@ -21,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * letter  = home | NOTHING, u8
  *           or home | CLAIM, u8 | era | watermark i64 | claims
- *           or home | BIND, u8 | era | retired | binds | count | awaited, i32 each | count | sets, i64 each
+ *           or home | BIND, u8 | era | retired | binds | count | awaited, i32 each | count | sets, i64 each | growths
  * replies = failed, u8 | last node i32 | its delay | last sender i32 | its delay | for each letter: states | sets
+ *           | taken offers | unless those are null: bundle | blocks
  * bytes   = 1 + their number, or 0 for null | the bytes
  * </pre>
  */
@@ -80,6 +82,12 @@ final class LetterCodec {
     for (NameStates reply : replies.states()) {
       putBytes(out, reply.states());
       putBytes(out, reply.sets());
+      TakenGrowths taken = reply.growths();
+      putBytes(out, taken == null ? null : taken.offers());
+      if (taken != null) {
+        putBytes(out, taken.bundle());
+        Varints.put(out, taken.blocks());
+      }
     }
     return ClaimCodec.written(out);
   }
@@ -91,7 +99,7 @@ final class LetterCodec {
     var sender = new Straggler(in.getInt(), Varints.get(in));
     var states = new ArrayList<NameStates>();
     while (in.hasRemaining()) {
-      states.add(new NameStates(getBytes(in), getBytesOrNull(in)));
+      states.add(new NameStates(getBytes(in), getBytesOrNull(in), getTaken(in)));
     }
     return new LetterReplies(failed, states, last.node(), last.lateMillis(), null)
         .afterSender(sender);
@@ -109,6 +117,7 @@ final class LetterCodec {
     for (long word : bind.sets()) {
       out.putLong(word);
     }
+    putBytes(out, bind.growths());
   }
 
   private static BindNames getBind(RingEpochId ringEpoch, ByteBuffer in) {
@@ -123,7 +132,12 @@ final class LetterCodec {
     for (int i = 0; i < sets.length; i++) {
       sets[i] = in.getLong();
     }
-    return new BindNames(ringEpoch, era, binds, awaited, sets, retired);
+    return new BindNames(ringEpoch, era, binds, awaited, sets, retired, getBytesOrNull(in));
+  }
+
+  private static @Nullable TakenGrowths getTaken(ByteBuffer in) {
+    byte[] offers = getBytesOrNull(in);
+    return offers == null ? null : new TakenGrowths(offers, getBytes(in), getInt(in));
   }
 
   private static int maxBytes(Letter letter) {
@@ -135,11 +149,16 @@ final class LetterCodec {
             ? 0
             : bind.binds().length
                 + bind.awaited().length * Integer.BYTES
-                + bind.sets().length * Long.BYTES);
+                + bind.sets().length * Long.BYTES
+                + lengthOf(bind.growths()));
   }
 
   private static int maxBytes(NameStates reply) {
-    return FRAME_BYTES + reply.states().length + lengthOf(reply.sets());
+    TakenGrowths taken = reply.growths();
+    return FRAME_BYTES
+        + reply.states().length
+        + lengthOf(reply.sets())
+        + (taken == null ? 0 : taken.offers().length + taken.bundle().length);
   }
 
   private static int lengthOf(byte @Nullable [] bytes) {

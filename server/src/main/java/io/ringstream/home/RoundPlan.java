@@ -1,5 +1,7 @@
 package io.ringstream.home;
 
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -8,9 +10,14 @@ import org.jspecify.annotations.Nullable;
  * how many windows to await, and where the letters go next.
  *
  * @param windows all of the round
+ * @param sumsGrowths whether windows offer their small growths to the homes of their sets
  * @param hubs null if the letters go over the grid
  */
-public record RoundPlan(int windows, int rowWindows, @Nullable Hubs hubs) {
+public record RoundPlan(
+    int windows,
+    int rowWindows,
+    @Since(FeatureLevels.THIRD) boolean sumsGrowths,
+    @Nullable Hubs hubs) {
   /**
    * The two stops between a row's windows and the homes.
    *

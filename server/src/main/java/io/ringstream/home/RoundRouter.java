@@ -58,7 +58,12 @@ public final class RoundRouter {
    * @param isUnfit whether a node should be a hub only if no other can
    */
   public List<Row> route(
-      long round, Way way, int commonSteps, List<Integer> feeders, Predicate<Integer> isUnfit) {
+      long round,
+      Way way,
+      int commonSteps,
+      boolean sumsGrowths,
+      List<Integer> feeders,
+      Predicate<Integer> isUnfit) {
     Multiset<Integer> windows = TreeMultiset.create(feeders);
     List<Integer> nodes = List.copyOf(windows.elementSet());
     Collection<List<Integer>> rows =
@@ -82,6 +87,7 @@ public final class RoundRouter {
                       : new RoundPlan(
                           feeders.size(),
                           row.stream().mapToInt(windows::count).sum(),
+                          sumsGrowths,
                           way == Way.HUBS
                               ? new RoundPlan.Hubs(leader, receiving, firstHomes)
                               : null);

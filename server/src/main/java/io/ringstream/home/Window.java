@@ -35,6 +35,9 @@ final class Window {
   /** The names that this window has added to existing sets. */
   final BitSet grown = new BitSet();
 
+  /** Those of them that no home has taken into a sum, and that its own bundle must have. */
+  private final BitSet ownGrown = new BitSet();
+
   /**
    * For each name, its first end of a link to another name; and for each such end, the name's next.
    */
@@ -53,6 +56,21 @@ final class Window {
 
   private final BitSet pieceRoots = new BitSet();
   private int placedCount;
+
+  /** Grown names, ordered by their sets. */
+  record Growths(int[] names, int[] ends) {
+    int sets() {
+      return ends.length - 1;
+    }
+
+    int from(int set) {
+      return set == 0 ? 0 : ends[set - 1];
+    }
+
+    int to(int set) {
+      return ends[set];
+    }
+  }
 
   Window(Bundle links, WindowSets sets) {
     this.links = links;
@@ -115,6 +133,7 @@ final class Window {
     adoptDescendants(first);
     for (int i = first; i < placedCount; i++) {
       grown.set(placed[i]);
+      ownGrown.set(placed[i]);
     }
     boolean all = true;
     for (int name = 0; name < states.length; name++) {
@@ -138,7 +157,7 @@ final class Window {
    */
   BitSet neededSets() {
     var needed = new BitSet();
-    for (int name = grown.nextSetBit(0); name >= 0; name = grown.nextSetBit(name + 1)) {
+    for (int name = ownGrown.nextSetBit(0); name >= 0; name = ownGrown.nextSetBit(name + 1)) {
       needed.set(setOf[name]);
     }
     for (int link = settled.nextClearBit(0);
@@ -158,6 +177,29 @@ final class Window {
       }
     }
     return needed;
+  }
+
+  /** The growths that are still its own, by the latest labels that it knows. */
+  Growths growths() {
+    int[] ends = new int[sets.count() + 1];
+    for (int name = ownGrown.nextSetBit(0); name >= 0; name = ownGrown.nextSetBit(name + 1)) {
+      ends[sets.latest(setOf[name]) + 1]++;
+    }
+    for (int set = 0; set < sets.count(); set++) {
+      ends[set + 1] += ends[set];
+    }
+    int[] names = new int[ownGrown.cardinality()];
+    for (int name = ownGrown.nextSetBit(0); name >= 0; name = ownGrown.nextSetBit(name + 1)) {
+      names[ends[sets.latest(setOf[name])]++] = name;
+    }
+    return new Growths(names, ends);
+  }
+
+  /** Notes that a home has taken that set's growth into its sum. */
+  void handOver(Growths growths, int set) {
+    for (int at = growths.from(set); at < growths.to(set); at++) {
+      ownGrown.clear(growths.names()[at]);
+    }
   }
 
   /**
@@ -231,24 +273,17 @@ final class Window {
   }
 
   private void addGrowths(WindowBundleBuilder bundle, long[] addresses, IntUnaryOperator number) {
-    int[] ends = new int[sets.count() + 1];
-    for (int name = grown.nextSetBit(0); name >= 0; name = grown.nextSetBit(name + 1)) {
-      ends[sets.latest(setOf[name]) + 1]++;
+    Growths growths = growths();
+    int[] names = growths.names();
+    for (int at = 0; at < names.length; at++) {
+      addresses[at] = address(names[at]);
     }
-    for (int root = 0; root < sets.count(); root++) {
-      ends[root + 1] += ends[root];
-    }
-    int[] byRoot = new int[grown.cardinality()];
-    for (int name = grown.nextSetBit(0); name >= 0; name = grown.nextSetBit(name + 1)) {
-      int at = ends[sets.latest(setOf[name])]++;
-      byRoot[at] = name;
-      addresses[at] = address(name);
-    }
-    for (int root = 0, from = 0; root < sets.count(); from = ends[root++]) {
-      if (ends[root] > from) {
-        int smallest = smallest(byRoot, from, ends[root]);
-        bundle.growth(
-            number.applyAsInt(root), high(smallest), low(smallest), addresses, from, ends[root]);
+    for (int root = 0; root < growths.sets(); root++) {
+      int from = growths.from(root);
+      int to = growths.to(root);
+      if (to > from) {
+        int smallest = smallest(names, from, to);
+        bundle.growth(number.applyAsInt(root), high(smallest), low(smallest), addresses, from, to);
       }
     }
   }
@@ -273,7 +308,7 @@ final class Window {
     return joins;
   }
 
-  private int smallest(int[] names, int from, int to) {
+  int smallest(int[] names, int from, int to) {
     int smallest = names[from];
     for (int i = from + 1; i < to; i++) {
       if (Label.isSmaller(high(names[i]), low(names[i]), high(smallest), low(smallest))) {

@@ -119,6 +119,7 @@ public final class WindowFeeder {
 
     private final HomeGrid grid;
     private final @Nullable GridRoute route;
+    private WindowOutcome.@Nullable Sums sums;
     private int steps;
     private boolean boundTwice;
     private int requests;
@@ -176,11 +177,26 @@ public final class WindowFeeder {
       var lookup = new SetLookup();
       int[][] pending = new int[router.homes()][];
       Arrays.setAll(pending, home -> claims.pending(home, isLast));
+      RoundPlan plan = route == null ? null : route.plan();
+      GrowthOffers offers =
+          steps == 1 && plan != null && plan.sumsGrowths()
+              ? new GrowthOffers(window, router)
+              : null;
       exchange(
-          home -> bindAt(home, claims.takeBinds(home), pending[home], lookup),
+          home ->
+              bindAt(
+                  home,
+                  claims.takeBinds(home),
+                  pending[home],
+                  lookup,
+                  offers == null ? null : offers.at(home)),
           replies -> {
             for (int home = 0; home < pending.length; home++) {
               claims.accept(pending[home], replies.states().get(home).states());
+            }
+            if (offers != null) {
+              offers.accept(replies);
+              sums = offers.sums();
             }
             boolean homesAnswer = lookup.accept(replies);
             if (isLast) {
@@ -192,7 +208,8 @@ public final class WindowFeeder {
           });
     }
 
-    private Letter bindAt(int home, byte[] binds, int[] pending, SetLookup lookup) {
+    private Letter bindAt(
+        int home, byte[] binds, int[] pending, SetLookup lookup, byte @Nullable [] growths) {
       long[] sets = HomeRouter.select(lookup.labels, lookup.byHome[home]);
       var request =
           new BindNames(
@@ -201,11 +218,12 @@ public final class WindowFeeder {
               binds,
               claims.entriesOf(pending),
               sets,
-              context.retired());
+              context.retired(),
+              growths);
       return new Letter(
           router.node(home),
           null,
-          binds.length + pending.length + sets.length == 0 ? null : request);
+          binds.length + pending.length + sets.length == 0 && growths == null ? null : request);
     }
 
     /** It leaves a few labels to the directory, which any replica serves, and in half the hops. */
@@ -215,7 +233,7 @@ public final class WindowFeeder {
         resolve();
       } else {
         exchange(
-            home -> bindAt(home, new byte[0], new int[0], lookup),
+            home -> bindAt(home, new byte[0], new int[0], lookup, null),
             replies -> resolveAtHomes(lookup.accept(replies)));
       }
     }
@@ -243,7 +261,7 @@ public final class WindowFeeder {
     private void finish() {
       var bundle = new WindowBundleBuilder();
       int joins = window.addTo(bundle);
-      int blocks = bundle.blocks();
+      int blocks = bundle.blocks() + (sums == null ? 0 : sums.blocks());
       byte[] bytes = bundle.isEmpty() ? new byte[0] : bundle.finish();
       var took =
           new WindowOutcome.StepMillis(
@@ -262,7 +280,8 @@ public final class WindowFeeder {
               lastHome,
               lateMillis,
               took,
-              route == null || route.plan() == null ? null : straggler));
+              route == null || route.plan() == null ? null : straggler,
+              sums));
     }
 
     private void exchange(IntFunction<Letter> letterFor, Consumer<LetterReplies> replied) {

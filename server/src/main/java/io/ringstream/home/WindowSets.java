@@ -81,6 +81,10 @@ final class WindowSets {
     return labels.low(set);
   }
 
+  long pieceSize(int set) {
+    return pieceSizes[set];
+  }
+
   /** Adds a piece of this window, which no retired stage can know. */
   int addPiece(long high, long low, long size) {
     int set = intern(high, low);

@@ -88,7 +88,8 @@ class HomeRelayTest {
     router.roundEnded(List.of(new Straggler(24, 30), new Straggler(25, 1)));
 
     for (int round = 0; round < 8; round++) {
-      for (RoundRouter.Row row : router.route(round, Way.HUBS, 2, feeders, node -> node == 26)) {
+      for (RoundRouter.Row row :
+          router.route(round, Way.HUBS, 2, false, feeders, node -> node == 26)) {
         RoundPlan.Hubs hubs = row.routes().get(row.leader()).plan().hubs();
         assertThat(hubs.sending()).isNotIn(24, 25, 26);
         assertThat(hubs.receiving()).doesNotContain(24, 25, 26);
@@ -156,7 +157,7 @@ class HomeRelayTest {
         IntStream.range(0, NODES).mapToObj(home -> letter(window, home)).toList();
     int feeder = feeders.get(window);
     GridRoute route =
-        router.route(0, way, 2, feeders, _ -> false).stream()
+        router.route(0, way, 2, false, feeders, _ -> false).stream()
             .flatMap(row -> Stream.ofNullable(row.routes().get(feeder)))
             .collect(onlyElement());
     return nodes.get(feeder).sender.send(grid, route, STEP, letters);

@@ -70,7 +70,7 @@ class HomeTest {
   private void bind(int era, int entry) {
     var bind = ByteBuffer.allocate(Integer.BYTES + Long.BYTES + 1);
     bind.putInt(entry).putLong(0).put((byte) ClaimCodec.SAME_SET);
-    assertThat(home.bind(new BindNames(EPOCH, era, bind.array(), new int[0], new long[0], 0)))
+    assertThat(home.bind(new BindNames(EPOCH, era, bind.array(), new int[0], new long[0], 0, null)))
         .isDone();
   }
 }

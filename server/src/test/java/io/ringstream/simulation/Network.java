@@ -16,6 +16,7 @@ import io.ringstream.ring.protocol.StageReadMessages.FindPath;
 import io.ringstream.shard.index.IndexMessages.FetchIndexFile;
 import io.ringstream.shard.protocol.ShardMessages.FeedRow;
 import io.ringstream.shard.protocol.ShardMessages.FeedWindow;
+import io.ringstream.shard.protocol.ShardMessages.WindowResponse;
 import io.ringstream.simulation.EventCounts.Event;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -156,6 +157,14 @@ final class Network {
 
   Meter meter() {
     return meter;
+  }
+
+  void overhearReply(Object reply) {
+    if (reply instanceof WindowResponse window
+        && window.outcome().sums() != null
+        && window.outcome().sums().taken() > 0) {
+      world.happened(Event.GROWTHS_SUMMED, window.outcome().sums().taken());
+    }
   }
 
   private void overhearRow(GridRoute route) {

@@ -148,6 +148,7 @@ final class Port implements Rpc {
         .whenComplete(
             (reply, failure) -> {
               Throwable cause = failure == null ? null : RpcException.cause(failure);
+              network.overhearReply(reply);
               world.note(
                   self,
                   () -> self + " answers " + name + " " + Words.of(cause == null ? reply : cause));

@@ -20,6 +20,7 @@ class SimulationTest {
             Event.ROUND_THROUGH_HUBS,
             Event.ROUND_OVER_GRID,
             Event.HELD_LOOKUP,
+            Event.GROWTHS_SUMMED,
             Event.STAGE_RETIRED,
             Event.REPLICA_REPAIRED,
             Event.PATH_ON_DISK,

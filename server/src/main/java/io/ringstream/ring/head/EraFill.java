@@ -61,7 +61,7 @@ final class EraFill {
     names += outcome.newNames();
     unretiredNames += outcome.newNames();
     blocks += outcome.blocks();
-    bundleBytes += outcome.bundle().length;
+    bundleBytes += outcome.bundleBytes();
   }
 
   /**

@@ -159,7 +159,7 @@ final class Round {
     links += reply.links();
     counts = counts.plus(reply.counts());
     requests += outcome.requests();
-    bundleBytes += outcome.bundle().length;
+    bundleBytes += outcome.bundleBytes();
     ends[range.shard()] = Math.max(ends[range.shard()], reached);
     if (reached >= range.to()) {
       return Optional.empty();

@@ -39,7 +39,7 @@ final class RoundLog {
     windows++;
     requests += outcome.requests();
     blocks += outcome.blocks();
-    bundleBytes += outcome.bundle().length;
+    bundleBytes += outcome.bundleBytes();
   }
 
   void waited(long millis, RoundPlanner.Wait wait) {

@@ -187,8 +187,7 @@ final class RoundPlanner {
     }
     Optional<Range> rest = round.add(range, reply);
     eraFill.add(policy.replayLinks(reply.reached() - range.from(), reply.links()), reply.outcome());
-    byte[] bundle = reply.outcome().bundle();
-    if (bundle.length > 0) {
+    for (byte[] bundle : reply.outcome().bundles()) {
       bundles.add(bundle);
       heldRetired = Math.min(heldRetired, round.retired());
       heldBytes += bundle.length;

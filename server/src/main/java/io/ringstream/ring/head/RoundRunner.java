@@ -56,6 +56,7 @@ final class RoundRunner {
   private final SlowHomeDetector slowHomes = new SlowHomeDetector();
   private final @Nullable RoundRouter router;
   private final long maxHubLinks;
+  private final SumPolicy sums = new SumPolicy();
 
   private List<Integer> avoided;
   private RoundLog log;
@@ -181,6 +182,7 @@ final class RoundRunner {
             round.number(),
             way,
             planner.pace().bindsTwice() ? 3 : 2,
+            sums.sumsGrowths(),
             orders.stream().map(Order::source).toList(),
             node -> node == context.endpoint().self() || avoided.contains(node))) {
       List<Order> own =
@@ -245,6 +247,7 @@ final class RoundRunner {
     WindowOutcome outcome = reply.outcome();
     Optional<Range> rest = planner.windowEnded(order.range(), reply, now);
     log.windowEnded(reply.reached() - order.range().from(), outcome);
+    sums.windowEnded(reply.links(), outcome);
     slowHomes.windowEnded(outcome.lastHome(), outcome.lateMillis());
     context.counters().add(Metric.LINKS_ENTERED_TOTAL, outcome.joins());
     rest.ifPresent(range -> feedUnlessClosed(round, range, order.refusals()));
@@ -263,6 +266,7 @@ final class RoundRunner {
         new RingTimeline(context.counters()).roundEnded(lastRound);
       }
       slowHomes.roundEnded();
+      sums.roundEnded();
       requestStage();
       if (now < planner.pace().nextStartMillis()) {
         context.loop().after(planner.pace().nextStartMillis() - now + 1, this::proceed);

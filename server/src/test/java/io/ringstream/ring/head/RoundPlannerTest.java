@@ -274,7 +274,7 @@ class RoundPlannerTest {
     var steps = new WindowOutcome.StepMillis(0, 0, 0);
     var outcome =
         new WindowOutcome(
-            false, new byte[bundleBytes], newNames, 0, 0, 4, false, 0, 0, steps, null);
+            false, new byte[bundleBytes], newNames, 0, 0, 4, false, 0, 0, steps, null, null);
     return new WindowResponse(reached, links, JobMatchCounts.NONE, outcome);
   }
 }
