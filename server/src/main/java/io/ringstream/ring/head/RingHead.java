@@ -53,7 +53,6 @@ public final class RingHead {
   private static final long WINDOW_BYTES_A_SHARD = 1 << 18;
   private static final long MAX_WINDOW_BYTES = 44 << 20;
   private static final int WINDOW_RING_MESSAGES = 256;
-  private static final long FULL_RING_MESSAGE_BYTES = 256 * 1024;
   private static final long POLL_TIMEOUT_MILLIS = 2_000;
   private static final long TICK_MILLIS = 100;
 
@@ -211,7 +210,7 @@ public final class RingHead {
       // What was asked for before the window filled must not pile up into one huge ring message.
       // And a full window must not keep retired stages in memory, since it may be waiting for their
       // room.
-      if (planner.heldBytes() >= FULL_RING_MESSAGE_BYTES
+      if (planner.heldBytes() >= RoundPlanner.FULL_LOAD_BYTES
           || planner.endsEra(generation.ring().endStage())
           || unsent > lastSent.firstStage()) {
         send(List.of(), first);

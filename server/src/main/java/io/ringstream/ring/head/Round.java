@@ -13,6 +13,7 @@ import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.shard.protocol.ShardMessages.Feed;
 import io.ringstream.shard.protocol.ShardMessages.FeedWindow;
 import io.ringstream.shard.protocol.ShardMessages.WindowResponse;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
@@ -37,6 +38,7 @@ final class Round {
   private final long fedBefore;
   private final long[] ends;
   private final Map<Integer, Straggler> stragglers = new TreeMap<>();
+  private final List<byte[]> bundles = new ArrayList<>();
   private boolean followsPlan;
   private long links;
   private JobMatchCounts counts;
@@ -160,6 +162,7 @@ final class Round {
     counts = counts.plus(reply.counts());
     requests += outcome.requests();
     bundleBytes += outcome.bundleBytes();
+    bundles.addAll(outcome.bundles());
     ends[range.shard()] = Math.max(ends[range.shard()], reached);
     if (reached >= range.to()) {
       return Optional.empty();
@@ -210,6 +213,11 @@ final class Round {
 
   int requests() {
     return requests;
+  }
+
+  /** The ring gets none of them before the round has ended. */
+  List<byte[]> bundles() {
+    return bundles;
   }
 
   long bundleBytes() {

@@ -13,8 +13,10 @@ import io.ringstream.metadata.ShardPositions;
 import io.ringstream.ring.head.Round.Range;
 import io.ringstream.shard.protocol.ShardMessages.Feed;
 import io.ringstream.shard.protocol.ShardMessages.WindowResponse;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -27,9 +29,12 @@ import java.util.stream.LongStream;
  * <p>A <i>round</i> is one range of each shard, cut into windows that all run at once. The next
  * round begins only when every name of this one is bound, so between rounds the homes and the
  * bundles describe exactly the links before some positions. Only there does an era end or a
- * question enter the ring.
+ * question enter the ring. The ring gets nothing of a round that has not ended.
  */
 final class RoundPlanner {
+  /** A large round passes the ring in parts, so that its stages work at the same time. */
+  static final long FULL_LOAD_BYTES = 256 * 1024;
+
   /** In place of a number of retired stages: nothing needs any stage. */
   private static final int IDLE = Integer.MAX_VALUE;
 
@@ -49,10 +54,13 @@ final class RoundPlanner {
   /** The point at the end of the last round. */
   private RingCheckpoint reached;
 
+  /** The last point whose bundles have all been taken. */
+  private RingCheckpoint taken;
+
   private long rounds;
   private int era;
   private int lastRequestedStage;
-  private List<byte[]> bundles = new ArrayList<>();
+  private final Deque<byte[]> bundles = new ArrayDeque<>();
   private int heldRetired = IDLE;
   private long heldBytes;
 
@@ -100,6 +108,7 @@ final class RoundPlanner {
         policy.checkpointsWhenCaughtUp() ? EarlyCheckpoint.AFTER_CATCHING_UP : EarlyCheckpoint.NONE;
     this.reached =
         point(RingCheckpoint.BETWEEN_WATERMARKS, base.positions(), base.links(), base.counts());
+    this.taken = reached;
     this.era = base.firstStage();
     this.lastRequestedStage = era;
   }
@@ -187,12 +196,10 @@ final class RoundPlanner {
     }
     Optional<Range> rest = round.add(range, reply);
     eraFill.add(policy.replayLinks(reply.reached() - range.from(), reply.links()), reply.outcome());
-    for (byte[] bundle : reply.outcome().bundles()) {
-      bundles.add(bundle);
-      heldRetired = Math.min(heldRetired, round.retired());
-      heldBytes += bundle.length;
-    }
     if (round.isComplete()) {
+      bundles.addAll(round.bundles());
+      heldRetired = bundles.isEmpty() ? IDLE : Math.min(heldRetired, round.retired());
+      heldBytes += round.bundleBytes();
       pace.roundEnded(round, nowMillis);
       eraFill.addRound(nowMillis - round.beganMillis());
       arriveAt(target, round.ends(), round.links(), round.counts());
@@ -221,11 +228,23 @@ final class RoundPlanner {
     return !(state instanceof Feeding) && eraIsDue() && era + 1 < endStage;
   }
 
+  /**
+   * Takes all bundles, or one full load if that leaves another. Only the last reaches a new point.
+   */
   Load take(int endStage) {
-    var load = new Load(bundles, heldBytes, reached, endsEra(endStage) ? era + 1 : 0);
-    bundles = new ArrayList<>();
+    var some = new ArrayList<byte[]>();
+    long bytes = 0;
+    while (!bundles.isEmpty() && Math.min(bytes, heldBytes - bytes) < FULL_LOAD_BYTES) {
+      some.add(bundles.remove());
+      bytes += some.getLast().length;
+    }
+    heldBytes -= bytes;
+    if (!bundles.isEmpty()) {
+      return new Load(some, bytes, taken, 0);
+    }
+    taken = reached;
     heldRetired = IDLE;
-    heldBytes = 0;
+    var load = new Load(some, bytes, reached, endsEra(endStage) ? era + 1 : 0);
     if (load.sealsBefore() > 0) {
       eraFill.end(era++);
       lastRequestedStage = era;

@@ -106,6 +106,24 @@ class RoundPlannerTest {
   }
 
   @Test
+  void theRingGetsNoBundleBeforeTheRoundHasEndedAndTheNewPointOnlyWithTheLast() {
+    planner.aimAt(target(1, 10, 10));
+    List<Range> ranges = next().orElseThrow().ranges();
+    end(ranges.getFirst(), 0, 300_000);
+    assertThat(planner.take(MANY_STAGES).bundles()).isEmpty();
+
+    end(ranges.getLast(), 0, 400_000);
+    RoundPlanner.Load first = planner.take(MANY_STAGES);
+    assertThat(planner.heldRetired()).isZero();
+    RoundPlanner.Load last = planner.take(MANY_STAGES);
+
+    assertThat(first.bytes()).isEqualTo(300_000);
+    assertThat(first.point().fed()).isZero();
+    assertThat(last.bytes()).isEqualTo(400_000);
+    assertThat(last.point().watermark()).isEqualTo(1);
+  }
+
+  @Test
   void aFullEraAsksForOneStageAndGoesOnByHalfWithoutIt() {
     planner.aimAt(target(1, 1_000_000, 0));
     feedRound(200_000, 0);
