@@ -226,15 +226,26 @@ final class BuildCoordinator {
             ? metadata.placements().placement(id.task()).holders()
             : generation.directory().replicas(id.task());
     Map<Boolean, List<Integer>> byHavingInput =
-        metadata.membership().slowLast(replicas).stream()
+        metadata.fittestFirst(replicas).stream()
             .filter(node -> workers.containsKey(node) && workers.get(node).isUsable())
             .collect(
                 Collectors.partitioningBy(
                     node -> id.step() > 0 || liveness.hasCompleteReplica(node, id.task())));
-    return Stream.concat(
-            locations.reliableAmong(requireNonNull(byHavingInput.get(true))).stream(),
-            requireNonNull(byHavingInput.get(false)).stream())
-        .toList();
+    List<Integer> able =
+        Stream.concat(
+                locations.reliableAmong(requireNonNull(byHavingInput.get(true))).stream(),
+                requireNonNull(byHavingInput.get(false)).stream())
+            .toList();
+    return able.stream().anyMatch(node -> cannotDo(node, id)) ? able : metadata.unsparedIfAny(able);
+  }
+
+  /** Whether that node lacks the links or the room for a task that it runs. */
+  private boolean cannotDo(int node, TaskId id) {
+    return requireNonNull(workers.get(node))
+        .status()
+        .filter(task -> task.id().equals(id))
+        .filter(task -> task.lacksRoom() || (id.step() == 0 && task.stalledMillis() > 0))
+        .isPresent();
   }
 
   private void reported(WorkerClient worker, TaskStatus status) {
