@@ -24,11 +24,44 @@ class CatchUpCreditTest {
   }
 
   @Test
-  void aGenerationThatGainsCostsIngestNothing() {
-    run(11_000, 1_200);
+  void aGenerationThatGainsWellCostsIngestNothing() {
+    saved = 10_000_000;
+    run(16_000, 2_000);
 
     assertThat(fed).isEqualTo(saved);
     assertThat(refused).isZero();
+  }
+
+  @Test
+  void aGenerationThatBarelyGainsStillEnds() {
+    saved = 10_000_000;
+    run(10_100, 3_200);
+
+    assertThat(fed).isEqualTo(saved);
+  }
+
+  @Test
+  void neitherASlowStartNorLargeRoundsNorAFailureCostIngestAnything() {
+    saved = 10_000_000;
+    runInRounds(100_000, 13, 5);
+    runInRounds(300_000, 13, 20);
+    fed -= 1_000_000;
+    run(0, 70);
+    runInRounds(300_000, 13, 100);
+
+    assertThat(fed).isEqualTo(saved);
+    assertThat(refused).isZero();
+  }
+
+  @Test
+  void sendersThatAreSlowedGetCreditBetweenTheRoundsToo() {
+    saved = 10_000_000;
+    runInRounds(156_000, 13, 40);
+    long before = saved;
+
+    run(0, 10);
+
+    assertThat(saved - before).isBetween(75_000L, 85_000L);
   }
 
   @Test
@@ -38,6 +71,13 @@ class CatchUpCreditTest {
 
     run(0, 40);
     assertThat(credits.credit()).isEqualTo(IngestCredits.UNLIMITED);
+  }
+
+  private void runInRounds(long links, int ticksEach, int rounds) {
+    for (int round = 0; round < rounds; round++) {
+      run(0, ticksEach - 1);
+      run(links, 1);
+    }
   }
 
   private void run(long linksPerTick, int maxTicks) {
