@@ -415,6 +415,7 @@ public final class RingHead {
         && watermarkResponse.watermark() >= generation.floor()
         && (newest == null || watermarkResponse.watermark() >= newest.watermark())) {
       newest = watermarkResponse;
+      planner.note(newest);
     }
     proceed();
   }

@@ -42,6 +42,7 @@ final class RoundPlanner {
   private final ReadPolicy policy;
   private final EraFill eraFill;
   private final RoundPace pace;
+  private final CatchUpPace catchUp;
 
   /** A shard with more windows than this in a round is far busier than a node's share. */
   private final int maxWindowsOfLeader;
@@ -102,6 +103,7 @@ final class RoundPlanner {
     this.policy = policy;
     this.eraFill = new EraFill(homes);
     this.pace = new RoundPace(homes.nodeCount());
+    this.catchUp = new CatchUpPace(homes.nodeCount());
     this.maxWindowsOfLeader =
         2 * Math.ceilDiv(homes.roundLinks(), homes.nodeCount() * Feed.MAX_LINKS);
     this.earlyCheckpoint =
@@ -115,6 +117,11 @@ final class RoundPlanner {
 
   RoundPace pace() {
     return pace;
+  }
+
+  /** Takes each new watermark, whether or not it becomes a target. */
+  void note(WatermarkResponse newest) {
+    catchUp.noteSaved(LongStream.of(newest.positions()).sum());
   }
 
   Wait waitsFor() {
@@ -182,7 +189,8 @@ final class RoundPlanner {
       return Optional.empty();
     }
     var shared = new WindowFeeder.Context(ringEpoch, era, target.watermark(), retired);
-    List<Range> ranges = rangesTowards(target.positions());
+    long maxLinks = policy.givesWay() && !answersQuestions ? catchUp.beginRound() : Long.MAX_VALUE;
+    List<Range> ranges = rangesTowards(target.positions(), maxLinks);
     var round =
         new Round(++rounds, shared, reached, target, ranges, policy, answersQuestions, nowMillis);
     state = new Feeding(target, round);
@@ -257,8 +265,8 @@ final class RoundPlanner {
   }
 
   /** Cuts a long way into equal rounds, in which every shard gets the same fraction of its way. */
-  private List<Range> rangesTowards(long[] goal) {
-    long room = Math.min(pace.maxLinks(), eraFill.room());
+  private List<Range> rangesTowards(long[] goal, long maxLinks) {
+    long room = Math.min(maxLinks, Math.min(pace.maxLinks(), eraFill.room()));
     long roundsLeft = Math.ceilDiv(LongStream.of(goal).sum() - reached.fed(), room);
     var ranges = new ArrayList<Range>();
     for (int shard = 0; shard < goal.length; shard++) {
