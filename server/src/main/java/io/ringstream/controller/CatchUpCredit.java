@@ -11,9 +11,9 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits ingest to two thirds of the speed of a job's generation, while that is behind. So a
- * third of its work always goes into its backlog, however much senders offer, and one that is fast
- * enough for that costs them nothing.
+ * Limits ingest to two thirds of the speed of a job's generation, while that is behind. So a third
+ * of its work always goes into its backlog, however much senders offer, and one that is fast enough
+ * for that costs them nothing.
  *
  * <p>It applies only once the generation has passed the job's scope, so the cost of a cut's
  * predicate does not count. A generation that stands still throttles nobody.

@@ -1,5 +1,6 @@
 package io.ringstream.platform.loop;
 
+import io.ringstream.platform.os.SpareTime;
 import io.ringstream.platform.os.ThreadPriorities;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class ThreadEventLoop implements EventLoop {
   private static final CoreUse USE =
       new CoreUse(CoreUse.cpuNanosOfThisProcess(), System.nanoTime());
+  private static final TransferPace TRANSFERS = new TransferPace(SpareTime::ofOnlyCore);
 
   private final String name;
   private final ScheduledExecutorService thread;
@@ -78,6 +80,11 @@ public final class ThreadEventLoop implements EventLoop {
   @Override
   public double coreFill() {
     return ThreadPriorities.SHARE_ONE_CORE ? USE.cores(System.nanoTime()) : 0;
+  }
+
+  @Override
+  public TransferPace transferPace() {
+    return TRANSFERS;
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.ringstream.platform.os;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.ThreadFactory;
 import java.util.stream.Stream;
 
@@ -11,8 +12,10 @@ import java.util.stream.Stream;
  * share it evenly between taking on new work and finishing what has been promised.
  */
 public final class ThreadPriorities {
+  static final Optional<Integer> ONLY_CORE = LinuxSyscalls.isHere() ? onlyCore() : Optional.empty();
+
   /** Whether the system lets this process run on only one core. */
-  public static final boolean SHARE_ONE_CORE = LinuxSyscalls.isHere() && hasOneCore();
+  public static final boolean SHARE_ONE_CORE = ONLY_CORE.isPresent();
 
   /** A thread of low priority gets a third of the time of any other that wants the core. */
   private static final int NICENESS = 5;
@@ -71,11 +74,14 @@ public final class ThreadPriorities {
     }
   }
 
-  private static boolean hasOneCore() {
+  private static Optional<Integer> onlyCore() {
     try (Stream<String> status = Files.lines(Path.of("/proc/self/status"))) {
-      return status.anyMatch(line -> line.matches("Cpus_allowed_list:\\s*\\d+"));
+      return status
+          .filter(line -> line.matches("Cpus_allowed_list:\\s*\\d+"))
+          .map(line -> Integer.parseInt(line.replaceAll("\\D", "")))
+          .findFirst();
     } catch (IOException notMounted) {
-      return false;
+      return Optional.empty();
     }
   }
 

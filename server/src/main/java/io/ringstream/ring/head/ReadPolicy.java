@@ -11,7 +11,8 @@ import io.ringstream.metadata.GenerationPurpose;
  * @param checkpointsWhenCaughtUp it ends an era as soon as it has reached a target, full or not
  * @param givesWay until it answers questions, its rounds are sized by a {@link CatchUpPace}
  */
-record ReadPolicy(boolean mayReadLive, boolean isSelective, boolean checkpointsWhenCaughtUp, boolean givesWay) {
+record ReadPolicy(
+    boolean mayReadLive, boolean isSelective, boolean checkpointsWhenCaughtUp, boolean givesWay) {
   static final ReadPolicy ALL_LINKS = new ReadPolicy(true, false, false, false);
 
   /** A job takes effect only when a checkpoint covers its scope. */
