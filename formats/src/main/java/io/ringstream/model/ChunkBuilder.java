@@ -94,6 +94,12 @@ public final class ChunkBuilder {
     tagSet[size++] = tagSetNumber;
   }
 
+  /** Adds a link that differs from the last only in its names and its time. */
+  public void addLikeLast(int srcName, int dstName, long time) {
+    int last = size - 1;
+    add(srcName, dstName, time, sensor[last], tagSet[last], kind[last], sender[last], receivedMillis[last]);
+  }
+
   public void add(Link link) {
     add(
         number(names, link.src()),

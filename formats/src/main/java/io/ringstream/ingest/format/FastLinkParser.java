@@ -17,6 +17,9 @@ import java.util.List;
  * known keys, plain ASCII, no escapes, on one line. It rejects nothing. On any other input it
  * declines, and the record goes to Jackson and {@link JsonLinksFormat}, which alone say what is
  * valid and why not.
+ *
+ * <p>Most lines differ from the one before only in their names and their time. Such a line is
+ * compared with that one around those three values, and its keys are not read.
  */
 final class FastLinkParser {
   static final int DECLINED = -1;
@@ -28,6 +31,8 @@ final class FastLinkParser {
   private static final long TAGS = key("tags");
   private static final long KIND = key("kind");
   private static final int MAX_TIME_DIGITS = 14;
+  private static final int VARYING_VALUES = 3;
+  private static final int MAX_LINES_WITHOUT_TRY = 32;
 
   private final ParsedBodyBuilder packer;
   private final long nowMillis;
@@ -36,16 +41,93 @@ final class FastLinkParser {
   private long timeMillis;
   private List<String> tags = List.of();
 
+  /**
+   * The last line that was read in full: where it begins, where each of those values begins and
+   * ends, and where it ends.
+   */
+  private final int[] modelBounds = new int[2 * VARYING_VALUES + 2];
+
+  private final long[] modelKeys = new long[VARYING_VALUES];
+
+  /** How many such values the model has, or 0 if the last link was not like it. */
+  private int modelValues;
+
+  /** The more lines in a row differ in other ways, the more seldom the model is tried. */
+  private int misses;
+
+  private int linesToNextTry;
+
   FastLinkParser(ParsedBodyBuilder packer, long nowMillis) {
     this.packer = packer;
     this.nowMillis = nowMillis;
   }
 
-  /** Takes the object that begins at {@code from}, and returns where it ends; or takes nothing. */
-  int read(byte[] body, int from, int limit) {
+  /** Begins a run of lines, during which the bytes stay, and nobody else adds a link. */
+  void begin(byte[] body, int limit) {
     bytes = body;
     // Whole words are read, so the last few bytes of the array are left to the general parser.
     end = Math.min(limit, body.length - Long.BYTES);
+    modelValues = 0;
+  }
+
+  /** Takes the object that begins at {@code from}, and returns where it ends; or takes nothing. */
+  int read(int from) {
+    if (--linesToNextTry < 0 && modelValues > 0 && packer.hasOpenChunk()) {
+      int next = readLikeModel(from);
+      if (next != DECLINED) {
+        misses = 0;
+        return next;
+      }
+      linesToNextTry = Math.min(misses++, MAX_LINES_WITHOUT_TRY);
+    }
+    return readInFull(from);
+  }
+
+  private int readLikeModel(int from) {
+    int src = 0;
+    int srcEnd = 0;
+    int dst = 0;
+    int dstEnd = 0;
+    int at = pastModelText(0, from);
+    for (int value = 0; value < modelValues && at != DECLINED; value++) {
+      int last;
+      if (modelKeys[value] == SRC) {
+        src = at + 1;
+        last = srcEnd = stringEnd(at, Link.MAX_NAME_BYTES);
+      } else if (modelKeys[value] == DST) {
+        dst = at + 1;
+        last = dstEnd = stringEnd(at, Link.MAX_NAME_BYTES);
+      } else {
+        last = time(at);
+      }
+      at = last == DECLINED ? DECLINED : pastModelText(value + 1, last + 1);
+    }
+    if (at == DECLINED || srcEnd <= src || dstEnd <= dst) {
+      return DECLINED;
+    }
+    packer.linkLikeLast(bytes, src, srcEnd, dst, dstEnd, timeMillis);
+    return at;
+  }
+
+  /** Steps over the text that the model has before that value, or after its last. */
+  private int pastModelText(int value, int at) {
+    int from = modelBounds[2 * value];
+    int length = modelBounds[2 * value + 1] - from;
+    if (at + length > end) {
+      return DECLINED;
+    }
+    int words = length - 1 & -Long.BYTES;
+    long differs = (word(from + words) ^ word(at + words)) << Byte.SIZE * (words - length);
+    for (int i = 0; i < words; i += Long.BYTES) {
+      differs |= word(from + i) ^ word(at + i);
+    }
+    return differs == 0 ? at + length : DECLINED;
+  }
+
+  private int readInFull(int from) {
+    int values = 0;
+    modelValues = 0;
+    modelBounds[0] = from;
     timeMillis = nowMillis;
     tags = List.of();
     int src = 0;
@@ -65,8 +147,9 @@ final class FastLinkParser {
       if (keyEnd == DECLINED || byteAt(keyEnd + 1) != ':') {
         return DECLINED;
       }
-      long key = (long) WORDS.get(body, at + 1) & ~(-1L << (Byte.SIZE * (keyEnd - at - 1)));
+      long key = word(at + 1) & ~(-1L << (Byte.SIZE * (keyEnd - at - 1)));
       at = pastSpace(keyEnd + 2);
+      int first = at;
       if (key == SRC && src == 0) {
         src = at + 1;
         at = srcEnd = stringEnd(at, Link.MAX_NAME_BYTES);
@@ -81,7 +164,7 @@ final class FastLinkParser {
         at = kindEnd = stringEnd(at, Link.MAX_KIND_BYTES);
       } else if (key == TIME && !hasTime) {
         hasTime = true;
-        at = byteAt(at) == '"' ? timeAsText(at) : timeAsNumber(at);
+        at = time(at);
       } else if (key == TAGS && !hasTags) {
         hasTags = true;
         at = tags(at);
@@ -91,6 +174,11 @@ final class FastLinkParser {
       if (at == DECLINED) {
         return DECLINED;
       }
+      if (key == SRC || key == DST || key == TIME) {
+        modelKeys[values] = key;
+        modelBounds[2 * values + 1] = first;
+        modelBounds[2 * ++values] = at + 1;
+      }
       at = pastSpace(at + 1);
     } while (byteAt(at) == ',');
     if (byteAt(at) != '}' || srcEnd <= src || dstEnd <= dst) {
@@ -98,7 +186,7 @@ final class FastLinkParser {
     }
     try {
       packer.link(
-          body,
+          bytes,
           src,
           srcEnd,
           dst,
@@ -109,6 +197,8 @@ final class FastLinkParser {
           tags,
           kind,
           kindEnd);
+      modelBounds[2 * values + 1] = at + 1;
+      modelValues = values;
       return at + 1;
     } catch (BadRecordException _) {
       return DECLINED;
@@ -122,7 +212,7 @@ final class FastLinkParser {
       return DECLINED;
     }
     for (int at = quote + 1; at <= end && at - quote - 1 <= maxBytes; at += Long.BYTES) {
-      long word = (long) WORDS.get(bytes, at);
+      long word = word(at);
       // Sets the high bit of each quote, backslash, control character and byte from 0x7f up. A
       // borrow or carry can set others too, but only after the first.
       long special =
@@ -139,9 +229,21 @@ final class FastLinkParser {
     return DECLINED;
   }
 
+  private int time(int first) {
+    return byteAt(first) == '"' ? timeAsText(first) : timeAsNumber(first);
+  }
+
   private int timeAsNumber(int first) {
     long number = 0;
     int at = first;
+    long digits = at + Long.BYTES <= end ? word(at) ^ '0' * EACH_BYTE : HIGH_BITS;
+    if (((digits | digits + (0x80 - 10) * EACH_BYTE) & HIGH_BITS) == 0) {
+      // Eight digits at once: each step joins neighbouring groups.
+      long pairs = (digits * 10 + (digits >>> 8)) & 0x00ff00ff00ff00ffL;
+      long fours = (pairs * 100 + (pairs >>> 16)) & 0x0000ffff0000ffffL;
+      number = (fours * 10_000 + (fours >>> 32)) & 0xffffffffL;
+      at += Long.BYTES;
+    }
     for (int stop = Math.min(end, first + MAX_TIME_DIGITS);
         at < stop && bytes[at] >= '0' && bytes[at] <= '9';
         at++) {
@@ -189,6 +291,10 @@ final class FastLinkParser {
 
   private int pastSpace(int at) {
     return byteAt(at) == ' ' ? at + 1 : at;
+  }
+
+  private long word(int at) {
+    return (long) WORDS.get(bytes, at);
   }
 
   private int byteAt(int at) {

@@ -221,6 +221,18 @@ final class ParsedBodyBuilder implements RecordFaults {
         builder.kind(bytes, kind, kindEnd - kind));
   }
 
+  /** Whether the last link's chunk has room for another. */
+  boolean hasOpenChunk() {
+    return builder.size() > 0;
+  }
+
+  /** Adds a link that differs from the last only in its names and its time, to an open chunk. */
+  void linkLikeLast(byte[] bytes, int src, int srcEnd, int dst, int dstEnd, long timeMillis) {
+    builder.addLikeLast(
+        builder.name(bytes, src, srcEnd - src), builder.name(bytes, dst, dstEnd - dst), timeMillis);
+    added(timeMillis);
+  }
+
   /** Tells the sender of what looks like a mistake in links that are saved. */
   void warn(String sentence) {
     warnings.add(sentence);
@@ -320,6 +332,10 @@ final class ParsedBodyBuilder implements RecordFaults {
         kind,
         builder.sender(sender, 0, sender.length),
         reading.nowMillis());
+    added(timeMillis);
+  }
+
+  private void added(long timeMillis) {
     links++;
     if (timeMillis < FIRST_LIKELY_MILLIS && reading.format() == BodyFormat.LINKS) {
       boolean isLikelySeconds = timeMillis >= MIN_LIKELY_SECONDS && timeMillis < MAX_LIKELY_SECONDS;

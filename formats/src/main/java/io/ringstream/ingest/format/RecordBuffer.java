@@ -100,8 +100,9 @@ final class RecordBuffer {
    */
   boolean offer(FastLinkParser usual) {
     int start = position;
+    usual.begin(bytes, limit);
     while (position < limit && bytes[position] == '{') {
-      int end = usual.read(bytes, position, limit);
+      int end = usual.read(position);
       if (end == FastLinkParser.DECLINED) {
         break;
       }

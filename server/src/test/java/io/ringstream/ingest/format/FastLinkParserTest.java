@@ -1,5 +1,7 @@
 package io.ringstream.ingest.format;
 
+import io.ringstream.model.Chunk;
+import net.jqwik.api.Example;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -46,6 +48,38 @@ class FastLinkParserTest {
 
     assertThat(outcome(new ByteArrayInputStream(body.toByteArray())))
         .isEqualTo(outcome(Bodies.trickle(body.toByteArray())));
+  }
+
+  @Property(tries = 5_000)
+  void readsExactlyWhatJacksonDoesWhenLinesAreAlike(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    byte[] model = Bodies.json(LINES.get(random.nextInt(LINES.size())) + "\n").getBytes(UTF_8);
+    var body = new ByteArrayOutputStream();
+    for (int line = 0; line < 8; line++) {
+      int at = random.nextInt(model.length);
+      body.write(model, 0, at);
+      if (random.nextBoolean()) {
+        body.write(random.nextBoolean() ? '7' : ODD_BYTES[random.nextInt(ODD_BYTES.length)]);
+      }
+      int from = at + random.nextInt(3) / 2;
+      body.write(model, from, model.length - from);
+    }
+
+    assertThat(outcome(new ByteArrayInputStream(body.toByteArray())))
+        .isEqualTo(outcome(Bodies.trickle(body.toByteArray())));
+  }
+
+  @Example
+  void linesThatAreAlikeKeepTheirFieldsAcrossChunksAndBuffers() {
+    var lines = new StringBuilder();
+    for (int i = 0; i < 3 * Chunk.MAX_LINKS; i++) {
+      lines.append(
+          "{'sensor':'s%d','dst':'b%d','time':%d,'tags':['t'],'src':'a%d','kind':'k'}\n"
+              .formatted(i / 1_000, i, 99_999_000 + i, i % 13));
+    }
+    byte[] body = Bodies.json(lines.toString()).getBytes(UTF_8);
+
+    assertThat(outcome(new ByteArrayInputStream(body))).isEqualTo(outcome(Bodies.trickle(body)));
   }
 
   private static Object outcome(InputStream body) {
