@@ -15,6 +15,9 @@ public final class Secrets {
   private static final String PREFIX = "rs_";
   private static final int BYTES = 32;
 
+  /** Every request needs one, and finding it costs more than using it. */
+  private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Secrets::newDigest);
+
   private Secrets() {}
 
   public static String generate() {
@@ -28,14 +31,21 @@ public final class Secrets {
   }
 
   public static boolean isSha256(String text) {
-    return text.length() == 2 * BYTES
-        && text.chars().allMatch(c -> (c >= '0' && c <= '9') || (c >= 'a' && c <= 'f'));
+    boolean isHex = text.length() == 2 * BYTES;
+    for (int i = 0; isHex && i < text.length(); i++) {
+      char c = text.charAt(i);
+      isHex = (c >= '0' && c <= '9') || (c >= 'a' && c <= 'f');
+    }
+    return isHex;
   }
 
   public static String sha256(String secret) {
+    return HexFormat.of().formatHex(SHA_256.get().digest(secret.getBytes(UTF_8)));
+  }
+
+  private static MessageDigest newDigest() {
     try {
-      return HexFormat.of()
-          .formatHex(MessageDigest.getInstance("SHA-256").digest(secret.getBytes(UTF_8)));
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException everyJavaHasIt) {
       throw new AssertionError(everyJavaHasIt);
     }

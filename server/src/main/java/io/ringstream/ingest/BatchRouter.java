@@ -289,7 +289,7 @@ public final class BatchRouter implements ClusterApi.Links {
                 trip.batch().sender(),
                 fragments.getFirst(),
                 leftMillis(trip.deadlineMillis()),
-                fragments.stream().mapToLong(BatchFragment::links).sum(),
+                BatchFragment.linksOf(fragments),
                 trip.batch().waitedMillis(),
                 routingVersion,
                 false));

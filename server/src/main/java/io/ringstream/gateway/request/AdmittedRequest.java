@@ -1,5 +1,6 @@
 package io.ringstream.gateway.request;
 
+import io.vertx.core.http.HttpHeaders;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
@@ -291,8 +292,12 @@ public final class AdmittedRequest {
   }
 
   public boolean isMultipart() {
-    return request.headers().getAll("Content-Type").stream()
-        .anyMatch(type -> Ascii.toLowerCase(type).startsWith("multipart/"));
+    for (String type : request.headers().getAll(HttpHeaders.CONTENT_TYPE)) {
+      if (Ascii.toLowerCase(type).startsWith("multipart/")) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Zero for a chunked body. The HTTP decoder has already checked the number. */

@@ -50,6 +50,26 @@ public record BatchFragment(
   }
 
   public long links() {
-    return chunks.stream().mapToLong(PackedChunk::links).sum();
+    long links = 0;
+    for (PackedChunk chunk : chunks) {
+      links += chunk.links();
+    }
+    return links;
+  }
+
+  public static long linksOf(List<BatchFragment> fragments) {
+    long links = 0;
+    for (BatchFragment fragment : fragments) {
+      links += fragment.links();
+    }
+    return links;
+  }
+
+  public static long bytesOf(List<BatchFragment> fragments) {
+    long bytes = 0;
+    for (BatchFragment fragment : fragments) {
+      bytes += fragment.bytes();
+    }
+    return bytes;
   }
 }

@@ -61,7 +61,7 @@ public final class AppendQueue {
 
   private record Arriving(List<BatchFragment> fragments, long deadlineMillis) {
     long bytes() {
-      return fragments.stream().mapToLong(BatchFragment::bytes).sum();
+      return BatchFragment.bytesOf(fragments);
     }
   }
 

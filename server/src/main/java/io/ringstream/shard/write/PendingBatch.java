@@ -25,7 +25,7 @@ record PendingBatch(
   }
 
   long links() {
-    return fragments.stream().mapToLong(BatchFragment::links).sum();
+    return BatchFragment.linksOf(fragments);
   }
 
   /** The links that need credit for their forest. That of a restore's pages is built in bulk. */
