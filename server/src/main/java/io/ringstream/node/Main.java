@@ -25,7 +25,6 @@ import io.ringstream.platform.loop.ThreadEventLoop;
 import io.ringstream.platform.metrics.Metric;
 import io.ringstream.platform.os.CompilerPriority;
 import io.ringstream.platform.os.CoreLoad;
-import io.ringstream.platform.os.ThreadPriorities;
 import io.ringstream.platform.raft.RatisLogFactory;
 import io.ringstream.platform.rpc.TcpRpc;
 import io.ringstream.platform.rpc.TlsContexts;
@@ -76,7 +75,6 @@ public final class Main {
 
   private static void start(NodeConfig stated, LogOutput output) {
     Runnable restoreCompiler = CompilerPriority.lower();
-    ThreadPriorities.takeLongerTurns();
     requireZstd();
     TlsContexts tls = TlsContexts.of(stated);
     EventLoops loops = ThreadEventLoop.forNode(stated.cores().count());

@@ -76,8 +76,8 @@ public final class LinuxSyscalls {
   }
 
   /** Threads that the calling one starts will not inherit a niceness below zero. */
-  static void keepPrivilegeToItself(boolean asBatch) {
-    setPolicy(RESET_ON_FORK | (asBatch ? SCHED_BATCH : 0));
+  static void keepPrivilegeToItself() {
+    setPolicy(RESET_ON_FORK);
   }
 
   static void scheduleAsBatch() {

@@ -40,6 +40,7 @@ public final class ThreadPriorities {
         builder.unstarted(
             () -> {
               giveWay();
+              takeLongerTurns();
               work.run();
             });
   }
@@ -65,10 +66,11 @@ public final class ThreadPriorities {
   }
 
   /**
-   * On one core, stops the calling thread, and those that it starts, from preempting others when
-   * they wake. Each then finds more to do in its turn. See journal/cost-of-a-busy-core.md.
+   * On one core, stops the calling thread from preempting others when it wakes. Any other thread
+   * must preempt, or each step of a round would wait up to a tick of the kernel for work that can
+   * wait. See journal/waking-at-once.md.
    */
-  public static void takeLongerTurns() {
+  private static void takeLongerTurns() {
     if (SHARE_ONE_CORE) {
       LinuxSyscalls.scheduleAsBatch();
     }
@@ -90,7 +92,7 @@ public final class ThreadPriorities {
       return () -> {};
     }
     int usual = LinuxSyscalls.niceness();
-    LinuxSyscalls.keepPrivilegeToItself(SHARE_ONE_CORE);
+    LinuxSyscalls.keepPrivilegeToItself();
     LinuxSyscalls.nice(niceness);
     return () -> LinuxSyscalls.nice(usual - LinuxSyscalls.niceness());
   }
