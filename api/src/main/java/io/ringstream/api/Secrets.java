@@ -16,7 +16,8 @@ public final class Secrets {
   private static final int BYTES = 32;
 
   /** Every request needs one, and finding it costs more than using it. */
-  private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Secrets::newDigest);
+  private static final ThreadLocal<MessageDigest> SHA_256 =
+      ThreadLocal.withInitial(Secrets::newDigest);
 
   private Secrets() {}
 

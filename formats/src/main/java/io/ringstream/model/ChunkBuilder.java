@@ -97,7 +97,15 @@ public final class ChunkBuilder {
   /** Adds a link that differs from the last only in its names and its time. */
   public void addLikeLast(int srcName, int dstName, long time) {
     int last = size - 1;
-    add(srcName, dstName, time, sensor[last], tagSet[last], kind[last], sender[last], receivedMillis[last]);
+    add(
+        srcName,
+        dstName,
+        time,
+        sensor[last],
+        tagSet[last],
+        kind[last],
+        sender[last],
+        receivedMillis[last]);
   }
 
   public void add(Link link) {

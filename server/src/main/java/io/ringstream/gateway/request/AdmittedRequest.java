@@ -1,6 +1,5 @@
 package io.ringstream.gateway.request;
 
-import io.vertx.core.http.HttpHeaders;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
@@ -16,6 +15,7 @@ import io.ringstream.service.Author;
 import io.ringstream.service.FencingToken;
 import io.ringstream.service.QuestionTimeline;
 import io.ringstream.service.ReplyMemory;
+import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.HashMap;
 import java.util.List;

@@ -1,16 +1,16 @@
 package io.ringstream.ingest.format;
 
-import io.ringstream.model.Chunk;
-import net.jqwik.api.Example;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Refusal;
+import io.ringstream.model.Chunk;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
 import java.util.List;
 import java.util.SplittableRandom;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
