@@ -116,8 +116,9 @@ final class FastLinkParser {
     if (at + length > end) {
       return DECLINED;
     }
-    int words = length - 1 & -Long.BYTES;
-    long differs = (word(from + words) ^ word(at + words)) << Byte.SIZE * (words - length);
+    int words = (length - 1) & -Long.BYTES;
+    // The shift drops the bytes of the last word that lie beyond the text.
+    long differs = (word(from + words) ^ word(at + words)) << (Byte.SIZE * (words - length));
     for (int i = 0; i < words; i += Long.BYTES) {
       differs |= word(from + i) ^ word(at + i);
     }
@@ -236,8 +237,8 @@ final class FastLinkParser {
   private int timeAsNumber(int first) {
     long number = 0;
     int at = first;
-    long digits = at + Long.BYTES <= end ? word(at) ^ '0' * EACH_BYTE : HIGH_BITS;
-    if (((digits | digits + (0x80 - 10) * EACH_BYTE) & HIGH_BITS) == 0) {
+    long digits = at + Long.BYTES <= end ? word(at) ^ ('0' * EACH_BYTE) : HIGH_BITS;
+    if (((digits | (digits + (0x80 - 10) * EACH_BYTE)) & HIGH_BITS) == 0) {
       // Eight digits at once: each step joins neighbouring groups.
       long pairs = (digits * 10 + (digits >>> 8)) & 0x00ff00ff00ff00ffL;
       long fours = (pairs * 100 + (pairs >>> 16)) & 0x0000ffff0000ffffL;
