@@ -142,7 +142,7 @@ def report_machines(machines: list[Machine], start: float, end: float) -> None:
     rows: list[list[object]] = [["Mean", *(mean(use) for use in zip(*uses.values())), "1.0"]]
     rows += [[f"Node {each.id}", *uses[each.id], f"{each.speed_test_ms / usual_speed:.1f}"] for each in busiest]
     table(["% of the time", *USES, "Slowness"], rows)
-    for title, prefix, most in (("Ran, ms a second", "ran ", 14), ("A second", ("ringstream_", "packets "), 45)):
+    for title, prefix, most in (("Ran, ms a second", "ran ", 14), ("A second", ("ringstream_peer", "packets "), 24)):
         totals: Counter[str] = Counter()
         for counts in spent.values():
             totals.update({name: gain for name, gain in counts.items() if name.startswith(prefix)})

@@ -14,9 +14,14 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
 /** Sends requests to the nodes, and notes the times. */
-record TimedSender(List<Endpoint> nodes, Duration timeout, NodeHealthTracker nodeHealth) {
+record TimedSender(
+    List<Endpoint> nodes, Duration timeout, NodeHealthTracker nodeHealth, boolean keepsHeaders) {
   private static final long FIRST_PAUSE_MILLIS = 10;
   private static final long LONGEST_PAUSE_MILLIS = 400;
+
+  TimedSender(List<Endpoint> nodes, Duration timeout, NodeHealthTracker nodeHealth) {
+    this(nodes, timeout, nodeHealth, /* keepsHeaders= */ false);
+  }
 
   Exchange once(Request request) {
     return once(nodeHealth.anyNode(), request);
@@ -54,8 +59,11 @@ record TimedSender(List<Endpoint> nodes, Duration timeout, NodeHealthTracker nod
     Reply reply = send.get();
     long receivedNanos = System.nanoTime();
     nodeHealth.note(node, reply);
-    // Millions of successes are kept, and nothing is promised about their headers.
-    Reply kept = reply.isSuccess() ? new Reply(reply.status(), Map.of(), reply.body()) : reply;
+    // A recorder keeps millions of successes, and nothing is promised about their headers.
+    Reply kept =
+        reply.isSuccess() && !keepsHeaders
+            ? new Reply(reply.status(), Map.of(), reply.body())
+            : reply;
     return new Exchange(node, sentNanos, receivedNanos, kept);
   }
 }

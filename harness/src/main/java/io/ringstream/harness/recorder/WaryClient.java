@@ -18,7 +18,11 @@ public final class WaryClient implements AutoCloseable {
   /** With no {@code connections}, it opens them as needed. */
   public WaryClient(List<Endpoint> nodes, int connections, Duration timeout) {
     this.wire =
-        new TimedSender(nodes, timeout, new NodeHealthTracker(nodes, /* isSteered= */ true));
+        new TimedSender(
+            nodes,
+            timeout,
+            new NodeHealthTracker(nodes, /* isSteered= */ true),
+            /* keepsHeaders= */ true);
     this.pool = new ConnectionPool(wire, connections);
     this.connections = connections;
     wire.nodeHealth().start();
