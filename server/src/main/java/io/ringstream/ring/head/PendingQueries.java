@@ -1,5 +1,6 @@
 package io.ringstream.ring.head;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -148,7 +149,8 @@ public final class PendingQueries {
    * that waits for the ring to catch up would keep the stages that the ring needs to get rid of.
    */
   void resolve(int retired) {
-    List.copyOf(waiting).forEach(question -> resolve(List.of(question), retired));
+    resolveInGroups(
+        List.copyOf(waiting), retired, question -> question.isSmall() && question.resolved != null);
   }
 
   /** The first stage that a waiting question still needs in the ring, or else {@code retired}. */
@@ -171,16 +173,14 @@ public final class PendingQueries {
   List<Question> takeUnread(int retired) {
     List<Question> taken = List.copyOf(unread);
     unread.clear();
-    var small = new ArrayList<Question>();
-    for (Question question : taken) {
-      if (question.isSmall()) {
-        small.add(question);
-      } else {
-        resolve(List.of(question), retired);
-      }
-    }
-    Lists.partition(small, MAX_QUESTIONS_PER_LOOKUP).forEach(some -> resolve(some, retired));
+    resolveInGroups(taken, retired, Question::isSmall);
     return taken;
+  }
+
+  private void resolveInGroups(List<Question> all, int retired, Predicate<Question> shares) {
+    List<Question> sharing = all.stream().filter(shares).toList();
+    all.stream().filter(shares.negate()).toList().forEach(one -> resolve(List.of(one), retired));
+    Lists.partition(sharing, MAX_QUESTIONS_PER_LOOKUP).forEach(some -> resolve(some, retired));
   }
 
   /** Has the homes hold lookups for the small questions whose names this round may bring. */
