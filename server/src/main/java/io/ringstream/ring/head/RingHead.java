@@ -62,6 +62,12 @@ public final class RingHead {
   private static final long STRAINED_READ_EVERY_MILLIS = 25;
   private static final int MAX_READS = 4;
 
+  /**
+   * A node that has yet to store the news of a retired stage holds up whatever needs that stage on
+   * disk. Among many nodes one always is late, so a short ring goes on using the stage in memory.
+   */
+  private static final long ALL_HEAR_MILLIS = 400;
+
   private final RingContext context;
   private final RingEpochId ringEpoch;
   private final List<String> mutes;
@@ -80,6 +86,10 @@ public final class RingHead {
 
   private ForestGeneration generation;
   private long metadataVersion;
+
+  /** Rounds and questions go through this many stages on disk. */
+  private int retired;
+
   private @Nullable WatermarkResponse newest;
   private RingCheckpoint lastSent;
   private long nextSequence;
@@ -97,6 +107,7 @@ public final class RingHead {
   public RingHead(RingContext context, ClusterMetadata metadata, ForestGeneration generation) {
     this.context = context;
     this.generation = generation;
+    this.retired = generation.directory().retired();
     this.metadataVersion = metadata.version();
     this.ringEpoch = generation.ringEpochId();
     this.mutes =
@@ -134,12 +145,19 @@ public final class RingHead {
   /** Takes a later metadata version of the same ring epoch. */
   public void update(ClusterMetadata metadata, ForestGeneration next) {
     checkState(next.ringEpochId().equals(ringEpoch), "a head serves one ring epoch");
-    checkState(next.directory().retired() >= retired(), "a retired stage has come back");
+    int stored = next.directory().retired();
+    int storedBefore = generation.directory().retired();
+    checkState(stored >= storedBefore, "a retired stage has come back");
     generation = next;
     metadataVersion = metadata.version();
-    eraEnds.headMap(retired(), true).clear();
+    eraEnds.headMap(stored, true).clear();
     runner.update(next);
-    questions.resolve(retired());
+    if (!requireNonNull(next.ring().homes()).usesGrid() || next.ring().stages().size() > 2) {
+      retired = stored;
+    } else if (stored > storedBefore) {
+      context.loop().after(ALL_HEAR_MILLIS, () -> retired = Math.max(retired, stored));
+    }
+    questions.resolve(retired);
     proceed();
   }
 
@@ -192,10 +210,6 @@ public final class RingHead {
     }
   }
 
-  private int retired() {
-    return generation.directory().retired();
-  }
-
   private boolean knowsShardsOf(WatermarkResponse target) {
     return target.positions().length
         <= context.metadataCache().metadata().placements().shards().size();
@@ -205,7 +219,7 @@ public final class RingHead {
   private void proceed() {
     while (!closed) {
       long now = context.loop().nowMillis();
-      int unsent = Math.min(planner.oldestRetired(retired()), questions.oldestRetired(retired()));
+      int unsent = Math.min(planner.oldestRetired(retired), questions.oldestRetired(retired));
       int first = Math.min(unsent, planner.heldRetired());
       // What was asked for before the window filled must not pile up into one huge ring message.
       // And a full window must not keep retired stages in memory, since it may be waiting for their
@@ -231,8 +245,8 @@ public final class RingHead {
         runner.aimAt(newest);
       } else {
         boolean serving = newest != null && newest.role() == Role.SERVING;
-        runner.pull(windowBytes - underwayBytes, serving, retired());
-        questions.lookAhead(retired());
+        runner.pull(windowBytes - underwayBytes, serving, retired);
+        questions.lookAhead(retired);
         return;
       }
     }
@@ -372,7 +386,7 @@ public final class RingHead {
 
   private void read() {
     List<Question> unread =
-        justRead || reads == MAX_READS ? List.of() : questions.takeUnread(retired());
+        justRead || reads == MAX_READS ? List.of() : questions.takeUnread(retired);
     if (unread.isEmpty()) {
       return;
     }
@@ -422,7 +436,7 @@ public final class RingHead {
 
   private void tick() {
     if (!closed) {
-      questions.resolve(retired());
+      questions.resolve(retired);
       proceed();
       questions.expire(context.loop().nowMillis());
       context.loop().after(TICK_MILLIS, this::tick);
