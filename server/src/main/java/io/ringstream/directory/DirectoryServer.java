@@ -360,7 +360,7 @@ public final class DirectoryServer {
     for (ForestGeneration generation : metadata.forests().generations()) {
       LocalPartitions store = stores.get(generation.id());
       if (store != null) {
-        store.resizeFilterCache(memory.filterCacheBytes(generation, filterBytes));
+        store.resizeCaches(memory.filterCacheBytes(generation, filterBytes));
       }
     }
     wanted.forEach(

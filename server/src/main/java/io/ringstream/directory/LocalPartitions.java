@@ -1,5 +1,6 @@
 package io.ringstream.directory;
 
+import io.ringstream.forest.NameRecordCache;
 import static java.util.Objects.requireNonNull;
 
 import io.ringstream.forest.BloomFilterCache;
@@ -25,7 +26,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's partitions of one generation. They share one cache of filters, so one lock guards
+ * This node's partitions of one generation. They share their caches, so one lock guards
  * them all. Each generation has a lock of its own, so a rebuild's lookups never hold up those of
  * the serving ring. Claims need that lock, so no sync and no deleting of merged runs happens under
  * it.
@@ -34,20 +35,27 @@ final class LocalPartitions {
   /** A merge of this many stages needs too much of the disk to run in every partition at once. */
   static final int WIDE_MERGE_STAGES = 64;
 
+  /** The records of names get this part of the caches' memory, and the filters the rest. */
+  private static final int PARTS_PER_RECORD_CACHE = 12;
+
   private final long generation;
   private final ForestLayout layout;
   private final DirectoryPartitioner partitioning;
   private final Path folder;
   private final BloomFilterCache filters;
   private final Map<Integer, PartitionStore> partitions = new TreeMap<>();
+  private NameRecordCache records;
+  private long cacheBytes;
   private @Nullable ForestFileId wideMerge;
 
-  LocalPartitions(long generation, ForestLayout layout, Path folder, long filterBytes) {
+  LocalPartitions(long generation, ForestLayout layout, Path folder, long cacheBytes) {
     this.generation = generation;
     this.layout = layout;
     this.partitioning = new DirectoryPartitioner(layout.partitions());
     this.folder = folder;
-    this.filters = new BloomFilterCache(filterBytes);
+    this.cacheBytes = cacheBytes;
+    this.filters = new BloomFilterCache(cacheBytes - cacheBytes / PARTS_PER_RECORD_CACHE);
+    this.records = new NameRecordCache(cacheBytes / PARTS_PER_RECORD_CACHE);
   }
 
   DirectoryPartitioner partitioning() {
@@ -62,8 +70,13 @@ final class LocalPartitions {
     }
   }
 
-  synchronized void resizeFilterCache(long bytes) {
-    filters.resize(bytes);
+  synchronized void resizeCaches(long bytes) {
+    if (bytes != cacheBytes) {
+      cacheBytes = bytes;
+      filters.resize(bytes - bytes / PARTS_PER_RECORD_CACHE);
+      records.close();
+      records = new NameRecordCache(bytes / PARTS_PER_RECORD_CACHE);
+    }
   }
 
   /** Leaves the files on disk. */
@@ -75,6 +88,7 @@ final class LocalPartitions {
   /** Every partition must have been closed. */
   synchronized void close() {
     filters.close();
+    records.close();
   }
 
   /** Runs {@code action} under the lock. It declines if the partition is not here. */
@@ -204,7 +218,11 @@ final class LocalPartitions {
     var found = new NameLookupResults(fingerprints.length / 2);
     inEachPartition(
         partitioning.places(fingerprints),
-        (store, places) -> store.lookUpNames(fingerprints, places, endEra, found));
+        (store, places) -> {
+          int[] uncached = records.lookUp(fingerprints, places, endEra, found);
+          store.lookUpNames(fingerprints, uncached, endEra, found);
+          records.remember(fingerprints, uncached, found);
+        });
     return found;
   }
 

@@ -1,5 +1,6 @@
 package io.ringstream.home;
 
+import io.ringstream.forest.FingerprintCache;
 import io.ringstream.metadata.RingEpochId;
 import java.util.BitSet;
 

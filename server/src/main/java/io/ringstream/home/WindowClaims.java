@@ -1,5 +1,6 @@
 package io.ringstream.home;
 
+import io.ringstream.forest.FingerprintCache;
 import io.ringstream.home.HomeMessages.NameStates;
 import io.ringstream.model.Varints;
 import java.nio.ByteBuffer;

@@ -1,5 +1,6 @@
 package io.ringstream.home;
 
+import io.ringstream.forest.FingerprintCache;
 import io.ringstream.forest.LabelLookupResults;
 import io.ringstream.forest.LabelSet;
 import io.ringstream.forest.StageLookupRange;

@@ -1,4 +1,4 @@
-package io.ringstream.home;
+package io.ringstream.forest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,6 +1,5 @@
-package io.ringstream.home;
+package io.ringstream.forest;
 
-import io.ringstream.forest.OffHeapMemory;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 
@@ -9,7 +8,7 @@ import java.lang.foreign.ValueLayout;
  *
  * <pre>
  * memory = all slots | all buckets
- * slot   = key (16 bytes) | label (16) | number (8)
+ * slot   = key (16 bytes) | label (16) | number (8) | in some caches, a further number (8)
  * bucket = for each of 4 slots: was used again (1 bit) | a tag from the key, or 0 if it is empty (15)
  * </pre>
  *
@@ -17,11 +16,11 @@ import java.lang.foreign.ValueLayout;
  * new entry replaces one that was never used again, so keys that are seen only once evict only each
  * other.
  */
-final class FingerprintCache implements AutoCloseable {
-  static final int NONE = -1;
+public final class FingerprintCache implements AutoCloseable {
+  public static final int NONE = -1;
 
   /** The lines of this many keys stay in the fastest cache until they are used. */
-  static final int BATCH = 128;
+  public static final int BATCH = 128;
 
   private static final int SLOT_BYTES = 40;
   private static final int WAYS = 4;
@@ -29,6 +28,7 @@ final class FingerprintCache implements AutoCloseable {
   private static final long EACH_WAY = 0x0001_0001_0001_0001L;
   private static final long USED = 0x8000_8000_8000_8000L;
 
+  private final int slotBytes;
   private final int buckets;
   private final OffHeapMemory memory;
   private final MemorySegment bytes;
@@ -38,15 +38,24 @@ final class FingerprintCache implements AutoCloseable {
   @SuppressWarnings("UnusedVariable")
   private long prefetched;
 
-  FingerprintCache(long maxBytes) {
-    int bucketBytes = WAYS * SLOT_BYTES + Long.BYTES;
+  public FingerprintCache(long maxBytes) {
+    this(maxBytes, SLOT_BYTES);
+  }
+
+  static FingerprintCache withFurtherNumber(long maxBytes) {
+    return new FingerprintCache(maxBytes, SLOT_BYTES + Long.BYTES);
+  }
+
+  private FingerprintCache(long maxBytes, int slotBytes) {
+    this.slotBytes = slotBytes;
+    int bucketBytes = WAYS * slotBytes + Long.BYTES;
     this.buckets = Math.clamp(maxBytes / bucketBytes, 1, Integer.MAX_VALUE / WAYS);
     this.memory = new OffHeapMemory((long) buckets * bucketBytes);
     this.bytes = memory.segment();
   }
 
   /** Starts to fetch the buckets of some keys, so that the processor waits for many at once. */
-  void prefetchBuckets(long[] keys, int from, int to) {
+  public void prefetchBuckets(long[] keys, int from, int to) {
     long sum = 0;
     for (int key = from; key < to; key++) {
       sum += word(bucketAt(bucketOf(keys[2 * key + 1])));
@@ -58,7 +67,7 @@ final class FingerprintCache implements AutoCloseable {
    * Returns the slots of up to {@link #BATCH} keys, which are valid until the next call or until
    * another key is put.
    */
-  int[] findAll(long[] keys, int from, int to) {
+  public int[] findAll(long[] keys, int from, int to) {
     prefetchBuckets(keys, from, to);
     for (int key = from; key < to; key++) {
       slots[key - from] = tagged(keys[2 * key], keys[2 * key + 1]);
@@ -66,7 +75,7 @@ final class FingerprintCache implements AutoCloseable {
     long sum = 0;
     for (int i = 0; i < to - from; i++) {
       long at = slotAt(Math.max(0, slots[i]));
-      sum += word(at) + word(at + SLOT_BYTES - Long.BYTES);
+      sum += word(at) + word(at + slotBytes - Long.BYTES);
     }
     prefetched = sum;
     for (int key = from; key < to; key++) {
@@ -75,26 +84,37 @@ final class FingerprintCache implements AutoCloseable {
     return slots;
   }
 
-  long labelHigh(int slot) {
+  public long labelHigh(int slot) {
     return word(slotAt(slot) + 16);
   }
 
-  long labelLow(int slot) {
+  public long labelLow(int slot) {
     return word(slotAt(slot) + 24);
   }
 
-  long number(int slot) {
+  public long number(int slot) {
     return word(slotAt(slot) + 32);
   }
 
-  void put(long high, long low, long labelHigh, long labelLow, long number) {
-    int slot = tagged(high, low);
-    long at = slotAt(slot == NONE ? replace(high, low) : slot);
+  long furtherNumber(int slot) {
+    return word(slotAt(slot) + SLOT_BYTES);
+  }
+
+  void setFurtherNumber(int slot, long number) {
+    setWord(slotAt(slot) + SLOT_BYTES, number);
+  }
+
+  /** Returns the entry's slot. */
+  public int put(long high, long low, long labelHigh, long labelLow, long number) {
+    int known = tagged(high, low);
+    int slot = known == NONE ? replace(high, low) : known;
+    long at = slotAt(slot);
     setWord(at, high);
     setWord(at + 8, low);
     setWord(at + 16, labelHigh);
     setWord(at + 24, labelLow);
     setWord(at + 32, number);
+    return slot;
   }
 
   @Override
@@ -154,8 +174,8 @@ final class FingerprintCache implements AutoCloseable {
     return slotAt(buckets * WAYS) + (long) bucket * Long.BYTES;
   }
 
-  private static long slotAt(int slot) {
-    return (long) slot * SLOT_BYTES;
+  private long slotAt(int slot) {
+    return (long) slot * slotBytes;
   }
 
   private long word(long at) {
