@@ -26,5 +26,5 @@ a stage sealed or retired. Views and homes will both add to the metadata and cha
 
 ## What is left
 
-Nodes are still sent the whole metadata, less the ended jobs that they have, and write all of it to their disks. So the limit on its size stays.
-A change to a forest logs that whole forest, and a change to a token all tokens.
+Nodes [now get these records too](metadata-as-changes.md), but still write all of the metadata to their disks. So the limit on its size stays.
+A change to a forest, other than the passing of an era, logs that whole forest, and a change to a token all tokens.

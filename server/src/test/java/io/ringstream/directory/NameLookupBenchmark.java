@@ -22,6 +22,7 @@ final class NameLookupBenchmark {
   private static final int BASE_NAMES = 20_000_000;
   private static final int NAMES_PER_ERA = 64_000;
   private static final int[] ERAS_PER_RUN = {64, 16, 16, 4, 4, 4, 1, 1, 1};
+  private static final int BUSY_NAMES = 200_000;
   private static final int LOOKUPS = 1 << 20;
 
   private NameLookupBenchmark() {}
@@ -39,18 +40,20 @@ final class NameLookupBenchmark {
     var random = new SplittableRandom(1);
     for (int round = 0; round < 4; round++) {
       for (int batch : new int[] {64, 4_096}) {
-        for (boolean known : new boolean[] {false, true}) {
+        for (String kind : List.of("new", "known", "busy")) {
+          boolean known = !kind.equals("new");
+          int spacing = kind.equals("busy") ? BASE_NAMES / BUSY_NAMES : 1;
           long[] names = new long[2 * batch];
           long start = cpuNanos();
           for (int done = 0; done < LOOKUPS; done += batch) {
             for (int i = 0; i < batch; i++) {
-              names[2 * i + 1] = low(random.nextInt(BASE_NAMES), BASE_NAMES);
+              names[2 * i + 1] = low(random.nextInt(BASE_NAMES / spacing) * spacing, BASE_NAMES);
               names[2 * i] = known ? high(names[2 * i + 1], 0) : random.nextLong();
             }
             checkState(store.lookUpNames(names, end).foundCount() == (known ? batch : 0));
           }
           System.out.printf(
-              "%s by %d: %d ns; ", known ? "known" : "new", batch, (cpuNanos() - start) / LOOKUPS);
+              "%s by %d: %d ns; ", kind, batch, (cpuNanos() - start) / LOOKUPS);
         }
       }
       System.out.printf(
