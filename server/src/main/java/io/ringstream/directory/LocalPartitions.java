@@ -1,12 +1,12 @@
 package io.ringstream.directory;
 
-import io.ringstream.forest.NameRecordCache;
 import static java.util.Objects.requireNonNull;
 
 import io.ringstream.forest.BloomFilterCache;
 import io.ringstream.forest.DirectoryPartitioner;
 import io.ringstream.forest.LabelLookupResults;
 import io.ringstream.forest.NameLookupResults;
+import io.ringstream.forest.NameRecordCache;
 import io.ringstream.forest.StageLookupRange;
 import io.ringstream.forest.file.CorruptPageException;
 import io.ringstream.forest.file.ForestFileId;
@@ -26,10 +26,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's partitions of one generation. They share their caches, so one lock guards
- * them all. Each generation has a lock of its own, so a rebuild's lookups never hold up those of
- * the serving ring. Claims need that lock, so no sync and no deleting of merged runs happens under
- * it.
+ * This node's partitions of one generation. They share their caches, so one lock guards them all.
+ * Each generation has a lock of its own, so a rebuild's lookups never hold up those of the serving
+ * ring. Claims need that lock, so no sync and no deleting of merged runs happens under it.
  */
 final class LocalPartitions {
   /** A merge of this many stages needs too much of the disk to run in every partition at once. */

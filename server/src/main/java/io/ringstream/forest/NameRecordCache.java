@@ -3,9 +3,9 @@ package io.ringstream.forest;
 import java.util.Arrays;
 
 /**
- * Keeps the records of the names that were read lately from a generation's runs. Such a record never
- * changes. Every feeder's own cache holds much the same busy names, whereas each name has one home,
- * so the homes' caches add up over the cluster. See journal/names-at-homes.md.
+ * Keeps the records of the names that were read lately from a generation's runs. Such a record
+ * never changes. Every feeder's own cache holds much the same busy names, whereas each name has one
+ * home, so the homes' caches add up over the cluster. See journal/names-at-homes.md.
  *
  * <pre>
  * number = set's size (36 bits) | era (23) | depth (5); the further number is the address

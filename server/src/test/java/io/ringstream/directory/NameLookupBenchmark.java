@@ -52,8 +52,7 @@ final class NameLookupBenchmark {
             }
             checkState(store.lookUpNames(names, end).foundCount() == (known ? batch : 0));
           }
-          System.out.printf(
-              "%s by %d: %d ns; ", kind, batch, (cpuNanos() - start) / LOOKUPS);
+          System.out.printf("%s by %d: %d ns; ", kind, batch, (cpuNanos() - start) / LOOKUPS);
         }
       }
       System.out.printf(
