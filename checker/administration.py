@@ -40,8 +40,8 @@ class Jobs:
                 self.client.call("purge", "GET", self.workload.last_done_cut)
 
     def last_cut(self):
-        """A cut builds the forest again from the stored links, so it shows what the disks really hold."""
-        self._await(self._cut(), purged=True)
+        """A cut of false builds the forest again from the stored links, so it shows what the disks really hold."""
+        self._await(self._cut(), self._place("cut", ["false"], "drop"), purged=True)
 
     def _declare_tags(self) -> None:
         """Cuts spare these before any link has them. A cluster refuses this until its upgrade is finalized."""

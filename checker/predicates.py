@@ -19,6 +19,8 @@ def millis(text):
 
 def cel(tree):
     match tree:
+        case ["false"]:
+            return "false"
         case ["and", left, right]:
             return f"({cel(left)} && {cel(right)})"
         case ["or", left, right]:
@@ -43,6 +45,8 @@ def evaluator(tree):
     match tree:
         case None:
             return lambda link: True
+        case ["false"]:
+            return lambda link: False
         case ["and", left, right]:
             first, second = evaluator(left), evaluator(right)
             return lambda link: first(link) and second(link)

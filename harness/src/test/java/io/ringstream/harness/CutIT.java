@@ -1,5 +1,7 @@
 package io.ringstream.harness;
 
+import io.ringstream.api.Status;
+
 import static io.ringstream.harness.Handmade.line;
 import static io.ringstream.harness.workload.Workload.day;
 import static java.time.temporal.ChronoUnit.HOURS;
@@ -32,6 +34,24 @@ class CutIT {
   @BeforeAll
   static void start() {
     client = clusters.start(ClusterSpec.ofNodes(3)).client();
+  }
+
+  @Test
+  void aCutThatDropsNothingKeepsTheForestButACutOfFalseBuildsIt() {
+    Client alone = clusters.start(ClusterSpec.ofNodes(1)).client();
+    alone.save(line("a", "b") + line("held", "b", day(1), "s", "case"));
+    alone.send(Request.put("/v1/holds/case", Map.of("keep", "'case' in tags")));
+    long first = alone.status().generations().getFirst().id();
+
+    alone.jobCut("empty", "src in ['nobody', 'held']");
+    Job empty = alone.awaitCut("empty", Job::purged);
+    assertThat(List.of(empty.dropped(), empty.held(), empty.kept())).containsExactly(0L, 1L, 2L);
+    assertThat(alone.status().generations()).map(Status.Generation::id).containsExactly(first);
+
+    alone.jobCut("rebuild", "false");
+    alone.awaitCut("rebuild", Job::purged);
+    assertThat(alone.status().generations()).map(Status.Generation::id).containsExactly(first + 1);
+    assertThat(alone.summary().links()).isEqualTo(2);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.ringstream.controller;
 
+import io.ringstream.controller.protocol.ReportCutSearch;
+
 import io.ringstream.api.Job;
 import io.ringstream.controller.job.JobScheduler;
 import io.ringstream.controller.job.TagChecks;
@@ -32,6 +34,7 @@ final class JobRequests {
     endpoint.serve(CancelJob.class, JobRequests::withdraw);
     endpoint.serve(GetJobs.class, JobRequests::get);
     endpoint.serve(ReportTaggingCount.class, JobRequests::counted);
+    endpoint.serve(ReportCutSearch.class, JobRequests::searched);
     endpoint.serve(
         ReportTagCheck.class,
         (active, report) ->
@@ -96,6 +99,14 @@ final class JobRequests {
     return active
         .rounds()
         .pendingRequest(pendingState -> jobs.counted(pendingState, report, guard), _ -> Done.DONE);
+  }
+
+  private static CompletableFuture<Done> searched(ActiveController active, ReportCutSearch report) {
+    JobScheduler jobs = active.reconcilers().jobs;
+    WatchSwitchGuard guard = active.watches().switchGuard();
+    return active
+        .rounds()
+        .pendingRequest(pendingState -> jobs.searched(pendingState, report, guard), _ -> Done.DONE);
   }
 
   private static Jobs find(

@@ -206,6 +206,7 @@ final class WatchSwitchGuard implements WatchGate {
             yield it.building().id();
           }
           case JobWork.InPlace it -> RingFreeze.ownerOf(it.job());
+          case JobWork.EmptyCut it -> RingFreeze.ownerOf(it.cut());
         };
     return stateOf(pendingState, owner, work.jobs(), changes);
   }

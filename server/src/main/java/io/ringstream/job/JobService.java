@@ -413,6 +413,7 @@ public final class JobService implements ClusterApi.Jobs {
   /** Starts the counts that running jobs wait for. They work only while this node leads. */
   public void startCounts(BooleanSupplier leads) {
     new TaggingCounter(endpoint.loop(), metadataCache, counter, controller, leads).start();
+    new CutSearcher(endpoint.loop(), metadataCache, counter, controller, leads).start();
     new TagChecker(endpoint.loop(), metadataCache, counter, controller, leads).start();
   }
 

@@ -1,5 +1,8 @@
 package io.ringstream.metadata;
 
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.predicate.Formula;
+
 import io.ringstream.api.Job;
 import io.ringstream.api.Policy;
 import io.ringstream.predicate.eval.LinkPredicate;
@@ -23,6 +26,22 @@ public record JobQueue(ClusterMetadata metadata) {
         .filter(tagging -> !needsForest(tagging))
         .filter(
             tagging -> tagging.number() == metadata.jobs().ended() + 1 || !mayChangeAView(tagging));
+  }
+
+  /**
+   * The oldest unfinished job, if it is a cut that needs no build in case it drops no link. A cut
+   * of {@code false} always builds: that is how to have the groups worked out again from all links.
+   */
+  public Optional<JobRecord> nextToSearch() {
+    return metadata
+        .jobs()
+        .current()
+        .filter(job -> job.kind() == Job.Kind.CUT && metadata.featureLevel() >= FeatureLevels.THIRD)
+        .filter(cut -> !cut.spec().formula().equals(new Formula.Constant(false)))
+        .filter(_ -> metadata.inheritance().migration().areLinksFinal())
+        // A search would see the tags of later taggings, which the cut does not.
+        .filter(
+            cut -> taggingsAfter(cut).isEmpty() || !LinkPredicate.of(cut.spec().drops()).readsTags());
   }
 
   /** The running jobs for which views are to be built. They will take effect together. */

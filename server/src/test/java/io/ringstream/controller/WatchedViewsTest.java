@@ -1,5 +1,7 @@
 package io.ringstream.controller;
 
+import io.ringstream.controller.job.CutSearches;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.KnownBug;
@@ -414,6 +416,7 @@ class WatchedViewsTest extends WatchCoordinatorFixture {
       decide(
           state -> {
             guard.reconcile(state);
+            CutSearches.findALink(jobs, state);
             jobs.reconcile(state, guard);
             views.reconcile(state, building -> guard.prepareRefresh(state, building));
           });

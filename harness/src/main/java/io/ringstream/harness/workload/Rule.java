@@ -11,6 +11,11 @@ public record Rule(String cel, Test test) {
     boolean matches(Batch batch, int row, int tags);
   }
 
+  /** A cut of this always builds the forest again from all stored links. */
+  public static Rule ofNoLink() {
+    return new Rule("false", (_, _, _) -> false);
+  }
+
   public static Rule before(Instant limit) {
     long millis = limit.toEpochMilli();
     return new Rule(

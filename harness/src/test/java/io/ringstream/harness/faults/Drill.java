@@ -1,5 +1,7 @@
 package io.ringstream.harness.faults;
 
+import io.ringstream.harness.workload.Rule;
+
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -327,19 +329,27 @@ final class Drill implements AutoCloseable {
 
   /**
    * Replaces the forest by one that is built from the shards alone, since answers from the old
-   * forest cannot show that they still hold every link. A cut does that. If a cut can ever take a
-   * shorter way, this one must be made to take the long one.
+   * forest cannot show that they still hold every link. A cut that drops links may do that.
+   * If it has taken a shorter way, a cut of no links follows, which never does.
    */
   private void rebuildFromShards() {
     long old = newestGeneration(awaitStatus("a status", _ -> true));
     Instruction cut = cut();
     awaitPurged(cut);
+    if (!fullBuilds().hasBegunAfter(old)) {
+      cut = Instruction.cut("rebuild-after-" + cut.id(), Rule.ofNoLink());
+      carryOut(cut);
+    }
     int shards = awaitStatus("a status", _ -> true).shards().size();
     long kept = requireNonNull(look(cut).kept());
     await(
         "a build after generation " + old + " to have read all " + kept + " links from the shards",
-        () -> FullBuilds.in(nodes.all().stream().map(nodes::log).toList()),
+        this::fullBuilds,
         builds -> builds.hasReadAll(old, shards, kept));
+  }
+
+  private FullBuilds fullBuilds() {
+    return FullBuilds.in(nodes.all().stream().map(nodes::log).toList());
   }
 
   /** Demands a whole cluster, has all the shards read again, and judges the record. */

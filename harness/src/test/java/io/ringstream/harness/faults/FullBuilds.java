@@ -1,5 +1,7 @@
 package io.ringstream.harness.faults;
 
+import com.google.common.collect.Sets;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +39,11 @@ record FullBuilds(Map<Long, Map<Long, Long>> keptLinks, Set<Long> withoutRoom) {
           .forEach(it -> builds.withoutRoom.add(Long.valueOf(it.group(1))));
     }
     return builds;
+  }
+
+  /** Whether a generation after that one has read any whole shard, or has had no room to. */
+  boolean hasBegunAfter(long generation) {
+    return Sets.union(keptLinks.keySet(), withoutRoom).stream().anyMatch(id -> id > generation);
   }
 
   /** Whether a generation after that one has read all shards, and found just so many links. */

@@ -124,6 +124,7 @@ class Soak {
   private void finish() {
     drill.recorder.stopSending();
     drill.awaitDone(jobCut("last"));
+    drill.carryOut(Instruction.cut("rebuild", Rule.ofNoLink()));
     History history = Promises.assertKept(drill.recorder);
     say("Every promise was kept, in " + history.exchanges().count() + " exchanges.");
   }

@@ -1,5 +1,7 @@
 package io.ringstream.controller.job;
 
+import io.ringstream.controller.protocol.ReportCutSearch;
+
 import io.ringstream.api.Code;
 import io.ringstream.api.Identity;
 import io.ringstream.api.Job;
@@ -39,7 +41,7 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
 /**
- * Admits, cancels and ends jobs. {@link JobBuilds} and {@link CountingTaggings} run them, in the
+ * Admits, cancels and ends jobs. {@link JobBuilds}, {@link CountingTaggings} and {@link EmptyCuts} run them, in the
  * order that {@link JobQueue} allows, and {@link JobSwitch} makes them take effect.
  */
 public final class JobScheduler {
@@ -57,6 +59,7 @@ public final class JobScheduler {
   private final TagChecks tagChecks = new TagChecks();
   private final JobBuilds builds;
   private final CountingTaggings taggings;
+  private final EmptyCuts emptyCuts;
   private final JobSubmissionLimiter quotas;
   private final DiskPressure diskPressure;
   private final JobSizeCache weights = new JobSizeCache();
@@ -71,6 +74,9 @@ public final class JobScheduler {
     this.quotas = new JobSubmissionLimiter(nowMillis);
     this.liveness = liveness;
     this.builds = new JobBuilds(liveness, ringProgress, bases, tagChecks, nowMillis);
+    this.emptyCuts =
+        new EmptyCuts(
+            ringProgress, new JobSwitch(tagChecks, new ViewSwitch(liveness, ringProgress, nowMillis)), nowMillis);
     this.taggings =
         new CountingTaggings(
             nowMillis, new JobSwitch(tagChecks, new ViewSwitch(liveness, ringProgress, nowMillis)));
@@ -203,7 +209,9 @@ public final class JobScheduler {
     diskPressure.observe(metadata);
     if (metadata.jobs().current().isPresent()
         && metadata.inheritance().migration().areLinksFinal()) {
-      builds.reconcile(pendingState, watches);
+      if (!emptyCuts.holdsBackBuild(metadata)) {
+        builds.reconcile(pendingState, watches);
+      }
       taggings.startNext(pendingState);
     }
   }
@@ -213,6 +221,10 @@ public final class JobScheduler {
       ControllerMessages.ReportTaggingCount report,
       WatchGate watches) {
     taggings.counted(pendingState, report, watches);
+  }
+
+  public void searched(NextControllerState pendingState, ReportCutSearch report, WatchGate watches) {
+    emptyCuts.searched(pendingState, report, watches);
   }
 
   public void checked(NextControllerState pendingState, TagMessages.ReportTagCheck report) {

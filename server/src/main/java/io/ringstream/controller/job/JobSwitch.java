@@ -1,5 +1,7 @@
 package io.ringstream.controller.job;
 
+import java.util.List;
+
 import io.ringstream.api.Job;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.view.ViewSwitch;
@@ -40,6 +42,7 @@ public final class JobSwitch {
       switch (work) {
         case JobWork.NewGeneration it -> takeEffect(pendingState, it);
         case JobWork.InPlace it -> takeEffect(pendingState, it);
+        case JobWork.EmptyCut it -> takeEffect(pendingState, it);
       }
     }
     return state;
@@ -64,6 +67,10 @@ public final class JobSwitch {
   private SwitchState stateOf(NextControllerState pendingState, JobWork work, WatchGate watches) {
     if (!work.isFinished()) {
       return new SwitchState.Working();
+    } else if (work instanceof JobWork.EmptyCut) {
+      return pendingState.freeze() == null
+          ? new SwitchState.TakingEffect(List.of())
+          : new SwitchState.AwaitingOtherSwitch();
     } else if (work.jobs().stream()
         .anyMatch(job -> tagChecks.isAwaitedBy(pendingState.metadata(), job))) {
       return new SwitchState.CheckingTags();
@@ -91,6 +98,11 @@ public final class JobSwitch {
     pendingState.revise(metadata.withGenerations(work.building().withFloor(floor), null));
     views.takeEffect(pendingState, work.jobs(), floor);
     PolicyUpdater.cancelAging(pendingState, droppedInAll);
+  }
+
+  private static void takeEffect(NextControllerState pendingState, JobWork.EmptyCut work) {
+    var done = new Done(pendingState.switchWatermark(), 0, work.links(), false, work.counts());
+    JobScheduler.end(pendingState, work.cut(), done);
   }
 
   private void takeEffect(NextControllerState pendingState, JobWork.InPlace work) {

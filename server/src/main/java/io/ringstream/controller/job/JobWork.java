@@ -27,6 +27,23 @@ public sealed interface JobWork {
       boolean isFinished)
       implements JobWork {}
 
+  /**
+   * A cut that has been found to drop no link, and so changes no forest and no watch's match.
+   *
+   * @param links about how many are stored
+   */
+  record EmptyCut(JobRecord cut, JobMatchCounts counts, long links) implements JobWork {
+    @Override
+    public List<JobRecord> jobs() {
+      return List.of(cut);
+    }
+
+    @Override
+    public boolean isFinished() {
+      return true;
+    }
+  }
+
   /** A job that takes effect while the main forest keeps its generation. */
   record InPlace(JobRecord job, JobMatchCounts counts, boolean isFinished) implements JobWork {
     @Override

@@ -86,8 +86,13 @@ abstract class JobQueueFixture {
     commit(next -> JobScheduler.end(next, job(id), outcome));
   }
 
+  /** Every cut is found to drop some link. */
   void reconcile() {
-    commit(next -> scheduler.reconcile(next, NoWatches.GATE));
+    commit(
+        next -> {
+          CutSearches.findALink(scheduler, next);
+          scheduler.reconcile(next, NoWatches.GATE);
+        });
   }
 
   JobRecord job(String id) {
