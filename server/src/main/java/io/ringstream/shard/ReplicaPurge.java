@@ -1,5 +1,7 @@
 package io.ringstream.shard;
 
+import io.ringstream.shard.index.DroppedLinks;
+
 import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.shard.index.IndexPurge;
@@ -38,6 +40,7 @@ final class ReplicaPurge implements AutoCloseable {
   private final IndexPurge.Context context;
   private final LinkStore store;
   private final Pushdown changes;
+  private final DroppedLinks dropped = new DroppedLinks();
   private final PairCounts pairCounts;
   private final EventLoop clock;
   private final StepReservation room;
@@ -208,6 +211,7 @@ final class ReplicaPurge implements AutoCloseable {
       if (!chunk.takeTurn()) {
         return;
       }
+      chunk.addDroppedTo(dropped);
       now.purge().replace(chunk.result());
       chunk = null;
     }
@@ -222,7 +226,7 @@ final class ReplicaPurge implements AutoCloseable {
     if (obsolete == 0 && arePairsPurged) {
       return Outcome.DONE;
     }
-    run = IndexPurge.next(context).orElse(null);
+    run = IndexPurge.next(context, dropped).orElse(null);
     return run == null ? Outcome.WAITS : Outcome.WORKED;
   }
 

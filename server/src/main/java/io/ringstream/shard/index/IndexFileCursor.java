@@ -120,6 +120,21 @@ final class IndexFileCursor {
     file.verifyBlock(child.getLong(), child.getInt());
   }
 
+  /** A cursor at the first entry of the leaf that the current entry points to. It ends with it. */
+  IndexFileCursor child() throws IOException {
+    var child = new IndexFileCursor(file, 1);
+    ByteBuffer place = leaf.value();
+    child.started = true;
+    child.ended = !child.leaf.first(file.readBlock(place.getLong(), place.getInt(), child.leaf.entries));
+    return child;
+  }
+
+  /** Appends the block that the current entry points to. See {@link IndexRunFile#copyBlock}. */
+  void copyChild(ByteBuffer out, long newSerial, long newOffset) throws IOException {
+    ByteBuffer child = leaf.value();
+    file.copyBlock(child.getLong(), child.getInt(), out, newSerial, newOffset);
+  }
+
   boolean hasEnded() {
     return ended;
   }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A second key has no buckets, and sorts before its name. So a first pass lists the second keys
  * of the names that lose all their buckets, and the merge deletes those.
  */
-final class IndexFileFilter implements AutoCloseable {
+final class IndexFileFilter implements IndexFileRewrite {
   private static final int STEP_ENTRIES = 32_768;
 
   /** Indexing a link costs about as much as filtering this many. See journal/index-purge.md. */
@@ -69,8 +69,8 @@ final class IndexFileFilter implements AutoCloseable {
     return FILTERED_PER_INDEXED * untouchedLinks > linksBefore;
   }
 
-  /** Does some more of the work. True once the draft has the new file. */
-  boolean step() throws IOException {
+  @Override
+  public boolean step() throws IOException {
     if (added.mergeSome() || deleted.mergeSome()) {
       return false;
     }
@@ -84,7 +84,8 @@ final class IndexFileFilter implements AutoCloseable {
     return false;
   }
 
-  long writtenBytes() {
+  @Override
+  public long writtenBytes() {
     return merger == null ? 0 : merger.writtenBytes();
   }
 
@@ -101,14 +102,7 @@ final class IndexFileFilter implements AutoCloseable {
   }
 
   private void indexSome() throws IOException {
-    int first = toIndex.nextSetBit(run.bucketOf(scan.position()));
-    if (first < 0) {
-      scan.skipTo(run.span().to());
-    } else {
-      PositionRange span = run.positionsOf(first, toIndex.nextClearBit(first));
-      scan.skipTo(span.from());
-      scan.readPage(span.to(), this::indexRows);
-    }
+    scan.readPageIn(run, toIndex, this::indexRows);
     added.spill(scan.isDone());
   }
 

@@ -1,5 +1,7 @@
 package io.ringstream.shard.index;
 
+import java.util.ArrayList;
+
 import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.disk.DiskLedger.Priority;
 import io.ringstream.platform.disk.DiskLedger.Reservation;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes the dropped links out of one obsolete run, in short steps, while the run serves readers. It
  * first counts the links that the purged segments still have in each bucket, and then filters only
- * the files whose counts differ. So it needs no record of what was dropped, even after a crash.
+ * the files whose counts differ. So it needs no record of what was dropped, even after a crash. If it has a whole one, it patches the files instead, which is far quicker.
  */
 public final class IndexPurge implements AutoCloseable {
   private static final int COMPARED_PER_STEP = 1_024;
@@ -28,6 +30,8 @@ public final class IndexPurge implements AutoCloseable {
   private final Context context;
   private final LinkIndex index;
   private final IndexRun run;
+  private final DroppedLinks dropped;
+  private final List<Layer> counted = new ArrayList<>();
   private final Queue<Layer> layersLeft = new ArrayDeque<>();
 
   /** The buckets whose links must be counted in the segments, of those before {@link #compared}. */
@@ -58,9 +62,10 @@ public final class IndexPurge implements AutoCloseable {
     }
   }
 
-  private record Filtering(IndexFileFilter filter, RunDraft draft, Reservation room) {}
+  private record Filtering(IndexFileRewrite filter, RunDraft draft, Reservation room) {}
 
-  private IndexPurge(Context context, IndexRun run) {
+  private IndexPurge(Context context, IndexRun run, DroppedLinks dropped) {
+this.dropped = dropped;
     this.context = context;
     this.index = context.index();
     this.run = run;
@@ -70,12 +75,12 @@ public final class IndexPurge implements AutoCloseable {
    * The purge of the oldest run that {@link LinkIndex#purge} has made obsolete, and for which no
    * copy is awaited.
    */
-  public static Optional<IndexPurge> next(Context context) {
+  public static Optional<IndexPurge> next(Context context, DroppedLinks dropped) {
     return context.index().runs().stream()
         .filter(context.index()::isObsolete)
         .filter(run -> !context.index().awaitedCopies().contains(run))
         .findFirst()
-        .map(run -> new IndexPurge(context, run));
+        .map(run -> new IndexPurge(context, run, dropped));
   }
 
   /** The size of the files that have replaced the run's. */
@@ -137,6 +142,7 @@ public final class IndexPurge implements AutoCloseable {
     boolean onlyLate =
         run.layout() == IndexRun.Layout.LATE_LINKS_APART && !mayLoseLinksOnTime(stretches);
     layersLeft.removeIf(layer -> onlyLate && layer.name() == IndexLayer.MAIN);
+    counted.addAll(layersLeft);
     if (onlyLate) {
       toCount.set(0, run.buckets());
     } else {
@@ -154,14 +160,7 @@ public final class IndexPurge implements AutoCloseable {
   }
 
   private void countSome(StretchScan scan) {
-    int first = toCount.nextSetBit(run.bucketOf(scan.position()));
-    if (first < 0) {
-      scan.skipTo(run.span().to());
-    } else {
-      PositionRange span = run.positionsOf(first, toCount.nextClearBit(first));
-      scan.skipTo(span.from());
-      scan.readPage(span.to(), this::count);
-    }
+    scan.readPageIn(run, toCount, this::count);
     for (int bucket = 0; scan.isDone() && bucket < run.buckets(); bucket++) {
       for (Layer layer : layersLeft) {
         if (!toCount.get(bucket)) {
@@ -200,9 +199,36 @@ public final class IndexPurge implements AutoCloseable {
       draft.close();
       throw new IOException("the disk has no room to filter it");
     }
-    var filter =
-        new IndexFileFilter(context, draft, layer.name(), layer.before(), layer.survivors());
-    filtering = new Filtering(filter, draft, room.get());
+    try {
+      filtering = new Filtering(rewriteOf(layer, draft), draft, room.get());
+    } catch (IOException failure) {
+      room.get().close();
+      draft.close();
+      throw failure;
+    }
+  }
+
+  private IndexFileRewrite rewriteOf(Layer layer, RunDraft draft) throws IOException {
+    if (knowsAllDroppedLinks()) {
+      IndexRunFile old = index.open(run, layer.name());
+      if (old.height() > 1) {
+        return new IndexFilePatch(context.store(), old, draft, layer.name(), layer.survivors(), dropped);
+      }
+      old.close();
+    }
+    return new IndexFileFilter(context, draft, layer.name(), layer.before(), layer.survivors());
+  }
+
+  /** Whether every bucket has lost exactly the links that this purge has seen go. */
+  private boolean knowsAllDroppedLinks() {
+    int[] unexplained = new int[run.buckets()];
+    dropped.in(run.span()).keySet().forEach(position -> unexplained[run.bucketOf(position)]--);
+    for (Layer layer : counted) {
+      for (int bucket = 0; bucket < unexplained.length; bucket++) {
+        unexplained[bucket] += layer.before().perBucket()[bucket] - layer.survivors().perBucket()[bucket];
+      }
+    }
+    return Arrays.stream(unexplained).allMatch(links -> links == 0);
   }
 
   private void filterSome(Filtering now) throws IOException {

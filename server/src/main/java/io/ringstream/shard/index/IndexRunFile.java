@@ -148,6 +148,13 @@ public final class IndexRunFile implements AutoCloseable {
     out.position(start + bytes).putInt(checksum(serial, offset, out.array(), start, bytes));
   }
 
+  /** Appends one of this file's blocks to {@code out} without decoding it, for another file. */
+  void copyBlock(long offset, int storedBytes, ByteBuffer out, long newSerial, long newOffset)
+      throws IOException {
+    int bytes = verifyBlock(offset, storedBytes);
+    out.put(stored.array(), 0, bytes).putInt(checksum(newSerial, newOffset, stored.array(), 0, bytes));
+  }
+
   static void putFooter(
       ByteBuffer out, IndexRun run, IndexLayer layer, long rootOffset, int height) {
     int start = out.position();

@@ -102,6 +102,14 @@ final class IndexRunWriter implements AutoCloseable {
     blockWithRoom(0).add(key, from, to, value, length);
   }
 
+  /** Adds a whole leaf of another file: the one that a cursor above its leaves points to. */
+  void copyLeaf(IndexFileCursor parent) throws IOException {
+    endBlock(0);
+    long offset = makeRoomForBlock();
+    parent.copyChild(out, run.serial(), offset);
+    addToParent(0, offset, parent.keyBytes(), parent.keyLength());
+  }
+
   /** Writes the rest of the file, and syncs it. */
   void finish() throws IOException {
     for (int level = 0; level < levels.size() - 1; level++) {
@@ -142,23 +150,35 @@ final class IndexRunWriter implements AutoCloseable {
 
   private void endBlock(int level) throws IOException {
     Block block = levels.get(level);
-    long offset = write(block);
+    // After a copied leaf, the next has no entry yet.
+    if (block.length > 0) {
+      long offset = write(block);
+      block.length = 0;
+      addToParent(level, offset, block.lastKey, block.lastKeyLength);
+    }
+  }
+
+  /** The block at that offset must be the last that was written. */
+  private void addToParent(int level, long offset, byte[] lastKey, int keyLength) throws IOException {
     int storedBytes = (int) (flushedBytes + out.position() - offset);
     ByteBuffer child = ByteBuffer.allocate(ShortKeys.SLACK).putLong(offset).putInt(storedBytes);
-    block.length = 0;
-    blockWithRoom(level + 1)
-        .add(block.lastKey, 0, block.lastKeyLength, child.array(), child.position());
+    blockWithRoom(level + 1).add(lastKey, 0, keyLength, child.array(), child.position());
   }
 
   private long write(Block block) throws IOException {
+    long offset = makeRoomForBlock();
+    IndexRunFile.putBlock(out, run.serial(), offset, block.entries, block.length);
+    return offset;
+  }
+
+  /** Returns the offset that the next block will have. */
+  private long makeRoomForBlock() throws IOException {
     if (out.remaining() < 2 * MAX_BLOCK_BYTES) {
       flushedBytes += out.position();
       FileIo.write(channel, out.flip());
       out.clear();
     }
-    long offset = flushedBytes + out.position();
-    IndexRunFile.putBlock(out, run.serial(), offset, block.entries, block.length);
-    return offset;
+    return flushedBytes + out.position();
   }
 
   private static int putVarint(byte[] into, int start, int number) {

@@ -1,5 +1,7 @@
 package io.ringstream.shard.index;
 
+import java.util.BitSet;
+
 import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.PositionRange;
 import io.ringstream.shard.store.StoredChunk;
@@ -37,6 +39,18 @@ final class StretchScan {
     position = Math.max(position, next);
     while (!isDone() && stretches.element().span().to() <= position) {
       stretches.remove();
+    }
+  }
+
+  /** Reads on in the next of those buckets of a run. It may pass on some links of others too. */
+  void readPageIn(IndexRun run, BitSet buckets, Consumer<LayerRows> visitor) {
+    int first = buckets.nextSetBit(run.bucketOf(position));
+    if (first < 0) {
+      skipTo(run.span().to());
+    } else {
+      PositionRange span = run.positionsOf(first, buckets.nextClearBit(first));
+      skipTo(span.from());
+      readPage(span.to(), visitor);
     }
   }
 

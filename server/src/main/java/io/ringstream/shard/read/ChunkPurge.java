@@ -1,5 +1,7 @@
 package io.ringstream.shard.read;
 
+import io.ringstream.shard.index.DroppedLinks;
+
 import io.ringstream.model.Chunk;
 import io.ringstream.model.PackedChunk;
 import io.ringstream.shard.store.PositionRange;
@@ -43,6 +45,12 @@ public final class ChunkPurge {
     return reached == stored.to();
   }
 
+  public void addDroppedTo(DroppedLinks dropped) {
+    if (links != null) {
+      dropped.add(links, stored.positions(), droppedRows());
+    }
+  }
+
   /** The chunk itself, if nothing changes. */
   public List<StoredChunk> result() {
     Chunk tagged = links;
@@ -50,13 +58,17 @@ public final class ChunkPurge {
       return List.of(stored);
     }
     if (added.isEmpty()) {
-      var dropped = (BitSet) kept.clone();
-      dropped.flip(0, stored.links());
-      return List.of(stored.without(dropped));
+      return List.of(stored.without(droppedRows()));
     }
     for (ReadFilter.Addition addition : added) {
       tagged = MaterializedTags.add(tagged, addition.rows(), addition.order(), addition.tag());
     }
     return stored.rewrittenAs(tagged, kept);
+  }
+
+  private BitSet droppedRows() {
+    var rows = (BitSet) kept.clone();
+    rows.flip(0, stored.links());
+    return rows;
   }
 }

@@ -69,9 +69,13 @@ public final class IndexFiles {
 
   /** Returns how many bytes that wrote. */
   static long filterObsoleteRuns(LinkStore store, LinkIndex index, long heapBytes) {
+    return filterObsoleteRuns(store, index, heapBytes, new DroppedLinks());
+  }
+
+  static long filterObsoleteRuns(LinkStore store, LinkIndex index, long heapBytes, DroppedLinks dropped) {
     var context = new IndexPurge.Context(store, index, DiskLedger.unlimited(), 1, heapBytes);
     long bytes = 0;
-    for (var next = IndexPurge.next(context); next.isPresent(); next = IndexPurge.next(context)) {
+    for (var next = IndexPurge.next(context, dropped); next.isPresent(); next = IndexPurge.next(context, dropped)) {
       try (IndexPurge purge = next.get()) {
         while (!purge.step()) {
           assertThat(index.unindexed(store.end())).isZero();

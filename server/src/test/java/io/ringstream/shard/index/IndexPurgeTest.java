@@ -1,5 +1,11 @@
 package io.ringstream.shard.index;
 
+import io.ringstream.shard.store.StoredChunk;
+import io.ringstream.shard.store.PositionRange;
+import io.ringstream.model.Chunk;
+import io.ringstream.model.PackedChunk;
+import java.util.Collections;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.jimfs.Configuration;
@@ -89,6 +95,43 @@ class IndexPurgeTest {
   }
 
   @Test
+  void knownLinksArePatchedOutAndAnIncompleteListIsNotTrusted() {
+    List<LongPredicate> shapes =
+        List.of(
+            at -> at == 20_001,
+            at -> at % 199 == 5,
+            at -> at % 5_000 == 4_998,
+            at -> at < 6_000,
+            IndexPurgeTest::isLate,
+            at -> at % 2 == 0,
+            _ -> true);
+    for (LongPredicate shape : shapes) {
+      if (cuts == 2) {
+        cut(at -> at == 4_999);
+      }
+      IndexFiles.filterObsoleteRuns(store, index, 50_000, cut(shape));
+      assertEqualsNewIndex();
+    }
+  }
+
+  @Test
+  void aPatchFindsABucketInAListThatSpansLeaves() {
+    var link = new Link("hub", "leaf", Instant.ofEpochSecond(LINKS), "", List.of());
+    PackedChunk chunk = Chunks.pack(Collections.nCopies(Chunk.MAX_LINKS, link));
+    store.replaceChunks(store.segments().getFirst(), old -> List.of(StoredChunk.vacant(old.span())));
+    IntStream.range(0, 1_500).forEach(_ -> store.append(chunk));
+    store.commit();
+    store.closeSegment();
+    index.deleteRunsIn(new PositionRange(0, LINKS));
+    index = build(folder);
+
+    DroppedLinks dropped = cut(at -> at / 256 % 2_003 == 1_000);
+    IndexFiles.filterObsoleteRuns(store, index, 50_000, dropped);
+
+    assertEqualsNewIndex();
+  }
+
+  @Test
   void aPurgeThatCrashesAgainAndAgainEndsTheSame() {
     cut(at -> at < 3_000 || isLate(at));
 
@@ -107,7 +150,7 @@ class IndexPurgeTest {
   void aCrashAfterTheFirstOfARunsFilesLeavesNoDroppedNameInTheOther() {
     cut(at -> at < 3_000 || isLate(at));
     var context = new IndexPurge.Context(store, index, DiskLedger.unlimited(), 1, 50_000);
-    try (IndexPurge purge = IndexPurge.next(context).orElseThrow()) {
+    try (IndexPurge purge = IndexPurge.next(context, new DroppedLinks()).orElseThrow()) {
       while (purge.writtenBytes() == 0) {
         assertThat(purge.step()).isFalse();
       }
@@ -137,9 +180,9 @@ class IndexPurgeTest {
 
   private void takeSteps(int steps) {
     var context = new IndexPurge.Context(store, index, DiskLedger.unlimited(), 1, 50_000);
-    Optional<IndexPurge> purge = IndexPurge.next(context);
+    Optional<IndexPurge> purge = IndexPurge.next(context, new DroppedLinks());
     for (int step = 0; step < steps && purge.isPresent(); step++) {
-      purge = purge.get().step() ? IndexPurge.next(context) : purge;
+      purge = purge.get().step() ? IndexPurge.next(context, new DroppedLinks()) : purge;
     }
   }
 
@@ -153,18 +196,21 @@ class IndexPurgeTest {
     return new Link("host:10.0.0." + i % 199, domain, time, "", List.of());
   }
 
-  private void cut(LongPredicate dropped) {
+  private DroppedLinks cut(LongPredicate dropped) {
+    var noted = new DroppedLinks();
     store.rewrite(
-        store.segments().getFirst(),
+        store.segments().getLast(),
         chunk -> {
           long[] positions = chunk.positions();
           var rows = new BitSet();
           IntStream.range(0, positions.length)
               .filter(row -> dropped.test(positions[row]))
               .forEach(rows::set);
+          noted.add(chunk.chunk().unpack(), positions, rows);
           return rows;
         });
     index.purge(++cuts, _ -> true);
+    return noted;
   }
 
   private LinkIndex build(Path directory) {
