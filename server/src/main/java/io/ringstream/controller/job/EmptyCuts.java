@@ -22,6 +22,8 @@ final class EmptyCuts {
   /** A build starts after this long even if the search has not reported. */
   static final long MAX_WAIT_MILLIS = 3_000;
 
+  private static final long MAX_LAG_MILLIS = 1_500;
+
   private final HeadReportTracker ringProgress;
   private final JobSwitch jobSwitch;
   private final LongSupplier nowMillis;
@@ -55,7 +57,10 @@ final class EmptyCuts {
     }
     if (report.dropsNothing() && hasSeenWhatTheCutSees(metadata, cut, report.watermark())) {
       var counts = new JobMatchCounts(report.held(), report.held(), 0);
-      var work = new JobWork.EmptyCut(cut, counts, storedLinks(pendingState));
+      // Questions that allow stale answers will have to wait until the ring has passed the cut.
+      boolean isRingClose =
+          ringProgress.lagsAtMost(metadata.forests().serving(), pendingState.ringWatermark(), MAX_LAG_MILLIS);
+      var work = new JobWork.EmptyCut(cut, counts, storedLinks(pendingState), isRingClose);
       jobSwitch.advance(pendingState, work, Optional.empty(), watches);
     } else {
       awaitedCut = cut.number();

@@ -1,5 +1,7 @@
 package io.ringstream.controller.job;
 
+import io.ringstream.metadata.Forest;
+
 import java.util.List;
 
 import io.ringstream.api.Job;
@@ -100,9 +102,15 @@ public final class JobSwitch {
     PolicyUpdater.cancelAging(pendingState, droppedInAll);
   }
 
+  /** No answer, not even a stale one, may be from before a cut that is done. */
   private static void takeEffect(NextControllerState pendingState, JobWork.EmptyCut work) {
     var done = new Done(pendingState.switchWatermark(), 0, work.links(), false, work.counts());
     JobScheduler.end(pendingState, work.cut(), done);
+    for (Forest forest : pendingState.metadata().forests().byView().values()) {
+      if (forest.serving() != null) {
+        pendingState.revise(pendingState.metadata().with(forest.serving().withFloor(done.watermark())));
+      }
+    }
   }
 
   private void takeEffect(NextControllerState pendingState, JobWork.InPlace work) {

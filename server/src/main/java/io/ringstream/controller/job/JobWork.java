@@ -32,15 +32,10 @@ public sealed interface JobWork {
    *
    * @param links about how many are stored
    */
-  record EmptyCut(JobRecord cut, JobMatchCounts counts, long links) implements JobWork {
+  record EmptyCut(JobRecord cut, JobMatchCounts counts, long links, boolean isFinished) implements JobWork {
     @Override
     public List<JobRecord> jobs() {
       return List.of(cut);
-    }
-
-    @Override
-    public boolean isFinished() {
-      return true;
     }
   }
 

@@ -23,6 +23,7 @@ class EmptyCutsTest extends JobQueueFixture {
     assertThat(done.dropped()).isZero();
     assertThat(done.counts()).isEqualTo(new JobMatchCounts(7, 7, 0));
     assertThat(state().metadata().forests().serving().id()).isOne();
+    assertThat(state().metadata().forests().serving().floor()).isEqualTo(done.watermark());
   }
 
   @Test
@@ -92,6 +93,8 @@ class EmptyCutsTest extends JobQueueFixture {
   }
 
   private void reportNothingFound(String cut, long watermark) {
+    ForestGeneration serving = state().metadata().forests().serving();
+    ring.heard(serving.ringEpochId(), serving.base(), state().ledger().watermark());
     var report = new ReportCutSearch(job(cut).number(), watermark, true, 7);
     commit(next -> scheduler.searched(next, report, NoWatches.GATE));
   }
