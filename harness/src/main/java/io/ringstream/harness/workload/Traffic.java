@@ -15,7 +15,9 @@ public enum Traffic {
   /**
    * The office over weeks: as in the desk's own history, an entity for about every ninety links.
    */
-  WEEKS;
+  WEEKS,
+  /** Addresses that keep changing, so that a third of the entities have others hanging on them. */
+  ROAMING;
 
   /** A workload of about that many links. */
   public Workload of(long seed, long links) {
@@ -23,6 +25,7 @@ public enum Traffic {
       case OFFICE -> new Office(seed, links, Office.Senders.UNEVEN, 1);
       case WEEKS -> new Office(seed, links, Office.Senders.UNEVEN, 8);
       case SCAN -> new Scan(seed, links);
+      case ROAMING -> new Roaming(seed, links);
       case TANGLE -> new Tangle(seed, links);
       case HOT -> new Office(seed, links, Office.Senders.ONE_HOT, 1);
       case SWARM -> new Office(seed, links, Office.Senders.SWARM, 1);

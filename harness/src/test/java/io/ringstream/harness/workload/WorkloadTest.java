@@ -64,6 +64,32 @@ class WorkloadTest {
     assertThat(entitiesPerLink(Traffic.SCAN)).isGreaterThan(0.9);
   }
 
+  /** Links that share no entity each need an anchor of their own, and the sources cover all links. */
+  @Test
+  void aThirdOfRoamingEntitiesAreNeededToTouchEveryLink() {
+    Workload workload = Traffic.ROAMING.of(1, 1_000_000);
+    var named = new BitSet();
+    var sources = new BitSet();
+    var inDisjointLinks = new BitSet();
+    for (int index = 0; index < workload.batches(); index++) {
+      Batch batch = workload.batch(index);
+      for (int row = 0; row < workload.linksPerBatch(); row++) {
+        int src = batch.src()[row];
+        int dst = batch.dst()[row];
+        sources.set(src);
+        named.set(src);
+        named.set(dst);
+        if (!inDisjointLinks.get(src) && !inDisjointLinks.get(dst)) {
+          inDisjointLinks.set(src);
+          inDisjointLinks.set(dst);
+        }
+      }
+    }
+
+    assertThat(3 * sources.cardinality()).isEqualTo(named.cardinality());
+    assertThat(inDisjointLinks.cardinality() / 2).isEqualTo(sources.cardinality());
+  }
+
   @Test
   void oneHotProducerSendsMoreThanHalf() {
     Workload workload = Traffic.HOT.of(1, 1_000_000);
