@@ -33,4 +33,4 @@ The upgrade and the fault tests need a forest that is built from the shards alon
 ## What went wrong
 
 The first version changed no forest, and thought that enough. The simulation failed one seed in 200: a question that allowed stale answers got one from just before the cut, after the cut was seen to be done. The links were the same, but the promise is about watermarks.
-Each serving forest's floor now rises to the cut's watermark, and the cut waits until the main ring is within 1.5 s of the newest.
+Each serving forest's floor now rises to the cut's watermark, and the cut waits until the main ring is within 1.5 s of the newest. Two more seeds then showed the same of the later pages of a listing, whose cursors had relied on the change of generation.

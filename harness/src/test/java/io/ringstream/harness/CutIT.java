@@ -1,7 +1,5 @@
 package io.ringstream.harness;
 
-import io.ringstream.api.Status;
-
 import static io.ringstream.harness.Handmade.line;
 import static io.ringstream.harness.workload.Workload.day;
 import static java.time.temporal.ChronoUnit.HOURS;
@@ -12,6 +10,7 @@ import io.ringstream.api.Answer;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Job;
 import io.ringstream.api.Job.State;
+import io.ringstream.api.Status;
 import io.ringstream.harness.cluster.ClusterSpec;
 import io.ringstream.harness.http.Client;
 import io.ringstream.harness.http.Reply;

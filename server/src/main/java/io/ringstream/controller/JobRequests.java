@@ -1,7 +1,5 @@
 package io.ringstream.controller;
 
-import io.ringstream.controller.protocol.ReportCutSearch;
-
 import io.ringstream.api.Job;
 import io.ringstream.controller.job.JobScheduler;
 import io.ringstream.controller.job.TagChecks;
@@ -11,6 +9,7 @@ import io.ringstream.controller.protocol.ControllerMessages.Jobs;
 import io.ringstream.controller.protocol.ControllerMessages.ReadUsage;
 import io.ringstream.controller.protocol.ControllerMessages.ReportTaggingCount;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
+import io.ringstream.controller.protocol.ReportCutSearch;
 import io.ringstream.controller.protocol.TagMessages.KnownTagList;
 import io.ringstream.controller.protocol.TagMessages.ListKnownTags;
 import io.ringstream.controller.protocol.TagMessages.ReportTagCheck;

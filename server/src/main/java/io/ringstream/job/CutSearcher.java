@@ -1,24 +1,25 @@
 package io.ringstream.job;
 
-import io.ringstream.platform.loop.EventLoop;
-import io.ringstream.shard.protocol.ShardMessages.CountMatches;
-import io.ringstream.metadata.JobRecord;
-import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
-import io.ringstream.metadata.JobQueue;
-import io.ringstream.metadata.ClusterMetadata;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.ringstream.controller.client.ControllerClient;
-import io.ringstream.metadata.JobSpec;
-import io.ringstream.shard.protocol.MatchTally;
-import io.ringstream.predicate.Formula;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
-import io.ringstream.metadata.MetadataCache;
+import io.ringstream.controller.protocol.ControllerMessages.ReadResponse;
+import io.ringstream.controller.protocol.ReportCutSearch;
+import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.JobQueue;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.JobSpec;
+import io.ringstream.metadata.MetadataCache;
+import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.predicate.Formula;
+import io.ringstream.shard.protocol.MatchTally;
+import io.ringstream.shard.protocol.ShardMessages.CountMatches;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
-import io.ringstream.controller.protocol.ReportCutSearch;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Searches for a link that the next cut would drop, so that a cut which drops none needs no build.

@@ -1,10 +1,9 @@
 package io.ringstream.metadata;
 
-import io.ringstream.platform.codec.FeatureLevels;
-import io.ringstream.predicate.Formula;
-
 import io.ringstream.api.Job;
 import io.ringstream.api.Policy;
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.eval.LinkPredicate;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +40,8 @@ public record JobQueue(ClusterMetadata metadata) {
         .filter(_ -> metadata.inheritance().migration().areLinksFinal())
         // A search would see the tags of later taggings, which the cut does not.
         .filter(
-            cut -> taggingsAfter(cut).isEmpty() || !LinkPredicate.of(cut.spec().drops()).readsTags());
+            cut ->
+                taggingsAfter(cut).isEmpty() || !LinkPredicate.of(cut.spec().drops()).readsTags());
   }
 
   /** The running jobs for which views are to be built. They will take effect together. */

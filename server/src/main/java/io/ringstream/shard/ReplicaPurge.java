@@ -1,9 +1,8 @@
 package io.ringstream.shard;
 
-import io.ringstream.shard.index.DroppedLinks;
-
 import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.shard.index.DroppedLinks;
 import io.ringstream.shard.index.IndexPurge;
 import io.ringstream.shard.index.IndexRun;
 import io.ringstream.shard.index.PairCounts;

@@ -1,7 +1,5 @@
 package io.ringstream.controller;
 
-import io.ringstream.controller.job.CutSearches;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.KnownBug;
@@ -9,6 +7,7 @@ import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Job;
 import io.ringstream.api.View;
 import io.ringstream.controller.build.BuildReconciler;
+import io.ringstream.controller.job.CutSearches;
 import io.ringstream.controller.job.JobScheduler;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
 import io.ringstream.controller.protocol.ViewMessages.CreateView;

@@ -1,7 +1,5 @@
 package io.ringstream.harness.faults;
 
-import io.ringstream.harness.workload.Rule;
-
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,6 +26,7 @@ import io.ringstream.harness.recorder.Pace;
 import io.ringstream.harness.recorder.Recorder;
 import io.ringstream.harness.recorder.Routine;
 import io.ringstream.harness.workload.Indicators;
+import io.ringstream.harness.workload.Rule;
 import io.ringstream.harness.workload.Workload;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -329,8 +328,8 @@ final class Drill implements AutoCloseable {
 
   /**
    * Replaces the forest by one that is built from the shards alone, since answers from the old
-   * forest cannot show that they still hold every link. A cut that drops links may do that.
-   * If it has taken a shorter way, a cut of no links follows, which never does.
+   * forest cannot show that they still hold every link. A cut that drops links may do that. If it
+   * has taken a shorter way, a cut of no links follows, which never does.
    */
   private void rebuildFromShards() {
     long old = newestGeneration(awaitStatus("a status", _ -> true));

@@ -1,7 +1,6 @@
 package io.ringstream.harness.faults;
 
 import com.google.common.collect.Sets;
-
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -64,7 +64,9 @@ class WorkloadTest {
     assertThat(entitiesPerLink(Traffic.SCAN)).isGreaterThan(0.9);
   }
 
-  /** Links that share no entity each need an anchor of their own, and the sources cover all links. */
+  /**
+   * Links that share no entity each need an anchor of their own, and the sources cover all links.
+   */
   @Test
   void aThirdOfRoamingEntitiesAreNeededToTouchEveryLink() {
     Workload workload = Traffic.ROAMING.of(1, 1_000_000);

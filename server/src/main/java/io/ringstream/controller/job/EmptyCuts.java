@@ -1,18 +1,18 @@
 package io.ringstream.controller.job;
 
-import java.util.function.LongSupplier;
+import io.ringstream.controller.protocol.ReportCutSearch;
+import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
-import java.util.Optional;
-import io.ringstream.metadata.JobRecord;
-import io.ringstream.metadata.JobQueue;
 import io.ringstream.metadata.ClusterMetadata;
-import io.ringstream.metadata.JobMatchCounts;
-import io.ringstream.metadata.ShardGaps;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.ForestProgress;
-import io.ringstream.controller.state.HeadReportTracker;
+import io.ringstream.metadata.JobMatchCounts;
+import io.ringstream.metadata.JobQueue;
+import io.ringstream.metadata.JobRecord;
+import io.ringstream.metadata.ShardGaps;
+import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
-import io.ringstream.controller.protocol.ReportCutSearch;
 
 /**
  * Lets a cut that drops no link take effect without a build. A cut's build waits for the first turn
@@ -59,7 +59,8 @@ final class EmptyCuts {
       var counts = new JobMatchCounts(report.held(), report.held(), 0);
       // Questions that allow stale answers will have to wait until the ring has passed the cut.
       boolean isRingClose =
-          ringProgress.lagsAtMost(metadata.forests().serving(), pendingState.ringWatermark(), MAX_LAG_MILLIS);
+          ringProgress.lagsAtMost(
+              metadata.forests().serving(), pendingState.ringWatermark(), MAX_LAG_MILLIS);
       var work = new JobWork.EmptyCut(cut, counts, storedLinks(pendingState), isRingClose);
       jobSwitch.advance(pendingState, work, Optional.empty(), watches);
     } else {
@@ -68,10 +69,12 @@ final class EmptyCuts {
     }
   }
 
-  private static boolean hasSeenWhatTheCutSees(ClusterMetadata metadata, JobRecord cut, long watermark) {
+  private static boolean hasSeenWhatTheCutSees(
+      ClusterMetadata metadata, JobRecord cut, long watermark) {
     return !ShardGaps.anyAfter(metadata, watermark)
         && metadata.jobs().between(0, cut.number()).stream()
-            .noneMatch(job -> job.state() instanceof JobRecord.Done it && it.watermark() > watermark);
+            .noneMatch(
+                job -> job.state() instanceof JobRecord.Done it && it.watermark() > watermark);
   }
 
   private long storedLinks(NextControllerState pendingState) {
@@ -81,6 +84,7 @@ final class EmptyCuts {
             .progress(serving)
             .map(ForestProgress.class::cast)
             .orElse(pendingState.savedProgress(serving));
-    return reached.links() + Math.max(0, LongStream.of(pendingState.positions()).sum() - reached.fed());
+    return reached.links()
+        + Math.max(0, LongStream.of(pendingState.positions()).sum() - reached.fed());
   }
 }

@@ -1,7 +1,5 @@
 package io.ringstream.controller.job;
 
-import io.ringstream.controller.protocol.ReportCutSearch;
-
 import io.ringstream.api.Code;
 import io.ringstream.api.Identity;
 import io.ringstream.api.Job;
@@ -11,6 +9,7 @@ import io.ringstream.controller.build.BuildStatus;
 import io.ringstream.controller.protocol.ControllerMessages;
 import io.ringstream.controller.protocol.ControllerMessages.Jobs;
 import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.protocol.ReportCutSearch;
 import io.ringstream.controller.protocol.TagMessages;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.HeadReportTracker;
@@ -41,8 +40,9 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
 /**
- * Admits, cancels and ends jobs. {@link JobBuilds}, {@link CountingTaggings} and {@link EmptyCuts} run them, in the
- * order that {@link JobQueue} allows, and {@link JobSwitch} makes them take effect.
+ * Admits, cancels and ends jobs. {@link JobBuilds}, {@link CountingTaggings} and {@link EmptyCuts}
+ * run them, in the order that {@link JobQueue} allows, and {@link JobSwitch} makes them take
+ * effect.
  */
 public final class JobScheduler {
   private static final int MAX_WAITING = 64;
@@ -76,7 +76,9 @@ public final class JobScheduler {
     this.builds = new JobBuilds(liveness, ringProgress, bases, tagChecks, nowMillis);
     this.emptyCuts =
         new EmptyCuts(
-            ringProgress, new JobSwitch(tagChecks, new ViewSwitch(liveness, ringProgress, nowMillis)), nowMillis);
+            ringProgress,
+            new JobSwitch(tagChecks, new ViewSwitch(liveness, ringProgress, nowMillis)),
+            nowMillis);
     this.taggings =
         new CountingTaggings(
             nowMillis, new JobSwitch(tagChecks, new ViewSwitch(liveness, ringProgress, nowMillis)));
@@ -223,7 +225,8 @@ public final class JobScheduler {
     taggings.counted(pendingState, report, watches);
   }
 
-  public void searched(NextControllerState pendingState, ReportCutSearch report, WatchGate watches) {
+  public void searched(
+      NextControllerState pendingState, ReportCutSearch report, WatchGate watches) {
     emptyCuts.searched(pendingState, report, watches);
   }
 

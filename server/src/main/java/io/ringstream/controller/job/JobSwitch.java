@@ -1,16 +1,14 @@
 package io.ringstream.controller.job;
 
-import io.ringstream.metadata.Forest;
-
-import java.util.List;
-
 import io.ringstream.api.Job;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.view.ViewSwitch;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.Forest;
 import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobRecord.Done;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -108,7 +106,8 @@ public final class JobSwitch {
     JobScheduler.end(pendingState, work.cut(), done);
     for (Forest forest : pendingState.metadata().forests().byView().values()) {
       if (forest.serving() != null) {
-        pendingState.revise(pendingState.metadata().with(forest.serving().withFloor(done.watermark())));
+        pendingState.revise(
+            pendingState.metadata().with(forest.serving().withFloor(done.watermark())));
       }
     }
   }

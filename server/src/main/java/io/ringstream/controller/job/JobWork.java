@@ -32,7 +32,8 @@ public sealed interface JobWork {
    *
    * @param links about how many are stored
    */
-  record EmptyCut(JobRecord cut, JobMatchCounts counts, long links, boolean isFinished) implements JobWork {
+  record EmptyCut(JobRecord cut, JobMatchCounts counts, long links, boolean isFinished)
+      implements JobWork {
     @Override
     public List<JobRecord> jobs() {
       return List.of(cut);

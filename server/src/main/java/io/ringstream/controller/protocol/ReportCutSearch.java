@@ -1,7 +1,6 @@
 package io.ringstream.controller.protocol;
 
 import io.ringstream.platform.rpc.RpcRequest;
-
 import io.ringstream.platform.rpc.RpcRequest.Done;
 
 /**

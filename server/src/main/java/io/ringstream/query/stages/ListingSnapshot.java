@@ -43,8 +43,9 @@ record ListingSnapshot(long watermark, boolean stale, RingEpochId ringEpoch) {
   static ByteBuffer requireAtHand(ByteBuffer cursor, StageAndShardReader now, Freshness freshness) {
     ListingSnapshot first = read(cursor.duplicate());
     first.requireAtHand(now.readView(), freshness);
-    if (ForestGeneration.isOfView(first.ringEpoch.generation())) {
-      // A view's generation outlasts a cut that drops none of its links.
+    // A generation outlasts a cut that drops none of its links, which raises its floor.
+    if (ForestGeneration.isOfView(first.ringEpoch.generation())
+        || first.watermark < now.metadata().forests().serving().floor()) {
       WatermarkLinkReader.requireNoCutAfter(now.metadata(), first.watermark);
     }
     return cursor;

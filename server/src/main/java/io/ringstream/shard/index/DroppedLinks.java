@@ -1,15 +1,15 @@
 package io.ringstream.shard.index;
 
-import java.util.List;
-import java.util.TreeMap;
 import io.ringstream.model.Chunk;
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import java.util.Map;
-import io.ringstream.shard.store.PositionRange;
 import io.ringstream.model.StringDictionary;
+import io.ringstream.shard.store.PositionRange;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * The names of the first few links that one purge has taken out of the segments. They are only in
@@ -24,7 +24,9 @@ public final class DroppedLinks {
 
   /** Notes those rows, given the position of each row. */
   public void add(Chunk chunk, long[] positions, BitSet rows) {
-    for (int row = rows.nextSetBit(0); row >= 0 && bytes < MAX_BYTES; row = rows.nextSetBit(row + 1)) {
+    for (int row = rows.nextSetBit(0);
+        row >= 0 && bytes < MAX_BYTES;
+        row = rows.nextSetBit(row + 1)) {
       List<byte[]> names = namesOf(chunk, row);
       namesAt.put(positions[row], names);
       bytes += BYTES_PER_LINK + names.getFirst().length + names.getLast().length;

@@ -125,7 +125,8 @@ final class IndexFileCursor {
     var child = new IndexFileCursor(file, 1);
     ByteBuffer place = leaf.value();
     child.started = true;
-    child.ended = !child.leaf.first(file.readBlock(place.getLong(), place.getInt(), child.leaf.entries));
+    child.ended =
+        !child.leaf.first(file.readBlock(place.getLong(), place.getInt(), child.leaf.entries));
     return child;
   }
 

@@ -2,7 +2,6 @@ package io.ringstream.shard.index;
 
 import io.ringstream.model.search.SearchKeys;
 import io.ringstream.shard.index.IndexFileMerger.Role;
-import io.ringstream.shard.store.PositionRange;
 import java.io.IOException;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;

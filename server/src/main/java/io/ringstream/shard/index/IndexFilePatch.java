@@ -1,16 +1,17 @@
 package io.ringstream.shard.index;
 
-import io.ringstream.shard.store.LinkStore;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import java.util.NavigableMap;
-import java.util.HashSet;
-import java.util.TreeMap;
-import java.util.BitSet;
-import io.ringstream.model.search.SearchKeys;
-import java.io.IOException;
 import static java.util.Objects.requireNonNull;
+
+import io.ringstream.model.search.SearchKeys;
+import io.ringstream.shard.store.LinkStore;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a few known links out of one file of a run. It decodes only the leaves with their names,
@@ -61,7 +62,10 @@ final class IndexFilePatch implements IndexFileRewrite {
             (position, ends) -> {
               changed.set(run.bucketOf(position));
               ends.forEach(
-                  name -> losses.computeIfAbsent(name, _ -> new HashSet<>()).add(run.bucketOf(position)));
+                  name ->
+                      losses
+                          .computeIfAbsent(name, _ -> new HashSet<>())
+                          .add(run.bucketOf(position)));
             });
   }
 
@@ -99,7 +103,8 @@ final class IndexFilePatch implements IndexFileRewrite {
       int bucket = run.bucketOf(rows.positions()[row]);
       if (changed.get(bucket)) {
         for (byte[] name : DroppedLinks.namesOf(rows.chunk(), row)) {
-          losses.computeIfPresent(name, (_, lost) -> lost.remove(bucket) && lost.isEmpty() ? null : lost);
+          losses.computeIfPresent(
+              name, (_, lost) -> lost.remove(bucket) && lost.isEmpty() ? null : lost);
         }
       }
     }

@@ -1,17 +1,15 @@
 package io.ringstream.shard.index;
 
-import java.util.ArrayList;
-
 import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.disk.DiskLedger.Priority;
 import io.ringstream.platform.disk.DiskLedger.Reservation;
 import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.MissingLinksException;
-import io.ringstream.shard.store.PositionRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -22,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes the dropped links out of one obsolete run, in short steps, while the run serves readers. It
  * first counts the links that the purged segments still have in each bucket, and then filters only
- * the files whose counts differ. So it needs no record of what was dropped, even after a crash. If it has a whole one, it patches the files instead, which is far quicker.
+ * the files whose counts differ. So it needs no record of what was dropped, even after a crash. If
+ * it has a whole one, it patches the files instead, which is far quicker.
  */
 public final class IndexPurge implements AutoCloseable {
   private static final int COMPARED_PER_STEP = 1_024;
@@ -65,7 +64,7 @@ public final class IndexPurge implements AutoCloseable {
   private record Filtering(IndexFileRewrite filter, RunDraft draft, Reservation room) {}
 
   private IndexPurge(Context context, IndexRun run, DroppedLinks dropped) {
-this.dropped = dropped;
+    this.dropped = dropped;
     this.context = context;
     this.index = context.index();
     this.run = run;
@@ -212,7 +211,8 @@ this.dropped = dropped;
     if (knowsAllDroppedLinks()) {
       IndexRunFile old = index.open(run, layer.name());
       if (old.height() > 1) {
-        return new IndexFilePatch(context.store(), old, draft, layer.name(), layer.survivors(), dropped);
+        return new IndexFilePatch(
+            context.store(), old, draft, layer.name(), layer.survivors(), dropped);
       }
       old.close();
     }
@@ -225,7 +225,8 @@ this.dropped = dropped;
     dropped.in(run.span()).keySet().forEach(position -> unexplained[run.bucketOf(position)]--);
     for (Layer layer : counted) {
       for (int bucket = 0; bucket < unexplained.length; bucket++) {
-        unexplained[bucket] += layer.before().perBucket()[bucket] - layer.survivors().perBucket()[bucket];
+        unexplained[bucket] +=
+            layer.before().perBucket()[bucket] - layer.survivors().perBucket()[bucket];
       }
     }
     return Arrays.stream(unexplained).allMatch(links -> links == 0);

@@ -152,7 +152,8 @@ public final class IndexRunFile implements AutoCloseable {
   void copyBlock(long offset, int storedBytes, ByteBuffer out, long newSerial, long newOffset)
       throws IOException {
     int bytes = verifyBlock(offset, storedBytes);
-    out.put(stored.array(), 0, bytes).putInt(checksum(newSerial, newOffset, stored.array(), 0, bytes));
+    out.put(stored.array(), 0, bytes)
+        .putInt(checksum(newSerial, newOffset, stored.array(), 0, bytes));
   }
 
   static void putFooter(

@@ -159,7 +159,8 @@ final class IndexRunWriter implements AutoCloseable {
   }
 
   /** The block at that offset must be the last that was written. */
-  private void addToParent(int level, long offset, byte[] lastKey, int keyLength) throws IOException {
+  private void addToParent(int level, long offset, byte[] lastKey, int keyLength)
+      throws IOException {
     int storedBytes = (int) (flushedBytes + out.position() - offset);
     ByteBuffer child = ByteBuffer.allocate(ShortKeys.SLACK).putLong(offset).putInt(storedBytes);
     blockWithRoom(level + 1).add(lastKey, 0, keyLength, child.array(), child.position());

@@ -1,9 +1,8 @@
 package io.ringstream.shard.read;
 
-import io.ringstream.shard.index.DroppedLinks;
-
 import io.ringstream.model.Chunk;
 import io.ringstream.model.PackedChunk;
+import io.ringstream.shard.index.DroppedLinks;
 import io.ringstream.shard.store.PositionRange;
 import io.ringstream.shard.store.StoredChunk;
 import java.util.ArrayList;

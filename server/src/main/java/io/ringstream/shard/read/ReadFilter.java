@@ -76,7 +76,8 @@ public final class ReadFilter {
               && job.state() instanceof JobRecord.Done done
               && done.counts() != null
               && done.dropped() == 0;
-      JobSpec spec = droppedNothing ? job.spec().withFormula(new Formula.Constant(false)) : job.spec();
+      JobSpec spec =
+          droppedNothing ? job.spec().withFormula(new Formula.Constant(false)) : job.spec();
       var predicate = LinkPredicate.of(spec.formula());
       return new Rule(
           job.number(), spec, predicate, new CutSparing(spec, predicate), job.end(shard));

@@ -1,8 +1,8 @@
 package io.ringstream.controller.job;
 
-import io.ringstream.metadata.JobQueue;
 import io.ringstream.controller.protocol.ReportCutSearch;
 import io.ringstream.controller.state.NextControllerState;
+import io.ringstream.metadata.JobQueue;
 
 /** Stands in for the search that comes before a cut's build. */
 public final class CutSearches {

@@ -1,13 +1,14 @@
 package io.ringstream.controller.job;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ringstream.api.Job;
+import io.ringstream.controller.protocol.ReportCutSearch;
+import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.JobRecord;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import io.ringstream.metadata.ForestGeneration;
-import io.ringstream.controller.protocol.ReportCutSearch;
-import io.ringstream.api.Job;
-import io.ringstream.metadata.JobMatchCounts;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class EmptyCutsTest extends JobQueueFixture {
   @Test
@@ -85,7 +86,8 @@ class EmptyCutsTest extends JobQueueFixture {
   private void finishTagging() {
     commit(
         next ->
-            JobScheduler.end(next, job("t"), new JobRecord.Done(next.nextWatermark(), 0, 0, false)));
+            JobScheduler.end(
+                next, job("t"), new JobRecord.Done(next.nextWatermark(), 0, 0, false)));
   }
 
   private void waitARound() {

@@ -72,10 +72,13 @@ public final class IndexFiles {
     return filterObsoleteRuns(store, index, heapBytes, new DroppedLinks());
   }
 
-  static long filterObsoleteRuns(LinkStore store, LinkIndex index, long heapBytes, DroppedLinks dropped) {
+  static long filterObsoleteRuns(
+      LinkStore store, LinkIndex index, long heapBytes, DroppedLinks dropped) {
     var context = new IndexPurge.Context(store, index, DiskLedger.unlimited(), 1, heapBytes);
     long bytes = 0;
-    for (var next = IndexPurge.next(context, dropped); next.isPresent(); next = IndexPurge.next(context, dropped)) {
+    for (var next = IndexPurge.next(context, dropped);
+        next.isPresent();
+        next = IndexPurge.next(context, dropped)) {
       try (IndexPurge purge = next.get()) {
         while (!purge.step()) {
           assertThat(index.unindexed(store.end())).isZero();

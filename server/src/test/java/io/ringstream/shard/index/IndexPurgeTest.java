@@ -1,20 +1,18 @@
 package io.ringstream.shard.index;
 
-import io.ringstream.shard.store.StoredChunk;
-import io.ringstream.shard.store.PositionRange;
-import io.ringstream.model.Chunk;
-import io.ringstream.model.PackedChunk;
-import java.util.Collections;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import io.ringstream.api.Link;
+import io.ringstream.model.Chunk;
 import io.ringstream.model.Chunks;
+import io.ringstream.model.PackedChunk;
 import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.shard.store.LinkStore;
+import io.ringstream.shard.store.PositionRange;
+import io.ringstream.shard.store.StoredChunk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileSystem;
@@ -23,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -118,7 +117,8 @@ class IndexPurgeTest {
   void aPatchFindsABucketInAListThatSpansLeaves() {
     var link = new Link("hub", "leaf", Instant.ofEpochSecond(LINKS), "", List.of());
     PackedChunk chunk = Chunks.pack(Collections.nCopies(Chunk.MAX_LINKS, link));
-    store.replaceChunks(store.segments().getFirst(), old -> List.of(StoredChunk.vacant(old.span())));
+    store.replaceChunks(
+        store.segments().getFirst(), old -> List.of(StoredChunk.vacant(old.span())));
     IntStream.range(0, 1_500).forEach(_ -> store.append(chunk));
     store.commit();
     store.closeSegment();
