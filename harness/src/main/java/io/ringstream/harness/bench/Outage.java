@@ -44,15 +44,13 @@ record Outage(String name, Way way, Victim victim) {
     }
   }
 
+  /** An outage that outlasted the load is left out. */
   static List<Map<String, Object>> figures(List<Done> all, History history, long endNanos) {
-    ClientStats run =
-        ClientStats.of(
-            history, all.getFirst().loss().nanos(), Math.max(endNanos, all.getLast().untilNanos()));
+    long lastNanos = Math.max(endNanos, all.getLast().untilNanos());
+    ClientStats run = ClientStats.of(history, all.getFirst().loss().nanos(), lastNanos);
     return IntStream.range(0, all.size())
-        .mapToObj(
-            i ->
-                all.get(i)
-                    .figures(run, i + 1 < all.size() ? all.get(i + 1).loss().nanos() : endNanos))
+        .filter(i -> all.get(i).untilNanos() <= endNanos)
+        .mapToObj(i -> all.get(i).figures(run, i + 1 < all.size() ? all.get(i + 1).loss().nanos() : lastNanos))
         .toList();
   }
 
