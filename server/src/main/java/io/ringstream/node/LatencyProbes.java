@@ -1,5 +1,6 @@
 package io.ringstream.node;
 
+import io.ringstream.platform.codec.FeatureLevels;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.api.Status.Delays;
@@ -20,7 +21,7 @@ import java.util.function.Supplier;
  * Measures how long this node's machine makes it wait for the CPU, the disk and the network. Every
  * node runs the same small probes, whatever its load or its roles, so that the controller can
  * compare the results. Each figure is the median of the last five seconds, which a single pause
- * does not move; that of the network is their least, unless {@link LostPackets} finds many losses.
+ * does not move; that of the network is their least, unless {@link LostPackets} finds many losses, or {@link LargeMessages} a choked line.
  */
 public final class LatencyProbes {
   private static final long TICK_MILLIS = 50;
@@ -61,6 +62,8 @@ public final class LatencyProbes {
   private final Window network = new Window(0);
 
   private final LostPackets losses = new LostPackets();
+  private final LargeMessages large;
+  private int samples;
   private long sampledAtMillis;
   private long withheldMillis;
   private boolean syncing;
@@ -74,6 +77,7 @@ public final class LatencyProbes {
     this.loop = machine.loop();
     this.peers = peers;
     this.metadataCache = metadataCache;
+    this.large = new LargeMessages(peers, loop);
     this.sampledAtMillis = loop.nowMillis();
     peers.serve(
         Ping.class,
@@ -96,7 +100,7 @@ public final class LatencyProbes {
         Math.max(disk.value, Math.min(overdueMillis, MAX_DELAY_MILLIS)),
         inbound.isUnreachable()
             ? SlowNode.UNREACHABLE_MILLIS
-            : Math.max(network.value, losses.delayMillis()));
+            : Math.max(network.value, Math.max(losses.delayMillis(), large.delayMillis())));
   }
 
   /** A controller on such a disk cannot even commit that it is slow. Any thread may call. */
@@ -178,6 +182,9 @@ public final class LatencyProbes {
     }
     loop.when(quickest, network::add, _ -> {});
     inbound.sample(pinged);
+    if (others.size() > 1 && metadata != null && metadata.featureLevel() >= FeatureLevels.THIRD) {
+      large.sample(others.get(Math.floorMod(samples++ + peers.self(), others.size())), quickest, network.value);
+    }
     if (metadata != null && metadata.membership().member(peers.self()).isEmpty()) {
       inbound.forgetFailures();
     }

@@ -49,12 +49,11 @@ class LostPacketsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "The probes send only small packets", withExceptions = KnownBug.class)
   void aNodeThatGetsNoLargePacketReportsASlowNetwork() {
     maxRequestBytes = 1_400;
     int slow = slowSeconds(_ -> 1);
 
-    KnownBug.showsIn(() -> assertThat(slow).isGreaterThan(500));
+    assertThat(slow).isGreaterThan(500);
   }
 
   private long roundTripLosing(double share) {
@@ -93,7 +92,7 @@ class LostPacketsTest {
     @Override
     public <R> CompletableFuture<R> call(int node, RpcRequest<R> request, long timeoutMillis) {
       long millis = roundTripMillis.applyAsLong(node);
-      return request instanceof LatencyProbes.Ping
+      return (request instanceof LatencyProbes.Ping || request instanceof LargeMessages.Echo)
               && CborCodec.encode(request).length <= maxBytes
               && millis < timeoutMillis
           ? loop.pause(millis).thenApply(_ -> null)

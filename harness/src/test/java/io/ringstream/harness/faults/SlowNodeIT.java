@@ -39,6 +39,17 @@ class SlowNodeIT {
     }
   }
 
+  @Test
+  void workLeavesANodeWithLittleBandwidth() {
+    try (var drill = Drill.underLoad(clusters, Drill.FIVE_NODES)) {
+      int narrow = drill.find(Role.SHARD_LEADER);
+      drill.network.narrow((from, to) -> from == narrow || to == narrow, 40_000);
+      awaitRelief(drill, narrow, "network");
+      drill.network.heal();
+      drill.finish();
+    }
+  }
+
   private static void awaitRelief(Drill drill, int node, String cause) {
     Status status =
         drill.awaitStatus(

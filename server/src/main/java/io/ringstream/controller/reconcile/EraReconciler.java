@@ -1,5 +1,6 @@
 package io.ringstream.controller.reconcile;
 
+import io.ringstream.metadata.SlowNode;
 import static java.util.Objects.requireNonNull;
 
 import io.ringstream.controller.state.HeadReportTracker;
@@ -22,10 +23,18 @@ final class EraReconciler {
   private static final long SHORT_REPLAY_LINKS_PER_NODE = 32_768;
   private static final long BALANCE_MAX_LAG_MILLIS = 10_000;
 
+
+  /** A move replays at least what arrives while an era retires. */
+  private static final long BALANCE_MAX_RETIRING_MILLIS = 2_500;
+
   private final NodeLiveness liveness;
   private final HeadReportTracker ringProgress;
   private final DirectoryReconciler directory;
   private final HomePlacer placer;
+  private final LongSupplier clock;
+
+  /** When the serving generation last had no sealed era left to retire. */
+  private long allRetiredMillis;
 
   EraReconciler(
       NodeLiveness liveness,
@@ -33,6 +42,8 @@ final class EraReconciler {
       DirectoryReconciler directory,
       LongSupplier clock) {
     this.liveness = liveness;
+    this.clock = clock;
+    this.allRetiredMillis = clock.getAsLong();
     this.ringProgress = ringProgress;
     this.directory = directory;
     this.placer = new HomePlacer(liveness, clock);
@@ -97,17 +108,35 @@ final class EraReconciler {
     if (slowHome != RpcException.NOBODY && !generation.isOfView()) {
       placer.heldUp(slowHome);
     }
-    // A move would discard a replay that questions or a job are waiting for.
-    if (generation.id() != metadata.forests().serving().id()
-        || !ringProgress.lagsAtMost(
-            generation, pendingState.ringWatermark(), BALANCE_MAX_LAG_MILLIS)) {
+    if (!mayBalance(pendingState, generation)) {
       placer.postponeBalancing(generation);
     }
-    Optional<String> why = placer.whyMove(metadata, generation, replayIsShort);
+    Optional<String> why = placer.whyMove(metadata, generation, replayIsShort || hasChokedHome(metadata, generation));
     if (why.isPresent()) {
       // The head and the stages then leave a silent node at the same time as the homes.
       metadata.membership().workers().stream().filter(placer::isSilent).forEach(liveness::suspect);
     }
     return why;
+  }
+
+  /** A move would discard a replay that questions or a job are waiting for, or be a long one. */
+  private boolean mayBalance(NextControllerState pendingState, ForestGeneration generation) {
+    if (generation.id() != pendingState.metadata().forests().serving().id()) {
+      return false;
+    }
+    boolean retiresQuickly = clock.getAsLong() - allRetiredMillis <= BALANCE_MAX_RETIRING_MILLIS;
+    if (generation.directory().retired() >= generation.directory().sealed()) {
+      allRetiredMillis = clock.getAsLong();
+    }
+    return retiresQuickly
+        && pendingState.metadata().forests().building() == null
+        && ringProgress.lagsAtMost(generation, pendingState.ringWatermark(), BALANCE_MAX_LAG_MILLIS);
+  }
+
+  /** No era would end or retire through such a home, so there is no short replay to wait for. */
+  private boolean hasChokedHome(ClusterMetadata metadata, ForestGeneration generation) {
+    return metadata.membership().slow().stream()
+        .map(SlowNode::node)
+        .anyMatch(node -> SlowNodeDetector.isChoked(liveness, node) && generation.ring().runsOn(node));
   }
 }

@@ -36,6 +36,10 @@ public final class SlowNodeDetector {
   private static final int RATIO = 4;
 
   static final int MARK_AFTER_SECONDS = 5;
+
+  /** Such a node has already seen its fault for three seconds. */
+  static final int MARK_CHOKED_AFTER_SECONDS = 2;
+
   static final int CLEAR_AFTER_SECONDS = 30;
   static final int WARM_UP_SECONDS = 60;
   private static final int WARM_UP_NETWORK_MILLIS = 250;
@@ -128,7 +132,7 @@ public final class SlowNodeDetector {
               next ->
                   !metadata.membership().isSlow(next.node())
                       && !isUnreachable(liveness, next.node()))
-          .filter(next -> history(next.node()).laggingSeconds >= MARK_AFTER_SECONDS)
+          .filter(next -> history(next.node()).laggingSeconds >= (isChoked(liveness, next.node()) ? MARK_CHOKED_AFTER_SECONDS : MARK_AFTER_SECONDS))
           .findFirst()
           .ifPresent(
               next -> {
@@ -150,6 +154,10 @@ public final class SlowNodeDetector {
         }
       }
     }
+  }
+
+  static boolean isChoked(NodeLiveness liveness, int node) {
+    return liveness.nodeReport(node).filter(report -> report.delays().networkMs() >= SlowNode.CHOKED_MILLIS).isPresent();
   }
 
   private static boolean isUnreachable(NodeLiveness liveness, int node) {

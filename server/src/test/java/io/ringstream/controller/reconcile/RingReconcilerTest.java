@@ -75,20 +75,6 @@ class RingReconcilerTest {
     assertThat(pendingState.metadata().forests().serving().ringEpochId()).isNotEqualTo(epoch);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a node with little bandwidth is not marked as slow, so it keeps its leaderships",
-      withExceptions = KnownBug.class)
-  void aNodeWhoseMessagesAreTooSlowForEveryPeerIsMarked() {
-    var detector = new SlowNodeDetector(liveness, () -> nowMillis);
-    for (int second = 0; second < 60; second++, nowMillis += 1_000) {
-      beat();
-      liveness.suspectSlowLink(3, second % 3);
-      detector.reconcile(pendingState);
-    }
-    KnownBug.showsIn(() -> assertThat(pendingState.metadata().membership().isSlow(3)).isTrue());
-  }
-
   private void beat() {
     var disk = new NodeReport.Disk(0, false);
     for (int node = 0; node < 5; node++) {

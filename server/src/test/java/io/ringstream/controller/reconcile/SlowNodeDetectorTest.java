@@ -42,6 +42,15 @@ class SlowNodeDetectorTest {
   }
 
   @Test
+  void aNodeWhoseLineIsChokedIsMarkedSoonerUnlessAllAre() {
+    var choked = new Delays(0, 2, SlowNode.CHOKED_MILLIS);
+    assertThat(pass(60, _ -> choked)).isEmpty();
+
+    assertThat(pass(SlowNodeDetector.MARK_CHOKED_AFTER_SECONDS, Map.of(3, choked)))
+        .containsExactly(new SlowNode(3, Cause.NETWORK));
+  }
+
+  @Test
   void aNodeThatLacksCpuIsNotBlamedForItsOtherDelays() {
     assertThat(pass(10, Map.of(3, new Delays(700, 400, 400))))
         .containsExactly(new SlowNode(3, Cause.CPU));
