@@ -45,6 +45,23 @@ The question is repeated every second, so a node that has withdrawn comes back i
 **The log.** A blocked log could have counted as one more overdue call. But one log shipper may serve all machines, and a node needs no log to work. So lines wait in a queue of 1 MiB, and are then dropped and counted.
 A caller still waits up to 100 ms for its line while the queue is empty, so that a node that is killed has written its last words.
 
+## Three seconds, and every kind of call
+
+A trial of 0.3.1 showed two gaps. With syncs of 6 to 7.5 s, acknowledgements stopped for up to 23 s, which is longer than for a dead disk: the node stayed, and handed over through its own slow syncs.
+And with renames that hung, ingest stopped for as long as the fault lasted, and nothing warned.
+
+| Option | Verdict |
+|---|---|
+| Lower the limit for every call to 3 s | Not built. A thread of low priority can be kept inside a read for seconds by a busy core. |
+| Time every `open`, `rename` and `unlink` | Only the log's rename and that of `DurableFiles` are. There are some forty other places, and more in Ratis. |
+| Sample the threads' stacks for calls on names | Not built. A purge that deletes many large files looks the same as one call that hangs. |
+| **Let the probe confirm** | Chosen. If its one byte is stuck too, 3 s are enough, and a node whose probes crawl withdraws too. The probe also creates, renames and deletes a file, so it meets a hang of those. |
+
+The shorter limit had a trap. An idle node meets a stall that all share only with its next probe, and its timer starts a tick later. So for three seconds it would say that it is well, and the busiest node would withdraw.
+A node's reply now also counts the time since its last probe ended.
+
+A node that has withdrawn stays out until no call has taken 2 s for ten seconds. It needs most of the nodes that hold replicas to be well, and no longer most of all members, so a member that was lost and repaired does not keep it in.
+
 ## What it does not cover
 
 - Two bad replicas of one shard. With one node dead and reads hanging on another, answers and a cut went on, but the shard that had both lost its leader once the second was marked slow.

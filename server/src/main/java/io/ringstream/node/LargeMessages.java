@@ -1,17 +1,15 @@
 package io.ringstream.node;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.EvictingQueue;
 import io.ringstream.metadata.SlowNode;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
-import java.util.Queue;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Tells whether this node's line is <i>choked</i>: it carries pings, but large messages only slowly
@@ -86,9 +84,13 @@ final class LargeMessages {
     recent.stream().filter(it -> !it.hasEnded).forEach(it -> it.millis += SlowNode.CHOKED_MILLIS);
     long quickest =
         recent.size() < SAMPLES ? 0 : recent.stream().mapToLong(it -> it.millis).min().orElse(0);
-    boolean isChoked = quickest >= Math.max(SlowNode.CHOKED_MILLIS, ROUND_TRIPS * (long) pingMillis);
+    boolean isChoked =
+        quickest >= Math.max(SlowNode.CHOKED_MILLIS, ROUND_TRIPS * (long) pingMillis);
     delayMillis = isChoked ? (int) quickest : 0;
-    send(peer, new Sample(ping), quickest >= 2L * pingMillis + DOUBT_MILLIS ? BYTES_IN_DOUBT : USUAL_BYTES);
+    send(
+        peer,
+        new Sample(ping),
+        quickest >= 2L * pingMillis + DOUBT_MILLIS ? BYTES_IN_DOUBT : USUAL_BYTES);
   }
 
   private void send(int peer, Sample sample, int bytes) {
@@ -98,7 +100,8 @@ final class LargeMessages {
         peers.call(peer, new Echo(new byte[bytes]), LatencyProbes.PING_TIMEOUT_MILLIS),
         _ -> {
           sample.hasEnded = true;
-          sample.millis = Math.min(loop.nowMillis() - sentMillis, sample.millis + SlowNode.CHOKED_MILLIS - 1);
+          sample.millis =
+              Math.min(loop.nowMillis() - sentMillis, sample.millis + SlowNode.CHOKED_MILLIS - 1);
         },
         failure -> {
           // A peer that is gone says nothing about the line.

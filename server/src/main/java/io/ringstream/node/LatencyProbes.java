@@ -1,12 +1,12 @@
 package io.ringstream.node;
 
-import io.ringstream.platform.codec.FeatureLevels;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.api.Status.Delays;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.SlowNode;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.platform.rpc.RpcRequest;
@@ -21,7 +21,8 @@ import java.util.function.Supplier;
  * Measures how long this node's machine makes it wait for the CPU, the disk and the network. Every
  * node runs the same small probes, whatever its load or its roles, so that the controller can
  * compare the results. Each figure is the median of the last five seconds, which a single pause
- * does not move; that of the network is their least, unless {@link LostPackets} finds many losses, or {@link LargeMessages} a choked line.
+ * does not move; that of the network is their least, unless {@link LostPackets} finds many losses,
+ * or {@link LargeMessages} a choked line.
  */
 public final class LatencyProbes {
   private static final long TICK_MILLIS = 50;
@@ -183,7 +184,10 @@ public final class LatencyProbes {
     loop.when(quickest, network::add, _ -> {});
     inbound.sample(pinged);
     if (others.size() > 1 && metadata != null && metadata.featureLevel() >= FeatureLevels.THIRD) {
-      large.sample(others.get(Math.floorMod(samples++ + peers.self(), others.size())), quickest, network.value);
+      large.sample(
+          others.get(Math.floorMod(samples++ + peers.self(), others.size())),
+          quickest,
+          network.value);
     }
     if (metadata != null && metadata.membership().member(peers.self()).isEmpty()) {
       inbound.forgetFailures();

@@ -1,6 +1,5 @@
 package io.ringstream.node;
 
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.metadata.SlowNode;
@@ -8,6 +7,7 @@ import io.ringstream.node.LargeMessages.Echo;
 import io.ringstream.node.LargeMessages.Echoed;
 import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.ManualRpc;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntBinaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -74,7 +74,10 @@ class LargeMessagesTest {
   private void run(int seconds, int pingMillis, IntBinaryOperator millisByPeerAndBytes) {
     for (int second = 0; second < seconds; second++) {
       peer = (peer + 1) % 3;
-      line.sample(peer, isCutOff ? new CompletableFuture<>() : CompletableFuture.completedFuture(0), pingMillis);
+      line.sample(
+          peer,
+          isCutOff ? new CompletableFuture<>() : CompletableFuture.completedFuture(0),
+          pingMillis);
       Echo echo = peers.waiting(Echo.class).getLast();
       largestBytes = Math.max(largestBytes, echo.padding().length);
       loop.after(

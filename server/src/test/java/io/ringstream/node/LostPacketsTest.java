@@ -3,7 +3,6 @@ package io.ringstream.node;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.KnownBug;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.config.NodeAddress;
@@ -18,7 +17,6 @@ import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 0 of five pings its peers for ten minutes. */
 class LostPacketsTest {

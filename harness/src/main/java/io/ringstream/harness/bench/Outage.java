@@ -50,7 +50,10 @@ record Outage(String name, Way way, Victim victim) {
     ClientStats run = ClientStats.of(history, all.getFirst().loss().nanos(), lastNanos);
     return IntStream.range(0, all.size())
         .filter(i -> all.get(i).untilNanos() <= endNanos)
-        .mapToObj(i -> all.get(i).figures(run, i + 1 < all.size() ? all.get(i + 1).loss().nanos() : lastNanos))
+        .mapToObj(
+            i ->
+                all.get(i)
+                    .figures(run, i + 1 < all.size() ? all.get(i + 1).loss().nanos() : lastNanos))
         .toList();
   }
 

@@ -1,6 +1,5 @@
 package io.ringstream.controller.reconcile;
 
-import io.ringstream.metadata.SlowNode;
 import static java.util.Objects.requireNonNull;
 
 import io.ringstream.controller.state.HeadReportTracker;
@@ -10,6 +9,7 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.RingAssignment;
 import io.ringstream.metadata.RingCheckpoint;
+import io.ringstream.metadata.SlowNode;
 import io.ringstream.platform.rpc.RpcException;
 import java.util.Optional;
 import java.util.function.LongSupplier;
@@ -22,7 +22,6 @@ import java.util.function.LongSupplier;
 final class EraReconciler {
   private static final long SHORT_REPLAY_LINKS_PER_NODE = 32_768;
   private static final long BALANCE_MAX_LAG_MILLIS = 10_000;
-
 
   /** A move replays at least what arrives while an era retires. */
   private static final long BALANCE_MAX_RETIRING_MILLIS = 2_500;
@@ -111,7 +110,8 @@ final class EraReconciler {
     if (!mayBalance(pendingState, generation)) {
       placer.postponeBalancing(generation);
     }
-    Optional<String> why = placer.whyMove(metadata, generation, replayIsShort || hasChokedHome(metadata, generation));
+    Optional<String> why =
+        placer.whyMove(metadata, generation, replayIsShort || hasChokedHome(metadata, generation));
     if (why.isPresent()) {
       // The head and the stages then leave a silent node at the same time as the homes.
       metadata.membership().workers().stream().filter(placer::isSilent).forEach(liveness::suspect);
@@ -130,13 +130,15 @@ final class EraReconciler {
     }
     return retiresQuickly
         && pendingState.metadata().forests().building() == null
-        && ringProgress.lagsAtMost(generation, pendingState.ringWatermark(), BALANCE_MAX_LAG_MILLIS);
+        && ringProgress.lagsAtMost(
+            generation, pendingState.ringWatermark(), BALANCE_MAX_LAG_MILLIS);
   }
 
   /** No era would end or retire through such a home, so there is no short replay to wait for. */
   private boolean hasChokedHome(ClusterMetadata metadata, ForestGeneration generation) {
     return metadata.membership().slow().stream()
         .map(SlowNode::node)
-        .anyMatch(node -> SlowNodeDetector.isChoked(liveness, node) && generation.ring().runsOn(node));
+        .anyMatch(
+            node -> SlowNodeDetector.isChoked(liveness, node) && generation.ring().runsOn(node));
   }
 }

@@ -132,7 +132,12 @@ public final class SlowNodeDetector {
               next ->
                   !metadata.membership().isSlow(next.node())
                       && !isUnreachable(liveness, next.node()))
-          .filter(next -> history(next.node()).laggingSeconds >= (isChoked(liveness, next.node()) ? MARK_CHOKED_AFTER_SECONDS : MARK_AFTER_SECONDS))
+          .filter(
+              next ->
+                  history(next.node()).laggingSeconds
+                      >= (isChoked(liveness, next.node())
+                          ? MARK_CHOKED_AFTER_SECONDS
+                          : MARK_AFTER_SECONDS))
           .findFirst()
           .ifPresent(
               next -> {
@@ -157,7 +162,10 @@ public final class SlowNodeDetector {
   }
 
   static boolean isChoked(NodeLiveness liveness, int node) {
-    return liveness.nodeReport(node).filter(report -> report.delays().networkMs() >= SlowNode.CHOKED_MILLIS).isPresent();
+    return liveness
+        .nodeReport(node)
+        .filter(report -> report.delays().networkMs() >= SlowNode.CHOKED_MILLIS)
+        .isPresent();
   }
 
   private static boolean isUnreachable(NodeLiveness liveness, int node) {

@@ -16,9 +16,9 @@ final class EraFill {
    * A new ring epoch does an era's rounds again. On slow nodes, an era therefore ends after this
    * much of their time, unless it is nearly empty.
    *
-   * <p>The property is for trials. Each second less takes up to 0.3 s off the gap after a loss under
-   * the burst, but every era's end costs messages and delays some answers. Lower it once that cost
-   * is known to be small: see journal/replay-length.md.
+   * <p>The property is for trials. Each second less takes up to 0.3 s off the gap after a loss
+   * under the burst, but every era's end costs messages and delays some answers. Lower it once that
+   * cost is known to be small: see journal/replay-length.md.
    */
   private static final long MAX_ROUND_MILLIS = Long.getLong("ringstream.eraMillis", 5_000);
 

@@ -2,7 +2,6 @@ package io.ringstream.controller.reconcile;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.KnownBug;
 import io.ringstream.api.Status;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.ControllerState;
@@ -18,7 +17,6 @@ import io.ringstream.watch.WatchState;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RingReconcilerTest {
   private long nowMillis;
