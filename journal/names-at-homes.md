@@ -32,9 +32,15 @@ A node of 2 GB now has 35 MiB for 730,000 records. A miss at the feeder still co
 
 These are ns of CPU for a name, in lookups of 4,096, with all files in the page cache. The two builds took turns.
 
-NUMBERS
+| The name is | Before | With the cache |
+|---|--:|--:|
+| One of 200,000 in use | 3,050; 2,542; 2,852 | **128; 118; 88** |
+| Any of 20 million, so that the cache only costs | 2,424; 2,493; 2,902 | 2,855; 3,049; 3,090 |
+| New | 307; 170; 270 | 314; 336; 217 |
 
-By the model, that saves 0.9 µs a link on 64 nodes and 0.4 on eight, and more where the reads reach the disk. The filters hold 8% fewer entities: 200 million a node.
+The machine was overloaded, and the same build varied by a half. A name that the cache lacks seems to cost some tens of ns more if it is new, and up to a fifth more if it is read.
+
+With the model's counts, that saves 0.9 µs a link on 64 nodes and 0.35 on eight, and more where the reads reach the disk. The filters hold 8% fewer entities: 200 million a node.
 
 ## Merging once, and copying the result
 
