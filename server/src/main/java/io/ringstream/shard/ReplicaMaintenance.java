@@ -336,7 +336,7 @@ final class ReplicaMaintenance {
               .map(
                   rules ->
                       new ReplicaPurge(
-                          shard, rules, purgeContext, machine.pairCounts(), maintenance.loop()))
+                          shard, rules, purgeContext, machine.pairCounts(), maintenance.loop(), metadata.isLarge()))
               .orElse(null);
     }
     if (purge == null) {
@@ -344,7 +344,7 @@ final class ReplicaMaintenance {
       return;
     }
     long end = purge.rules().end();
-    if (store.end() < end) {
+    if (store.end() < end || !purge.mayBegin()) {
       rest();
     } else if (end > 0 && (!isLogErasedForPurge || store.closedEnd() < end)) {
       eraseLog(() -> isLogErasedForPurge = true);

@@ -18,7 +18,6 @@ import io.ringstream.shard.store.SpanList;
 import io.ringstream.shard.store.StoredChunk;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,7 +31,6 @@ final class ReplicaPurge implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaPurge.class);
   private static final long STEP_MILLIS = 20;
   private static final int STEP_TURNS = 64;
-  private static final long MAX_OWED_REST_MILLIS = 300;
 
   private final int shard;
   private final ReadFilter rules;
@@ -44,7 +42,7 @@ final class ReplicaPurge implements AutoCloseable {
   private final EventLoop clock;
   private final StepReservation room;
   private final long startMillis;
-  private long restUntilMillis;
+  private final PurgePace pace;
   private long purgedTo;
   private @Nullable Search search;
   private @Nullable Segment segment;
@@ -74,7 +72,8 @@ final class ReplicaPurge implements AutoCloseable {
       ReadFilter rules,
       IndexPurge.Context context,
       PairCounts pairCounts,
-      EventLoop clock) {
+      EventLoop clock,
+      boolean isLarge) {
     this.shard = shard;
     this.rules = rules;
     this.context = context;
@@ -84,7 +83,11 @@ final class ReplicaPurge implements AutoCloseable {
     this.clock = clock;
     room = new StepReservation(context.ledger());
     startMillis = clock.nowMillis();
-    restUntilMillis = startMillis;
+    pace = new PurgePace(clock, shard, isLarge);
+  }
+
+  boolean mayBegin() {
+    return pace.mayBegin();
   }
 
   ReadFilter rules() {
@@ -93,15 +96,7 @@ final class ReplicaPurge implements AutoCloseable {
 
   /** The log must have been erased, and the segments closed, up to the end of the rules. */
   Outcome step() {
-    if (clock.nowMillis() < restUntilMillis - MAX_OWED_REST_MILLIS && !isShortOfRoom()) {
-      return Outcome.WAITS;
-    }
-    long beganMillis = clock.nowMillis();
-    LongSupplier restMillis = clock.startBackgroundStep();
-    Outcome outcome = work();
-    restUntilMillis =
-        clock.nowMillis() + Math.max(0, restUntilMillis - beganMillis) + restMillis.getAsLong();
-    return outcome;
+    return pace.mustRest() && !isShortOfRoom() ? Outcome.WAITS : pace.timed(this::work);
   }
 
   /** A purge gives way to ingest, unless ingest will soon need the room that it frees. */

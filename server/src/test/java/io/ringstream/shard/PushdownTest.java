@@ -301,7 +301,7 @@ class PushdownTest {
       var context =
           new IndexPurge.Context(
               one.store(), one.machine.index(), DiskLedger.unlimited(), 1, 100_000);
-      try (var purge = new ReplicaPurge(0, rules, context, one.machine.pairCounts(), loop)) {
+      try (var purge = new ReplicaPurge(0, rules, context, one.machine.pairCounts(), loop, false)) {
         for (int step = 0; step < maxSteps; step++) {
           if (purge.step() == ReplicaPurge.Outcome.DONE) {
             one.machine.notePurged(rules.jobsThrough(), rules.end());
