@@ -37,7 +37,12 @@ import java.util.stream.Collectors;
 /** Serves the controller's requests for bulk builds. It runs one task of each at a time. */
 public final class BuildWorker {
   /** A request for a task is answered when the task ends, or else with its progress after this. */
-  private static final long HOLD_MILLIS = 200;
+  private static final long MIN_HOLD_MILLIS = 200;
+
+  private static final long MAX_HOLD_MILLIS = 2_000;
+
+  /** All nodes together then report 80 times a second, which is 5% of the controller's core. */
+  private static final long HOLD_MILLIS_PER_NODE = 12;
 
   /**
    * Blocks that have been read are kept while the disk has this many times their size to spare.
@@ -130,7 +135,8 @@ public final class BuildWorker {
     TaskAttempt attempt = requireNonNull(attempts.get(generation));
     var reply = new CompletableFuture<TaskStatus>();
     attempt.relocate(request.sources());
-    attempt.await(HOLD_MILLIS, () -> reply.complete(status(request)));
+    long holdMillis = HOLD_MILLIS_PER_NODE * metadataCache.metadata().membership().members().size();
+    attempt.await(Math.clamp(holdMillis, MIN_HOLD_MILLIS, MAX_HOLD_MILLIS), () -> reply.complete(status(request)));
     return reply;
   }
 

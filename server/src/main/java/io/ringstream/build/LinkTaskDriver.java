@@ -13,11 +13,12 @@ import io.ringstream.model.NameHasher;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.shard.read.GenerationLinks;
 import io.ringstream.shard.store.PositionRange;
+import io.ringstream.metadata.JobMatchCounts;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Drives a task of the first step, which reads this node's replica of a shard from start to end.
+ * Drives a task of the first step, which reads this node's replica of a shard, or a part of it.
  */
 final class LinkTaskDriver implements TaskDriver {
   private static final Logger LOG = LoggerFactory.getLogger(LinkTaskDriver.class);
@@ -25,13 +26,14 @@ final class LinkTaskDriver implements TaskDriver {
   private static final int MEMORY_BYTES_PER_SLICE_LINK = 256;
 
   private final TaskId id;
-  private final long end;
+  private final BuildSpec.ShardPart part;
+  private final boolean readsAll;
   private final int sliceLinks;
   private final GenerationLinks.Reader reader;
   private final NameHasher hasher;
   private final ContractTask task;
   private final SharedScan.Member scan;
-  private LinksRead read = LinksRead.NONE;
+  private LinksRead read;
 
   LinkTaskDriver(
       TaskId id,
@@ -42,7 +44,9 @@ final class LinkTaskDriver implements TaskDriver {
       TaskOutput output) {
     this.id = id;
     this.scan = scan;
-    this.end = spec.positions().get(id.task());
+    this.part = spec.part(id.task());
+    this.readsAll = spec.splits() == 0;
+    this.read = new LinksRead(part.from(), 0, JobMatchCounts.NONE);
     this.sliceLinks =
         Math.clamp(spec.memoryBytes() / MEMORY_BYTES_PER_SLICE_LINK, 1, MAX_SLICE_LINKS);
     this.reader = reader;
@@ -52,7 +56,7 @@ final class LinkTaskDriver implements TaskDriver {
 
   @Override
   public TaskDriver.Outcome advance() {
-    if (read.position() == end) {
+    if (read.position() == part.to()) {
       return TaskDriver.Outcome.DONE;
     }
     if (scan.mustWait()) {
@@ -62,7 +66,7 @@ final class LinkTaskDriver implements TaskDriver {
     try {
       slice =
           reader
-              .read(id.generation(), id.task(), new PositionRange(read.position(), end), sliceLinks)
+              .read(id.generation(), part.shard(), new PositionRange(read.position(), part.to()), sliceLinks)
               .filterInto(
                   (chunk, rows, positions) ->
                       task.add(new HashedChunk(chunk, positions, hasher), rows));
@@ -88,9 +92,10 @@ final class LinkTaskDriver implements TaskDriver {
     if (!ForestGeneration.isOfView(id.generation())) {
       // The fault tests take this line as proof that the shard's own links were read.
       LOG.info(
-          "The build of generation {} has read all of shard {}, and kept {} links",
+          "The build of generation {} has read {} of shard {}, and kept {} links",
           id.generation(),
-          id.task(),
+          readsAll ? "all" : "a part",
+          part.shard(),
           read.links());
     }
     return task.finish();

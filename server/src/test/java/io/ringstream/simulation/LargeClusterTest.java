@@ -1,5 +1,6 @@
 package io.ringstream.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static io.ringstream.simulation.World.MILLI;
 import static io.ringstream.simulation.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,6 +27,9 @@ import io.ringstream.model.PackedChunk;
 import io.ringstream.platform.fair.ClientKey;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.shard.protocol.ShardMessages.FeedWindow;
+import io.ringstream.api.Job;
+import io.ringstream.controller.protocol.BuildMessages.RunTask;
+import io.ringstream.service.Author;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.time.Duration;
@@ -156,6 +160,35 @@ class LargeClusterTest {
 
   private List<Integer> homes() throws IOException {
     return metadata().forests().serving().ring().homes().nodesByPartition();
+  }
+
+  @Test
+  void aCutIsBuiltByTheOtherNodesFromHalvesOfTheShards() throws IOException {
+    sendFor(2 * SECOND);
+    var runners = new HashSet<Integer>();
+    var readingTasks = new HashSet<Integer>();
+    fleet
+        .network()
+        .listen(
+            (_, to, request) -> {
+              if (request instanceof RunTask task) {
+                runners.add(to);
+                readingTasks.add(task.id().step() == 0 ? task.id().task() : 0);
+              }
+            });
+
+    fleet.ask(
+        node ->
+            node.jobs().place(Job.Kind.CUT, "cut", "dst.endsWith('7')", null, Author.cluster("operator")),
+        _ -> {},
+        _ -> {});
+    world.runFor(20 * SECOND);
+
+    ForestGeneration serving = metadata().forests().serving();
+    assertThat(serving.id()).isEqualTo(2);
+    assertThat(requireNonNull(serving.directory().base()).links()).isEqualTo(sent - sent / 10);
+    assertThat(readingTasks).hasSize(2 * NODES);
+    assertThat(runners).hasSize(NODES - 5).noneMatch(metadata()::isSpared);
   }
 
   private ClusterMetadata metadata() throws IOException {

@@ -49,6 +49,7 @@ final class BuildCoordinator {
   private final long startedMillis;
   private final BooleanSupplier takeTurn;
   private final OutputLocations locations = new OutputLocations();
+  private final TaskTimes times = new TaskTimes();
   private final Map<Integer, WorkerClient> workers = new TreeMap<>();
   private final Map<TaskId, HandedOver> handedOver = new HashMap<>();
   private ClusterMetadata metadata;
@@ -162,15 +163,17 @@ final class BuildCoordinator {
             .noneMatch(worker -> worker.isAwaited() && !liveness.isDown(worker.node()));
   }
 
-  /** All tasks get the memory of the smallest node, so that any node can repeat any of them. */
+  /**
+   * All tasks get the memory of the smallest node, so that any node can repeat any of them. A large
+   * cluster reads its shards in halves, so that two nodes can share that of a spared or lost one.
+   */
   private BuildPlan currentPlan() {
     long memoryBytes = usable().mapToLong(WorkerClient::memoryBytes).min().orElseThrow();
     if (plan == null || memoryBytes < plan.spec().memoryBytes()) {
       List<Long> positions = LongStream.of(committedBase().positions()).boxed().toList();
       int partitions = generation.directory().partitions().size();
-      plan =
-          new BuildPlan(
-              generation.id(), new BuildSpec(positions, partitions, memoryBytes), locations);
+      var spec = new BuildSpec(positions, partitions, memoryBytes, metadata.isLarge() ? 1 : 0);
+      plan = new BuildPlan(generation.id(), spec, locations);
     }
     return plan;
   }
@@ -198,7 +201,7 @@ final class BuildCoordinator {
 
   private void runDueTasks(BuildPlan current) {
     List<TaskPlacer.Slot> slots = usable().map(this::slot).toList();
-    Map<Integer, TaskId> placed = TaskPlacer.place(due, slots, this::candidates);
+    Map<Integer, TaskId> placed = TaskPlacer.place(due, slots, id -> candidates(current.spec(), id));
     for (WorkerClient worker : usable().toList()) {
       TaskId task = placed.get(worker.node());
       if (task == null) {
@@ -216,21 +219,24 @@ final class BuildCoordinator {
         worker.status().filter(RunningTask::lacksRoom).isPresent()
             ? TaskPlacer.DUPLICATE_AFTER_MILLIS
             : worker.stalledMillis();
-    return new TaskPlacer.Slot(
-        worker.node(), metadata.membership().isSlow(worker.node()), worker.task(), stalledMillis);
+    boolean isSlow =
+        metadata.membership().isSlow(worker.node())
+            || worker.task().filter(id -> times.isOverdue(id, worker.taskMillis())).isPresent();
+    return new TaskPlacer.Slot(worker.node(), isSlow, worker.task(), stalledMillis);
   }
 
-  private List<Integer> candidates(TaskId id) {
+  private List<Integer> candidates(BuildSpec spec, TaskId id) {
+    int shard = spec.part(id.task()).shard();
     List<Integer> replicas =
         id.step() == 0
-            ? metadata.placements().placement(id.task()).holders()
+            ? metadata.placements().placement(shard).holders()
             : generation.directory().replicas(id.task());
     Map<Boolean, List<Integer>> byHavingInput =
         metadata.fittestFirst(replicas).stream()
             .filter(node -> workers.containsKey(node) && workers.get(node).isUsable())
             .collect(
                 Collectors.partitioningBy(
-                    node -> id.step() > 0 || liveness.hasCompleteReplica(node, id.task())));
+                    node -> id.step() > 0 || liveness.hasCompleteReplica(node, shard)));
     List<Integer> able =
         Stream.concat(
                 locations.reliableAmong(requireNonNull(byHavingInput.get(true))).stream(),
@@ -255,6 +261,7 @@ final class BuildCoordinator {
       locations.add(worker.node(), finished);
       TaskId id = finished.result().id();
       if (due.contains(id)) {
+        times.finished(id, worker.taskMillis());
         boolean keepsLaterSteps = requireNonNull(plan).accept(finished.result());
         due = due.stream().filter(other -> !other.equals(id)).toList();
         if (!keepsLaterSteps) {

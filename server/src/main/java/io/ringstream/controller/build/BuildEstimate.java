@@ -37,13 +37,13 @@ final class BuildEstimate {
     this.plan = plan;
     plan.results(0)
         .forEach(
-            (shard, result) ->
-                add(plan.spec().positions().get(shard), result.counts(), result.sentBytes()));
+            (task, result) ->
+                add(plan.spec().part(task).length(), result.counts(), result.sentBytes()));
     var counted = new HashSet<>(plan.results(0).keySet());
     for (RunningTask task : running) {
-      int shard = task.id().task();
-      if (task.id().equals(plan.idOf(0, shard)) && counted.add(shard)) {
-        add(task.read().position(), task.read().counts(), task.sentBytes());
+      int number = task.id().task();
+      if (task.id().equals(plan.idOf(0, number)) && counted.add(number)) {
+        add(task.read().position() - plan.spec().part(number).from(), task.read().counts(), task.sentBytes());
       }
     }
   }
@@ -54,7 +54,7 @@ final class BuildEstimate {
   }
 
   boolean hasReadAll() {
-    return plan.results(0).size() == plan.spec().shards();
+    return plan.results(0).size() == BuildStep.FIRST.tasks(plan.spec());
   }
 
   /** What the first step will have sent in all, and as much again for the step that reads it. */
@@ -74,8 +74,8 @@ final class BuildEstimate {
     return new BuildProgress(jobStep(), done, positions + Math.round(later) - done);
   }
 
-  private void add(long position, JobMatchCounts found, long bytes) {
-    positionsRead += position;
+  private void add(long positions, JobMatchCounts found, long bytes) {
+    positionsRead += positions;
     counts = counts.plus(found);
     sentBytes += bytes;
   }

@@ -13,7 +13,7 @@ import java.util.function.Function;
 
 /**
  * Decides which node runs which of the tasks that are due. Two attempts at one task do no harm, so
- * a task that is stalled or on a slow node is also given to another node that has nothing to do.
+ * a task that is stalled or slow is also given to another node that has nothing to do.
  */
 final class TaskPlacer {
   static final long DUPLICATE_AFTER_MILLIS = 1_000;

@@ -34,6 +34,7 @@ final class WorkerClient {
   private long memoryBytes = Long.MAX_VALUE;
   private @Nullable TaskId task;
   private @Nullable RunningTask status;
+  private long taskSinceMillis;
   private boolean isListed;
   private long listedMillis;
   private boolean needsListing = true;
@@ -66,6 +67,11 @@ final class WorkerClient {
   /** The last report on that task. */
   Optional<RunningTask> status() {
     return Optional.ofNullable(status);
+  }
+
+  /** How long ago it was given its last task. */
+  long taskMillis() {
+    return endpoint.loop().nowMillis() - taskSinceMillis;
   }
 
   long stalledMillis() {
@@ -180,7 +186,10 @@ final class WorkerClient {
   }
 
   private void setTask(@Nullable TaskId next) {
-    status = Objects.equals(task, next) ? status : null;
+    if (!Objects.equals(task, next)) {
+      status = null;
+      taskSinceMillis = endpoint.loop().nowMillis();
+    }
     task = next;
   }
 }

@@ -24,10 +24,11 @@ public final class ContractTask implements AutoCloseable {
    */
   private int strangeness;
 
-  public ContractTask(BuildSpec spec, int shard, TaskOutput output) {
-    context = new TaskContext(spec, shard, output);
+  public ContractTask(BuildSpec spec, int task, TaskOutput output) {
+    BuildSpec.ShardPart part = spec.part(task);
+    context = new TaskContext(spec, part.shard(), output);
     // Names that are seen only once need no room, and fresh memory costs page faults.
-    filter = new CycleFilter(context, spec.memoryBytes(), spec.positions().get(shard) / 2);
+    filter = new CycleFilter(context, spec.memoryBytes(), part.length() / 2);
     sightings = context.newSender(Channel.SIGHTINGS);
     pins = context.newSender(Channel.PINS);
   }
