@@ -136,7 +136,9 @@ public final class BuildWorker {
     var reply = new CompletableFuture<TaskStatus>();
     attempt.relocate(request.sources());
     long holdMillis = HOLD_MILLIS_PER_NODE * metadataCache.metadata().membership().members().size();
-    attempt.await(Math.clamp(holdMillis, MIN_HOLD_MILLIS, MAX_HOLD_MILLIS), () -> reply.complete(status(request)));
+    attempt.await(
+        Math.clamp(holdMillis, MIN_HOLD_MILLIS, MAX_HOLD_MILLIS),
+        () -> reply.complete(status(request)));
     return reply;
   }
 

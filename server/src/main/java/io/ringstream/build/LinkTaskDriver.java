@@ -8,18 +8,16 @@ import io.ringstream.forest.bulk.HashedChunk;
 import io.ringstream.forest.bulk.TaskOutput;
 import io.ringstream.forest.bulk.TaskSummary;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.model.Label;
 import io.ringstream.model.NameHasher;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.shard.read.GenerationLinks;
 import io.ringstream.shard.store.PositionRange;
-import io.ringstream.metadata.JobMatchCounts;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Drives a task of the first step, which reads this node's replica of a shard, or a part of it.
- */
+/** Drives a task of the first step, which reads this node's replica of a shard, or a part of it. */
 final class LinkTaskDriver implements TaskDriver {
   private static final Logger LOG = LoggerFactory.getLogger(LinkTaskDriver.class);
   private static final int MAX_SLICE_LINKS = 16_384;
@@ -66,7 +64,11 @@ final class LinkTaskDriver implements TaskDriver {
     try {
       slice =
           reader
-              .read(id.generation(), part.shard(), new PositionRange(read.position(), part.to()), sliceLinks)
+              .read(
+                  id.generation(),
+                  part.shard(),
+                  new PositionRange(read.position(), part.to()),
+                  sliceLinks)
               .filterInto(
                   (chunk, rows, positions) ->
                       task.add(new HashedChunk(chunk, positions, hasher), rows));

@@ -336,7 +336,12 @@ final class ReplicaMaintenance {
               .map(
                   rules ->
                       new ReplicaPurge(
-                          shard, rules, purgeContext, machine.pairCounts(), maintenance.loop(), metadata.isLarge()))
+                          shard,
+                          rules,
+                          purgeContext,
+                          machine.pairCounts(),
+                          maintenance.loop(),
+                          metadata.isLarge()))
               .orElse(null);
     }
     if (purge == null) {

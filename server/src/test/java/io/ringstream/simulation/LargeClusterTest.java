@@ -1,16 +1,18 @@
 package io.ringstream.simulation;
 
-import static java.util.Objects.requireNonNull;
 import static io.ringstream.simulation.World.MILLI;
 import static io.ringstream.simulation.World.SECOND;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
+import io.ringstream.api.Job;
 import io.ringstream.api.Link;
 import io.ringstream.api.Status;
+import io.ringstream.controller.protocol.BuildMessages.RunTask;
 import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
 import io.ringstream.controller.protocol.ControllerMessages.ReportShardProgress;
 import io.ringstream.controller.protocol.GatherMessages.GatheredHeartbeats;
@@ -25,11 +27,9 @@ import io.ringstream.model.Batch;
 import io.ringstream.model.ChunkBuilder;
 import io.ringstream.model.PackedChunk;
 import io.ringstream.platform.fair.ClientKey;
+import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.shard.protocol.ShardMessages.FeedWindow;
-import io.ringstream.api.Job;
-import io.ringstream.controller.protocol.BuildMessages.RunTask;
-import io.ringstream.service.Author;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.time.Duration;
@@ -179,7 +179,8 @@ class LargeClusterTest {
 
     fleet.ask(
         node ->
-            node.jobs().place(Job.Kind.CUT, "cut", "dst.endsWith('7')", null, Author.cluster("operator")),
+            node.jobs()
+                .place(Job.Kind.CUT, "cut", "dst.endsWith('7')", null, Author.cluster("operator")),
         _ -> {},
         _ -> {});
     world.runFor(20 * SECOND);

@@ -201,7 +201,8 @@ final class BuildCoordinator {
 
   private void runDueTasks(BuildPlan current) {
     List<TaskPlacer.Slot> slots = usable().map(this::slot).toList();
-    Map<Integer, TaskId> placed = TaskPlacer.place(due, slots, id -> candidates(current.spec(), id));
+    Map<Integer, TaskId> placed =
+        TaskPlacer.place(due, slots, id -> candidates(current.spec(), id));
     for (WorkerClient worker : usable().toList()) {
       TaskId task = placed.get(worker.node());
       if (task == null) {

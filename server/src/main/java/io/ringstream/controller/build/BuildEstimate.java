@@ -43,7 +43,10 @@ final class BuildEstimate {
     for (RunningTask task : running) {
       int number = task.id().task();
       if (task.id().equals(plan.idOf(0, number)) && counted.add(number)) {
-        add(task.read().position() - plan.spec().part(number).from(), task.read().counts(), task.sentBytes());
+        add(
+            task.read().position() - plan.spec().part(number).from(),
+            task.read().counts(),
+            task.sentBytes());
       }
     }
   }

@@ -1,8 +1,8 @@
 package io.ringstream.forest.bulk;
 
 import io.ringstream.forest.DirectoryPartitioner;
-import io.ringstream.platform.codec.Since;
 import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -14,7 +14,11 @@ import java.util.stream.IntStream;
  *     less with a smaller budget.
  * @param splits each shard is read by so many tasks more than one, in equal parts
  */
-public record BuildSpec(List<Long> positions, int partitions, long memoryBytes, @Since(FeatureLevels.THIRD) int splits) {
+public record BuildSpec(
+    List<Long> positions,
+    int partitions,
+    long memoryBytes,
+    @Since(FeatureLevels.THIRD) int splits) {
   private static final int MAX_CACHE_ENTRIES = 1 << 15;
 
   /** One task takes about as long over that many as the barriers of another round would. */

@@ -1,6 +1,5 @@
 package io.ringstream.platform.loop;
 
-import io.ringstream.platform.os.SpareTime;
 import io.ringstream.platform.os.ThreadPriorities;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class ThreadEventLoop implements EventLoop {
   private static final CoreUse USE =
       new CoreUse(CoreUse.cpuNanosOfThisProcess(), System.nanoTime());
-  private static final TransferPace TRANSFERS = new TransferPace(SpareTime::ofOnlyCore);
+  private static final TransferPace TRANSFERS = TransferPace.ofThisProcess();
 
   private final String name;
   private final ScheduledExecutorService thread;

@@ -2,10 +2,12 @@ package io.ringstream.platform.loop;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.ringstream.platform.os.SpareTime;
-import java.util.Optional;
+import io.ringstream.platform.os.CoreLoad;
+import io.ringstream.platform.os.ThreadPriorities;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the bytes that a node sends for a new generation to what its core has time for. The
@@ -14,12 +16,12 @@ import java.util.function.Supplier;
  */
 public final class TransferPace {
   /** For a node with several cores, and for the simulation. */
-  public static final TransferPace UNLIMITED = new TransferPace(Optional::empty);
+  public static final TransferPace UNLIMITED = new TransferPace(null);
 
   /** A build ends even on a full core. Between virtual machines, this takes a sixth of one. */
   static final double MIN_BYTES_PER_MILLI = 6_000;
 
-  private static final double TARGET_BUSY = 0.75;
+  private static final double TARGET_PERCENT = 75;
   private static final double MAX_GROWTH = 16;
   private static final long SAMPLE_MILLIS = 200;
 
@@ -29,22 +31,27 @@ public final class TransferPace {
   /** A reply that waited longer might find that its caller has given up. */
   private static final double MAX_WAIT_MILLIS = 3_000;
 
-  private final Supplier<Optional<SpareTime>> core;
-  private Optional<SpareTime> sampled;
+  private final @Nullable IntSupplier busyPercent;
   private long sampledMillis = Long.MIN_VALUE / 2;
   private long sentBytes;
   private double bytesPerMilli = Double.POSITIVE_INFINITY;
   private double freeAtMillis = Double.NEGATIVE_INFINITY;
 
-  TransferPace(Supplier<Optional<SpareTime>> core) {
-    this.core = core;
-    this.sampled = core.get();
+  /** {@code busyPercent} is of the time since its last call. */
+  TransferPace(@Nullable IntSupplier busyPercent) {
+    this.busyPercent = busyPercent;
+  }
+
+  static TransferPace ofThisProcess() {
+    return ThreadPriorities.SHARE_ONE_CORE
+        ? new TransferPace(new CoreLoad(Path.of("/proc"))::busyPercent)
+        : UNLIMITED;
   }
 
   /** The most that the next reply should have. */
   public synchronized int replyBytes(long nowMillis) {
-    if (sampled.isPresent() && nowMillis - sampledMillis >= SAMPLE_MILLIS) {
-      core.get().ifPresent(now -> adapt(now, nowMillis));
+    if (busyPercent != null && nowMillis - sampledMillis >= SAMPLE_MILLIS) {
+      adapt(busyPercent.getAsInt(), nowMillis);
     }
     return (int) (bytesPerMilli * REPLY_MILLIS);
   }
@@ -57,7 +64,7 @@ public final class TransferPace {
 
   /** Returns how long a reply of that size must wait. */
   synchronized long take(long bytes, long nowMillis) {
-    if (sampled.isEmpty()) {
+    if (busyPercent == null) {
       return 0;
     }
     double waitMillis = Math.clamp(freeAtMillis - nowMillis, 0, MAX_WAIT_MILLIS);
@@ -67,11 +74,10 @@ public final class TransferPace {
   }
 
   /** It counts all of the core's load as the transfers' own, and so never overshoots. */
-  private void adapt(SpareTime now, long nowMillis) {
-    double growth = Math.min(MAX_GROWTH, TARGET_BUSY / now.busySince(sampled.orElseThrow()));
+  private void adapt(int percent, long nowMillis) {
+    double growth = Math.min(MAX_GROWTH, TARGET_PERCENT / percent);
     double sent = Math.min(bytesPerMilli, (double) sentBytes / (nowMillis - sampledMillis));
     bytesPerMilli = Math.max(MIN_BYTES_PER_MILLI, Math.max(MIN_BYTES_PER_MILLI, sent) * growth);
-    sampled = Optional.of(now);
     sampledMillis = nowMillis;
     sentBytes = 0;
   }

@@ -3,7 +3,6 @@ package io.ringstream.platform.os;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Optional;
 import java.util.concurrent.ThreadFactory;
 import java.util.stream.Stream;
 
@@ -12,10 +11,8 @@ import java.util.stream.Stream;
  * share it evenly between taking on new work and finishing what has been promised.
  */
 public final class ThreadPriorities {
-  static final Optional<Integer> ONLY_CORE = LinuxSyscalls.isHere() ? onlyCore() : Optional.empty();
-
   /** Whether the system lets this process run on only one core. */
-  public static final boolean SHARE_ONE_CORE = ONLY_CORE.isPresent();
+  public static final boolean SHARE_ONE_CORE = LinuxSyscalls.isHere() && hasOneCore();
 
   /** A thread of low priority gets a third of the time of any other that wants the core. */
   private static final int NICENESS = 5;
@@ -76,14 +73,11 @@ public final class ThreadPriorities {
     }
   }
 
-  private static Optional<Integer> onlyCore() {
+  private static boolean hasOneCore() {
     try (Stream<String> status = Files.lines(Path.of("/proc/self/status"))) {
-      return status
-          .filter(line -> line.matches("Cpus_allowed_list:\\s*\\d+"))
-          .map(line -> Integer.parseInt(line.replaceAll("\\D", "")))
-          .findFirst();
+      return status.anyMatch(line -> line.matches("Cpus_allowed_list:\\s*\\d+"));
     } catch (IOException notMounted) {
-      return Optional.empty();
+      return false;
     }
   }
 

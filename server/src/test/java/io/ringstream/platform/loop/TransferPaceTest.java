@@ -2,19 +2,16 @@ package io.ringstream.platform.loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ringstream.platform.os.SpareTime;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** A node always has more to send, and its core counts microseconds. */
+/** A node always has more to send. */
 class TransferPaceTest {
   private static final double MICROS_PER_BYTE = 0.01;
 
   private long nowMillis;
   private long busyMicros;
-  private final TransferPace pace =
-      new TransferPace(
-          () -> Optional.of(new SpareTime(nowMillis * 1_000 - busyMicros, nowMillis * 1_000)));
+  private long sampledMillis = -1;
+  private final TransferPace pace = new TransferPace(this::busyPercent);
 
   @Test
   void itSendsWhatLeavesAQuarterOfTheCoreSpare() {
@@ -39,6 +36,13 @@ class TransferPaceTest {
 
     assertThat(unlimited.replyBytes(0)).isEqualTo(Integer.MAX_VALUE);
     assertThat(unlimited.take(1 << 30, 0) + unlimited.take(1 << 30, 0)).isZero();
+  }
+
+  private int busyPercent() {
+    long percent = Math.round(busyMicros / 10.0 / (nowMillis - sampledMillis));
+    busyMicros = 0;
+    sampledMillis = nowMillis;
+    return (int) percent;
   }
 
   private double bytesPerMilliBeside(double otherLoad) {
