@@ -25,7 +25,7 @@ public final class HomeGrid {
     return columns;
   }
 
-  int homes() {
+  public int homes() {
     return nodes.length;
   }
 

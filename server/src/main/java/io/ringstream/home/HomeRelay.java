@@ -169,7 +169,8 @@ final class HomeRelay {
       if (leg.plan() == null) {
         return leg.to() == Stop.HOME ? NEEDED_NODES : NEXT_STOPS;
       }
-      boolean homeCounts = leg.step().number() == 0 || leg.bringsGrowths();
+      boolean homeCounts =
+          (leg.step().number() == 0 && leg.plan().countsClaims()) || leg.bringsGrowths();
       return leg.to() != Stop.HOME || homeCounts ? ALL_HOMES : NEEDED_NODES;
     }
   }

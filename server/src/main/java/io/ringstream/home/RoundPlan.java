@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
  * how many windows to await, and where the letters go next.
  *
  * @param windows all of the round
+ * @param countsClaims whether every home hears of the claims, and so learns when the round ends
  * @param sumsGrowths whether windows offer their small growths to the homes of their sets
  * @param hubs null if the letters go over the grid
  */
 public record RoundPlan(
     int windows,
     int rowWindows,
+    @Since(FeatureLevels.THIRD) boolean countsClaims,
     @Since(FeatureLevels.THIRD) boolean sumsGrowths,
     @Nullable Hubs hubs) {
   /**

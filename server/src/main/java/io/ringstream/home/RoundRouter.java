@@ -40,6 +40,9 @@ public final class RoundRouter {
     HUBS
   }
 
+  /** See {@link GridRoute} and {@link RoundPlan}. */
+  public record Steps(int common, boolean countsClaims, boolean sumsGrowths) {}
+
   /** Some of a round's feeders with their routes, and the node that hands out their windows. */
   public record Row(int leader, Map<Integer, GridRoute> routes) {}
 
@@ -58,12 +61,7 @@ public final class RoundRouter {
    * @param isUnfit whether a node should be a hub only if no other can
    */
   public List<Row> route(
-      long round,
-      Way way,
-      int commonSteps,
-      boolean sumsGrowths,
-      List<Integer> feeders,
-      Predicate<Integer> isUnfit) {
+      long round, Way way, Steps steps, List<Integer> feeders, Predicate<Integer> isUnfit) {
     Multiset<Integer> windows = TreeMultiset.create(feeders);
     List<Integer> nodes = List.copyOf(windows.elementSet());
     Collection<List<Integer>> rows =
@@ -87,7 +85,8 @@ public final class RoundRouter {
                       : new RoundPlan(
                           feeders.size(),
                           row.stream().mapToInt(windows::count).sum(),
-                          sumsGrowths,
+                          steps.countsClaims(),
+                          steps.sumsGrowths(),
                           way == Way.HUBS
                               ? new RoundPlan.Hubs(leader, receiving, firstHomes)
                               : null);
@@ -97,7 +96,7 @@ public final class RoundRouter {
                       row,
                       node ->
                           new GridRoute(
-                              round, commonSteps, windows.count(node), row.size(), plan)));
+                              round, steps.common(), windows.count(node), row.size(), plan)));
             })
         .toList();
   }

@@ -32,6 +32,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** 64 nodes with two windows each, whose homes echo the claims. */
@@ -50,6 +51,7 @@ class HomeRelayTest {
               1_000,
               500));
   private final List<Integer> feeders = IntStream.range(0, 2 * NODES).mapToObj(i -> i / 2).toList();
+  private RoundRouter.Steps steps = new RoundRouter.Steps(2, true, false);
   private final RoundRouter router = new RoundRouter(grid);
   private final CompletableFuture<Done> victimAnswers = new CompletableFuture<>();
 
@@ -83,13 +85,26 @@ class HomeRelayTest {
     assertThat(nodes).filteredOn(node -> node.requests == 1).hasSize(48);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 64", "false, 0"})
+  void aHomeHearsOfEmptyClaimsOnlyIfItIsToCountThem(boolean countsClaims, int deliveries) {
+    steps = new RoundRouter.Steps(2, countsClaims, false);
+    GridRoute route =
+        router.route(0, Way.HUBS, steps, List.of(0), _ -> false).getFirst().routes().get(0);
+    List<Letter> empty = nodes.stream().map(node -> new Letter(node.id, null, null)).toList();
+
+    nodes.getFirst().sender.send(grid, route, STEP, empty);
+
+    assertThat(nodes.stream().mapToInt(node -> node.deliveries).sum()).isEqualTo(deliveries);
+  }
+
   @Test
   void aNodeThatHeldRoundsUpIsNoHub() {
     router.roundEnded(List.of(new Straggler(24, 30), new Straggler(25, 1)));
 
     for (int round = 0; round < 8; round++) {
       for (RoundRouter.Row row :
-          router.route(round, Way.HUBS, 2, false, feeders, node -> node == 26)) {
+          router.route(round, Way.HUBS, steps, feeders, node -> node == 26)) {
         RoundPlan.Hubs hubs = row.routes().get(row.leader()).plan().hubs();
         assertThat(hubs.sending()).isNotIn(24, 25, 26);
         assertThat(hubs.receiving()).doesNotContain(24, 25, 26);
@@ -157,7 +172,7 @@ class HomeRelayTest {
         IntStream.range(0, NODES).mapToObj(home -> letter(window, home)).toList();
     int feeder = feeders.get(window);
     GridRoute route =
-        router.route(0, way, 2, false, feeders, _ -> false).stream()
+        router.route(0, way, steps, feeders, _ -> false).stream()
             .flatMap(row -> Stream.ofNullable(row.routes().get(feeder)))
             .collect(onlyElement());
     return nodes.get(feeder).sender.send(grid, route, STEP, letters);
@@ -173,6 +188,7 @@ class HomeRelayTest {
     final HomeRelay relay = new HomeRelay(new LoopRpc(this, loop));
     final int id;
     int requests;
+    int deliveries;
 
     Node(int id) {
       this.id = id;
@@ -209,11 +225,16 @@ class HomeRelayTest {
     public void meet(Collection<NodeAddress> members) {}
 
     private CompletableFuture<LetterReplies> echo(int home, List<Letter> letters) {
+      nodes.get(home).deliveries++;
       assertThat(letters).allMatch(letter -> letter.home() == home);
       var replies =
           LetterReplies.of(
               letters.stream()
-                  .map(letter -> new NameStates(letter.claim().claims(), null))
+                  .map(
+                      letter ->
+                          letter.hasNothing()
+                              ? NameStates.NONE
+                              : new NameStates(letter.claim().claims(), null))
                   .toList());
       return home == VICTIM
           ? victimAnswers.thenApply(_ -> replies)

@@ -42,6 +42,7 @@ final class Round {
   private boolean followsPlan;
   private long links;
   private JobMatchCounts counts;
+  private long newNames;
   private int requests;
   private int secondBindVotes;
   private long bundleBytes;
@@ -160,6 +161,7 @@ final class Round {
     stragglers.merge(last.node(), last, Straggler::orLater);
     links += reply.links();
     counts = counts.plus(reply.counts());
+    newNames += outcome.newNames();
     requests += outcome.requests();
     bundleBytes += outcome.bundleBytes();
     bundles.addAll(outcome.bundles());
@@ -209,6 +211,10 @@ final class Round {
 
   JobMatchCounts counts() {
     return counts;
+  }
+
+  long newNames() {
+    return newNames;
   }
 
   int requests() {

@@ -61,6 +61,7 @@ final class RoundRunner {
   private List<Integer> avoided;
   private RoundLog log;
   private RoundTimes lastRound = RoundTimes.NONE;
+  private long lastNewNames;
   private long lastPullMillis;
   private boolean closed;
 
@@ -174,15 +175,18 @@ final class RoundRunner {
 
   private void feedByRows(RoundRouter routes, Round round, List<Order> orders) {
     Way way = wayOf(round);
-    if (way != Way.GRID_WITHOUT_PLAN) {
+    // If most homes hear of the round anyway, telling the others costs little.
+    var steps =
+        new RoundRouter.Steps(
+            planner.pace().bindsTwice() ? 3 : 2, lastNewNames >= routes.grid().homes(), sums.sumsGrowths());
+    if (way != Way.GRID_WITHOUT_PLAN && steps.countsClaims()) {
       round.followPlan();
     }
     for (RoundRouter.Row row :
         routes.route(
             round.number(),
             way,
-            planner.pace().bindsTwice() ? 3 : 2,
-            sums.sumsGrowths(),
+            steps,
             orders.stream().map(Order::source).toList(),
             node -> node == context.endpoint().self() || avoided.contains(node))) {
       List<Order> own =
@@ -267,6 +271,7 @@ final class RoundRunner {
       }
       slowHomes.roundEnded();
       sums.roundEnded();
+      lastNewNames = round.newNames();
       requestStage();
       if (now < planner.pace().nextStartMillis()) {
         context.loop().after(planner.pace().nextStartMillis() - now + 1, this::proceed);
