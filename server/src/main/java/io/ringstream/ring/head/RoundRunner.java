@@ -45,7 +45,7 @@ final class RoundRunner {
   private static final long MIN_EPOCH_MILLIS = 500;
 
   /** In a larger round, a row's bytes would delay its hubs more than the grid's requests do. */
-  private static final long HUB_LINKS_PER_HOME = 4_096;
+  private static final long HUB_LINKS_PER_HOME = 8_192;
 
   private final RingContext context;
   private final RingEpochId ringEpoch;
@@ -178,7 +178,9 @@ final class RoundRunner {
     // If most homes hear of the round anyway, telling the others costs little.
     var steps =
         new RoundRouter.Steps(
-            planner.pace().bindsTwice() ? 3 : 2, lastNewNames >= routes.grid().homes(), sums.sumsGrowths());
+            planner.pace().bindsTwice() ? 3 : 2,
+            lastNewNames >= routes.grid().homes(),
+            sums.sumsGrowths());
     if (way != Way.GRID_WITHOUT_PLAN && steps.countsClaims()) {
       round.followPlan();
     }
