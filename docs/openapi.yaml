@@ -956,7 +956,7 @@ paths:
         The same request again returns the same tagging; another under that id gets 409.
         Unless a mute reads tags or a view reads this tag, it does not wait for earlier cuts and mutes. A cut that was ordered earlier never
         sees the tag, and may drop the tagged links. The reply names such cuts: only a hold or a cancellation stops them.
-        It reads all stored links once to count `matched`, and is final once it is done. It fails if it would
+        It reads the stored links that can match once to count `matched`, and is final once it is done. It fails if it would
         give a link more than 516 tags. Up to 500 taggings, or fewer with costly predicates, may be waiting for
         some node to write them into its links; one too many gets 409.
       parameters:
