@@ -68,6 +68,16 @@ class DiskRoomTest {
     assertThat(warnings()).noneMatch(it -> it.contains("room"));
   }
 
+  /** Each node has 3,000 MB, so a loss gives each of the others a third more. */
+  @ParameterizedTest
+  @CsvSource({"0.59, false", "0.61, true", "0.85, false"})
+  void theStatusWarnsBeforeALossThatWouldLeaveTooLittle(double itsFill, boolean warns) {
+    fill = itsFill;
+    beat((long) (3_000 * MB / fill * (1 - fill)), 0, 1, 2, 3);
+
+    assertThat(warnings().stream().anyMatch(it -> it.startsWith("If node"))).isEqualTo(warns);
+  }
+
   @Test
   void aCopyUnderWayLeavesOnlyTheRestOfTheDiskToBatches() {
     beat(1_200 * MB, 0, 1, 2, 3);

@@ -1,5 +1,7 @@
 package io.ringstream.controller.state;
 
+import java.util.Comparator;
+import java.util.Optional;
 import io.ringstream.api.Policy;
 import io.ringstream.controller.protocol.ControllerMessages.Usage;
 import io.ringstream.controller.protocol.DiskCredit;
@@ -67,6 +69,10 @@ public final class DiskRoom {
       this.node = node;
       this.disk = disk;
       this.promisedBytes = disk.reservedBytes();
+    }
+
+    double bytesUntilShort() {
+      return disk.freeBytes() / (1 - disk.fill()) * (Usage.SHORT_OF_ROOM - disk.fill());
     }
 
     /** Its fill once it also has what is promised and that many bytes. */
@@ -201,12 +207,28 @@ public final class DiskRoom {
                     account.disk.fill() > 0 && account.disk.fill() < 1 && linkBytes(account) > 0)
             .mapToLong(
                 account -> {
-                  double size = account.disk.freeBytes() / (1 - account.disk.fill());
-                  double more = size * (Usage.SHORT_OF_ROOM - account.disk.fill());
+                  double more = account.bytesUntilShort();
                   return Math.max(1, (long) (storedLinks * (1 + more / linkBytes(account))));
                 })
             .min()
             .orElse(0);
+  }
+
+  /**
+   * The node with the most replicas by size, if the other disks would be short of room once they
+   * had taken those over. Empty if one is short already, or if no replica would be made elsewhere.
+   */
+  public Optional<Integer> whoseLossLeavesTooLittle() {
+    List<Account> all = metadata.membership().workers().stream().map(accounts::get).toList();
+    if (all.size() <= ClusterMetadata.REPLICAS
+        || all.stream().anyMatch(it -> it == null || it.disk.freeBytes() <= 0 || it.disk.fill() >= Usage.SHORT_OF_ROOM)) {
+      return Optional.empty();
+    }
+    double room = all.stream().mapToDouble(Account::bytesUntilShort).sum();
+    return all.stream()
+        .filter(it -> linkBytes(it) > room - it.bytesUntilShort())
+        .max(Comparator.comparingDouble(this::linkBytes))
+        .map(it -> it.node);
   }
 
   private double linkBytes(Account account) {
