@@ -61,6 +61,7 @@ We expected to reproduce [the returning node that fills its disk](bugs/returning
 
 - A disk that another program fills to the last byte still stops its running node.
 - A follower without room still [leaves its shard without a leader](bugs/follower-short-of-room-leaves-a-shard-without-a-leader.md) while a second node is down.
+- A repair leaves each disk two margins, and so can end at 90%, where new links soon run out of room. Stopping it at 80% would leave links on two disks for as long as nobody acts, which seemed worse. The status warns beforehand instead.
 - By our reading, a replica that repairs a damaged log is still charged for the whole shard, although it frees its old copy as it goes. On a nearly full disk, its batches wait for part of the repair.
 
 ## The ballast came back too soon

@@ -58,6 +58,8 @@ The node that was chosen as a home was nearly always the active controller too. 
 The time from the freeze to the new ring epoch is now the 1.2 s of silence, whatever the node's roles. The frozen head gained nothing, since it had never waited for more than that.
 A batch still waits until about the end of the replay. It may lack credit, since the replay counts as lag, or CPU, since the replay's threads go first. That was not told apart.
 
+Five nodes on a busy machine showed the single faults, one run each. Six freezes of a shard's leader without homes cost at most 1.4 s of fresh answers, against 3.7 to 4.5 s before. A home with a long open era stopped in 2.0 s, against 8.
+
 ## What went wrong
 
 - **The breaker first declined the controller's own probes.** A declined probe means a process that has ended, so a node counted as down after 1.3 s instead of 2. `ThirdReplicaTest` caught it. Probes now pass the breaker.

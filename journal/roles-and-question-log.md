@@ -33,6 +33,6 @@ The machine was overloaded by other work, so the times of replies show only that
 All 64,578 questions were in the log. At 95 questions a second, the log's thread took 85 µs for each, because few share a write.
 
 Since 0.3.1 each user has files of their own, and an answer waits for its line. The files were synced one after another, so with syncs of 40 ms, 60 analysts waited 2.5 s in the median.
-One file for all would let a flood push out the others' lines, and a shared log in front of the files would write every line twice. So up to 64 files are now written and synced at once, which a file system's journal serves with few commits.
+One file for all would let a flood push out the others' lines, and a shared log in front of the files would write every line twice. So up to 64 files are now written and synced at once, which a file system's journal serves with few commits. The median is then 84 ms (one run, with the 40 ms added to each call).
 
 The log is off by default, because it keeps names that a purge is meant to erase. The next step is a setting that refuses questions while it cannot be written.

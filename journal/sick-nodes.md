@@ -57,6 +57,8 @@ And with renames that hung, ingest stopped for as long as the fault lasted, and 
 | Sample the threads' stacks for calls on names | Not built. A purge that deletes many large files looks the same as one call that hangs. |
 | **Let the probe confirm** | Chosen. If its one byte is stuck too, 3 s are enough, and a node whose probes crawl withdraws too. The probe also creates, renames and deletes a file, so it meets a hang of those. |
 
+With hung renames on the active controller of three nodes, all shards took links again after 6 s (one run, on a busy machine). Syncs that crawl were tested only against the rules.
+
 The shorter limit had a trap. An idle node meets a stall that all share only with its next probe, and its timer starts a tick later. So for three seconds it would say that it is well, and the busiest node would withdraw.
 A node's reply now also counts the time since its last probe ended.
 

@@ -48,7 +48,9 @@ record RecoveryWarnings(ControllerState state, NodeLiveness liveness, DiskRoom r
       whatGoesOnWithout(node).ifPresent(warnings::add);
     }
     room.whoseLossLeavesTooLittle()
-        .map("If node %d were lost, its replicas would fill the other disks beyond four fifths, and links could soon be refused: order a cut, free some space or add a node."::formatted)
+        .map(
+            "If node %d were lost, its replicas would fill the other disks beyond four fifths, and links could soon be refused: order a cut, free some space or add a node."
+                ::formatted)
         .ifPresent(warnings::add);
     whoHasTooManyReplicas().ifPresent(warnings::add);
     purgeWarning().ifPresent(warnings::add);

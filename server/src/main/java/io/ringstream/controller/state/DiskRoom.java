@@ -1,7 +1,5 @@
 package io.ringstream.controller.state;
 
-import java.util.Comparator;
-import java.util.Optional;
 import io.ringstream.api.Policy;
 import io.ringstream.controller.protocol.ControllerMessages.Usage;
 import io.ringstream.controller.protocol.DiskCredit;
@@ -12,9 +10,11 @@ import io.ringstream.metadata.DirectoryAssignment;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.StoredRestore;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -221,7 +221,12 @@ public final class DiskRoom {
   public Optional<Integer> whoseLossLeavesTooLittle() {
     List<Account> all = metadata.membership().workers().stream().map(accounts::get).toList();
     if (all.size() <= ClusterMetadata.REPLICAS
-        || all.stream().anyMatch(it -> it == null || it.disk.freeBytes() <= 0 || it.disk.fill() >= Usage.SHORT_OF_ROOM)) {
+        || all.stream()
+            .anyMatch(
+                it ->
+                    it == null
+                        || it.disk.freeBytes() <= 0
+                        || it.disk.fill() >= Usage.SHORT_OF_ROOM)) {
       return Optional.empty();
     }
     double room = all.stream().mapToDouble(Account::bytesUntilShort).sum();
