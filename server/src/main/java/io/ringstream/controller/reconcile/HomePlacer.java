@@ -36,7 +36,7 @@ final class HomePlacer {
    */
   static final long SETTLE_MILLIS = 20_000;
 
-  /** The same for a move off a spared node. It outlasts a move of the controller's members. */
+  /** The same for a move off a spared node. */
   static final long SPARE_AFTER_MILLIS = 3_000;
 
   /**
@@ -208,7 +208,9 @@ final class HomePlacer {
       }
     }
     better.keySet().removeIf(id -> metadata.forests().generation(id).isEmpty());
-    if (best.equals(homes.nodesByPartition())) {
+    // The reserved nodes change one at a time, and the homes should follow them only once.
+    boolean areReservedMoving = metadata.isLarge() && !metadata.placements().control().isAtRest();
+    if (areReservedMoving || best.equals(homes.nodesByPartition())) {
       better.remove(generation.id());
       return Optional.empty();
     }
