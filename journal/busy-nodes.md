@@ -23,7 +23,7 @@ The probes for slow nodes hardly saw that. They look for faults, and subtract th
 | List the node as slow | That exists, but it raises an alert, fails `/readyz`, and lets shards go on without that replica. Nothing is wrong with a busy node. |
 | Always leave out the slowest tenth | Its work goes to at most four neighbours, which would then be the slowest. |
 | Move everything at once | Stolen time comes and goes, and a replay costs more than a few busy seconds. |
-| **Two steps, if all neighbours are 20 points less busy** | Chosen. Leaders, windows and clients move for nothing. Homes follow after 15 more seconds. |
+| **Two steps, if all neighbours are 20 points less busy** | Chosen. Leaders, windows and clients move for nothing. Homes follow after a further minute. At first that was 15 s, and on the machines a node then lost its homes for being cold, which cost a gap of 2 s. |
 
 A relieved node has idle time because it was relieved. So each step back needs enough for the work to fit: at most 25% busy for its homes, and 40% for the rest, for 30 s each.
 

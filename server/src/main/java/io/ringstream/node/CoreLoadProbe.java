@@ -1,27 +1,34 @@
 package io.ringstream.node;
 
 import io.ringstream.platform.loop.EventLoop;
-import java.util.function.IntSupplier;
+import io.ringstream.platform.os.CoreLoad.Shares;
+import java.util.function.Supplier;
 
-/** Keeps a moving average, over about five seconds, of how busy this node's cores are. */
+/** Keeps moving averages of how busy this node's cores are. */
 final class CoreLoadProbe {
   private static final long SAMPLE_MILLIS = 1_000;
-  private static final double WEIGHT = 0.3;
+  private static final double BUSY_WEIGHT = 0.3;
 
-  private volatile double percent;
+  /** Only a host that takes time away for half a minute counts. */
+  private static final double STOLEN_WEIGHT = 0.04;
 
-  /** {@code busyPercent} is of the time since its last call. */
-  CoreLoadProbe(EventLoop loop, IntSupplier busyPercent) {
-    loop.afterEvery(SAMPLE_MILLIS, () -> add(busyPercent.getAsInt()));
+  private double busy;
+  private double stolen;
+  private volatile Shares averages = Shares.NONE;
+
+  /** Each sample is of the time since the last. */
+  CoreLoadProbe(EventLoop loop, Supplier<Shares> samples) {
+    loop.afterEvery(SAMPLE_MILLIS, () -> add(samples.get()));
   }
 
-  private void add(int sample) {
-    double before = percent;
-    percent = before + WEIGHT * (sample - before);
+  private void add(Shares sample) {
+    busy += BUSY_WEIGHT * (sample.busyPercent() - busy);
+    stolen += STOLEN_WEIGHT * (sample.stolenPercent() - stolen);
+    averages = new Shares((int) Math.round(busy), (int) Math.round(stolen));
   }
 
   /** Any thread may call. */
-  int busyPercent() {
-    return (int) Math.round(percent);
+  Shares averages() {
+    return averages;
   }
 }

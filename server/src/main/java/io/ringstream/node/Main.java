@@ -119,7 +119,7 @@ public final class Main {
             ThreadEventLoop::deferring,
             BackupStore.Factory.of(System.getenv()),
             machine(folder),
-            new CoreLoad(Path.of("/proc"))::busyPercent,
+            new CoreLoad(Path.of("/proc"))::sample,
             peers.counters(),
             forestLimits(config),
             DedupSettings.standard(loops.main()::nowMillis));

@@ -293,7 +293,7 @@ public final class Node implements ClusterApi {
         new InboundProbe(
             config.self(), world.machine().loop(), world.peers(), controller::cannotCall);
     this.probes = new LatencyProbes(world.machine(), world.peers(), metadataCache, inbound);
-    this.coreLoad = new CoreLoadProbe(world.machine().loop(), world.busyPercent());
+    this.coreLoad = new CoreLoadProbe(world.machine().loop(), world.coreLoad());
     replicaHandle.resignWhile(() -> inbound.isUnreachable() || probes.isDiskHung());
     this.upgrades = new UpgradeService(main, metadataCache, controller);
     var refusals =
@@ -592,6 +592,6 @@ public final class Node implements ClusterApi {
         ring.nodeReport(),
         directory.report(),
         probes.delays(health.map(HealthWatchdog::overdueMillis).orElse(0)),
-        featureLevel() >= FeatureLevels.THIRD ? coreLoad.busyPercent() : 0);
+        featureLevel() >= FeatureLevels.THIRD ? coreLoad.averages() : null);
   }
 }

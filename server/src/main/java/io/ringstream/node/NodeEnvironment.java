@@ -8,12 +8,12 @@ import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.metrics.Counters;
+import io.ringstream.platform.os.CoreLoad;
 import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.shard.dedup.DedupSettings;
 import io.ringstream.watch.WebhookSender;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -23,7 +23,7 @@ import java.util.random.RandomGenerator;
  * @param random for the main loop alone; it must be fit to make secrets
  * @param calendar the time of day, which dates jobs, tokens and the audit log, and times policies
  * @param newBlockingLoop makes a loop of that name, for work that waits for a store
- * @param busyPercent how busy the cores have been since its last call
+ * @param coreLoad how busy the cores have been since its last call
  */
 public record NodeEnvironment(
     Rpc peers,
@@ -37,7 +37,7 @@ public record NodeEnvironment(
     Function<String, EventLoop> newBlockingLoop,
     BackupStore.Factory backupStores,
     LatencyProbes.Machine machine,
-    IntSupplier busyPercent,
+    Supplier<CoreLoad.Shares> coreLoad,
     Counters counters,
     ForestMemoryLimits forest,
     DedupSettings dedup) {
@@ -55,7 +55,7 @@ public record NodeEnvironment(
         newBlockingLoop,
         backupStores,
         machine,
-        busyPercent,
+        coreLoad,
         counters,
         forest,
         dedup);

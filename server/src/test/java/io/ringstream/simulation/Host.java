@@ -145,7 +145,7 @@ final class Host implements ReplicatedLog.Factory {
                 name -> life.newLoop(name, this::latenessMicros),
                 BackupStore.Factory.of(Map.of()),
                 new LatencyProbes.Machine(life.newLoop("probes", () -> 0), () -> 0, this::sync),
-                life::takeBusyPercent,
+                life::takeLoad,
                 new Counters(),
                 forest,
                 dedup));
@@ -233,6 +233,20 @@ final class Host implements ReplicatedLog.Factory {
       }
       world.after(10 * MILLI, () -> occupy(percent, slowdown));
     }
+  }
+
+  /** Has the host take about three tenths of the time, in pieces, until the node is sped up. */
+  void beStolenFrom() {
+    speedUp();
+    int slowdown = slowdowns;
+    world.repeat(
+        330 * MILLI,
+        () -> slowdown == slowdowns,
+        () -> {
+          if (isUp()) {
+            life.steal(world.between(20 * MILLI, 180 * MILLI));
+          }
+        });
   }
 
   void speedUp() {

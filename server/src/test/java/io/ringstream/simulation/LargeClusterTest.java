@@ -143,7 +143,7 @@ class LargeClusterTest {
     assertThat(metadata().forests().serving().ring().homes().avoided()).contains(node);
     assertThat(metadata().forests().serving().ringEpoch()).isEqualTo(before.ringEpoch());
 
-    world.runFor(20 * SECOND);
+    world.runFor(65 * SECOND);
     assertThat(homes()).doesNotContain(node);
     assertThat(status().whole()).isTrue();
 
@@ -156,6 +156,19 @@ class LargeClusterTest {
     assertThat(homes()).contains(node);
     assertThat(status().shards()).anyMatch(shard -> shard.leader() == node);
     assertThat(full.node().isSpared()).isFalse();
+  }
+
+  @Test
+  void machinesThatTheirHostsStealFromLeaveTheControllerTheRingAndTheRounds() throws IOException {
+    List<Integer> weak =
+        List.of(status().controlLeader(), metadata().forests().serving().head(), NODES - 4);
+    weak.forEach(node -> fleet.hosts().get(node).beStolenFrom());
+    world.runFor(70 * SECOND);
+
+    assertThat(metadata().placements().control().members()).doesNotContainAnyElementsOf(weak);
+    assertThat(homes()).doesNotContainAnyElementsOf(weak);
+    assertThat(status().shards()).noneMatch(shard -> weak.contains(shard.leader()));
+    assertThatNodesAreReserved();
   }
 
   private List<Integer> homes() throws IOException {

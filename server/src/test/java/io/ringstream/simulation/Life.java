@@ -4,6 +4,7 @@ import static io.ringstream.simulation.World.MILLI;
 
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.EventLoops;
+import io.ringstream.platform.os.CoreLoad;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -18,6 +19,7 @@ final class Life {
   private long asleepUntilMicros;
   private long busyUntilMicros;
   private long chargedMicros;
+  private long stolenMicros;
   private boolean dead;
   private final Map<String, Runnable> afterTurn = new HashMap<>();
 
@@ -45,11 +47,22 @@ final class Life {
     chargedMicros += micros;
   }
 
-  /** What has been charged since the last call, as a share of a second. */
-  int takeBusyPercent() {
-    long percent = 100 * chargedMicros / World.SECOND;
+  /** The same, by the host of the virtual machine. */
+  void steal(long micros) {
+    charge(micros);
+    stolenMicros += micros;
+  }
+
+  /** What has been charged since the last call, as shares of a second. */
+  CoreLoad.Shares takeLoad() {
+    var shares = new CoreLoad.Shares(percent(chargedMicros), percent(stolenMicros));
     chargedMicros = 0;
-    return (int) Math.min(100, percent);
+    stolenMicros = 0;
+    return shares;
+  }
+
+  private static int percent(long micros) {
+    return (int) Math.min(100, 100 * micros / World.SECOND);
   }
 
   void end() {

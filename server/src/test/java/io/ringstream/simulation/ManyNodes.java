@@ -4,6 +4,7 @@ import static io.ringstream.simulation.World.MILLI;
 import static io.ringstream.simulation.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import io.ringstream.api.Answer;
@@ -89,6 +90,7 @@ final class ManyNodes {
     fleet.calm();
     world.runFor(30 * SECOND);
     await(ClusterApi::status, Status::whole);
+    robSomeNodes();
     measure("Idle", this::idle);
     measure("Ordinary load", () -> load(Integer.getInteger("ordinary.seconds", 5), 1));
     measure("Scan", () -> load(scanSeconds, SCAN_ATTACKS_PER_BATCH));
@@ -125,6 +127,17 @@ final class ManyNodes {
   private void chargeForAMessage(int node) {
     boolean isWeak = (node + 1) % WEAK_EVERY == 0;
     fleet.hosts().get(node).life().charge(isWeak ? MESSAGE_MICROS * WEAK_FACTOR : MESSAGE_MICROS);
+  }
+
+  /** With {@code -Dstolen=12,31}, those nodes lose three tenths of their time to their hosts. */
+  private void robSomeNodes() {
+    String robbed = System.getProperty("stolen");
+    if (robbed != null) {
+      Splitter.on(',')
+          .split(robbed)
+          .forEach(id -> fleet.hosts().get(Integer.parseInt(id)).beStolenFrom());
+      world.runFor(50 * SECOND);
+    }
   }
 
   private long idle() {

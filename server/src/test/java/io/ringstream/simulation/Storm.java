@@ -80,6 +80,7 @@ final class Storm {
     all.stream().filter(_ -> world.chance(0.4)).forEach(faults::add);
     if (world.hasManyNodes()) {
       faults.add(host -> host.occupy(90));
+      faults.add(Host::beStolenFrom);
     }
   }
 

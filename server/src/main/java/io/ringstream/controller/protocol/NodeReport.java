@@ -6,6 +6,7 @@ import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.codec.Since;
+import io.ringstream.platform.os.CoreLoad;
 import io.ringstream.platform.raft.MemberElectionState;
 import io.ringstream.platform.raft.ReplicatedLog;
 import java.util.List;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param incarnation differs each time its process starts
  * @param stageCapacity the blocks that one of its stages holds
  * @param purgedThrough its disk holds nothing that this many of the first jobs dropped
- * @param busyPercent of its cores, lately, by whatever program, without work of low priority
+ * @param load of its cores, lately; null before the third feature level
  */
 public record NodeReport(
     long incarnation,
@@ -31,7 +32,7 @@ public record NodeReport(
     List<JournalStatus> journals,
     List<Partition> partitions,
     Status.Delays delays,
-    @Since(FeatureLevels.THIRD) int busyPercent) {
+    @Since(FeatureLevels.THIRD) CoreLoad.@Nullable Shares load) {
 
   /** A report that does not say how busy the node is. */
   public NodeReport(
@@ -54,7 +55,7 @@ public record NodeReport(
         journals,
         partitions,
         delays,
-        0);
+        null);
   }
 
   /**

@@ -34,11 +34,14 @@ public final class BusyNodeDetector {
   static final int FITS_THE_REST_PERCENT = 40;
 
   static final int SPARE_AFTER_SECONDS = 5;
-  static final int MOVE_HOMES_AFTER_SECONDS = 15;
+
+  /** A node that has just started is full for up to a minute, while it compiles. */
+  static final int MOVE_HOMES_AFTER_SECONDS = 60;
+
   static final int RETURN_AFTER_SECONDS = 30;
 
   /** At most one worker in so many is marked. */
-  private static final int WORKERS_PER_MARK = 10;
+  private static final int WORKERS_PER_MARK = 8;
 
   private final NodeLiveness liveness;
   private final LongSupplier clock;
@@ -73,18 +76,20 @@ public final class BusyNodeDetector {
     fullSeconds.keySet().retainAll(workers);
     idleSeconds.keySet().retainAll(workers);
     int fullFrom = Math.max(FULL_PERCENT, loads.median() + MARGIN_PERCENT);
-    workers.forEach(
-        node -> count(fullSeconds, node, liveness.isUp(node) && loads.of(node) >= fullFrom));
+    for (int node : workers) {
+      boolean isFull = liveness.isUp(node) && loads.of(node) >= fullFrom;
+      count(fullSeconds, node, isFull);
+    }
 
     var busy = new ArrayList<BusyNode>();
     metadata.membership().busy().stream()
         .filter(marked -> workers.contains(marked.node()))
-        .forEach(marked -> review(marked, loads.of(marked.node())).ifPresent(busy::add));
+        .forEach(marked -> review(marked, loads).ifPresent(busy::add));
     if (busy.size() < metadata.membership().workers().size() / WORKERS_PER_MARK) {
       workers.stream()
-          .filter(node -> fullSeconds.getOrDefault(node, 0) >= SPARE_AFTER_SECONDS)
+          .filter(node -> isFullFor(node, SPARE_AFTER_SECONDS) || loads.isWeak(node))
           .filter(node -> !metadata.isSpared(node) && neighboursHaveRoom(metadata, loads, node))
-          .max(Comparator.comparingInt(loads::of))
+          .max(Comparator.comparingInt(loads::stolenFrom).thenComparingInt(loads::of))
           .ifPresent(node -> busy.add(mark(node, loads)));
     }
     return busy;
@@ -93,17 +98,18 @@ public final class BusyNodeDetector {
   /** Its neighbours get its work, so all are measured afresh. */
   private BusyNode mark(int node, CoreLoads loads) {
     LOG.info(
-        "Node {} is {}% busy, against {}% on the others, and hands over its shards and clients",
-        node, loads.of(node), loads.median());
+        "Node {} is {}% busy, with {}% stolen by its host, against {}% on the others. It hands over its shards and clients",
+        node, loads.of(node), loads.stolenFrom(node), loads.median());
     fullSeconds.clear();
     return new BusyNode(node, true);
   }
 
   /** The node's mark from now on, if it keeps one. */
-  private Optional<BusyNode> review(BusyNode marked, int percent) {
+  private Optional<BusyNode> review(BusyNode marked, CoreLoads loads) {
     int node = marked.node();
     int fitsPercent = marked.keepsHomes() ? FITS_THE_REST_PERCENT : FITS_HOMES_PERCENT;
-    if (count(idleSeconds, node, percent <= fitsPercent) >= RETURN_AFTER_SECONDS) {
+    boolean hasRoom = loads.of(node) <= fitsPercent && loads.isSteady(node);
+    if (count(idleSeconds, node, hasRoom) >= RETURN_AFTER_SECONDS) {
       idleSeconds.remove(node);
       LOG.info(
           "Node {} has idle time, and gets its {} back",
@@ -111,15 +117,24 @@ public final class BusyNodeDetector {
           marked.keepsHomes() ? "shards and clients" : "homes");
       return marked.keepsHomes() ? Optional.empty() : Optional.of(new BusyNode(node, true));
     }
-    if (marked.keepsHomes() && fullSeconds.getOrDefault(node, 0) >= MOVE_HOMES_AFTER_SECONDS) {
-      LOG.info("Node {} is still {}% busy, and gives up its homes", node, percent);
+    // Every round waits for a weak home, however little else it has to do.
+    if (marked.keepsHomes() && (isFullFor(node, MOVE_HOMES_AFTER_SECONDS) || loads.isWeak(node))) {
+      LOG.info("Node {} is {}% busy, and gives up its homes too", node, loads.of(node));
       return Optional.of(new BusyNode(node, false));
     }
     return Optional.of(marked);
   }
 
-  /** Each of its shards must have another replica to lead it, and any of those may get that. */
+  private boolean isFullFor(int node, int seconds) {
+    return fullSeconds.getOrDefault(node, 0) >= seconds;
+  }
+
+  /**
+   * Each of its shards must have another replica to lead it, and any of those may get that. Even a
+   * full node holds up a round less than a weak one.
+   */
   private boolean neighboursHaveRoom(ClusterMetadata metadata, CoreLoads loads, int node) {
+    int mostPercent = loads.isWeak(node) ? 100 : loads.of(node) - MARGIN_PERCENT;
     for (ReplicaPlacement shard : metadata.placements().shards()) {
       if (shard.target().contains(node)) {
         List<Integer> takers =
@@ -127,8 +142,7 @@ public final class BusyNodeDetector {
                 .filter(it -> it != node && liveness.isUp(it))
                 .filter(it -> !metadata.isSpared(it) && !metadata.membership().isSlow(it))
                 .toList();
-        if (takers.isEmpty()
-            || takers.stream().anyMatch(it -> loads.of(it) > loads.of(node) - MARGIN_PERCENT)) {
+        if (takers.isEmpty() || takers.stream().anyMatch(it -> loads.of(it) > mostPercent)) {
           return false;
         }
       }

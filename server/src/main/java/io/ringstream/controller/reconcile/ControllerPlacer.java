@@ -58,15 +58,23 @@ final class ControllerPlacer {
       return Optional.empty();
     }
     List<Integer> candidates = joiners.toList();
-    return leavers.stream().flatMap(leaver -> replace(leaver, candidates).stream()).findFirst();
+    return leavers.stream()
+        .flatMap(
+            leaver -> replace(leaver, candidates, neighboursAmong(members, leaver) - 1).stream())
+        .findFirst();
   }
 
-  private Optional<Zones.Move> replace(int leaver, List<Integer> candidates) {
+  /** A move that replaces a member, and leaves no more of them neighbours. */
+  Optional<Zones.Move> replacingMove(int leaver, Stream<Integer> joiners) {
+    return replace(leaver, joiners.toList(), neighboursAmong(members, leaver));
+  }
+
+  private Optional<Zones.Move> replace(int leaver, List<Integer> candidates, long mostNeighbours) {
     List<Integer> staying = members.stream().filter(member -> member != leaver).toList();
     return candidates.stream()
         .filter(node -> zones.allows(members, new Zones.Move(leaver, node)))
         .min(apartFrom(staying))
-        .filter(node -> neighboursAmong(staying, node) < neighboursAmong(staying, leaver))
+        .filter(node -> neighboursAmong(staying, node) <= mostNeighbours)
         .map(node -> new Zones.Move(leaver, node));
   }
 

@@ -53,7 +53,10 @@ final class HomePlacer {
 
   private static final long MAX_AVOID_MILLIS = 3_600_000;
 
-  private static final int QUIET_PERCENT = 40;
+  // In a large cluster, the time between two moves that are not needed doubles between these.
+  private static final long MIN_BETWEEN_MOVES_MILLIS = 15_000;
+  private static final long MAX_BETWEEN_MOVES_MILLIS = 600_000;
+
   private static final int AS_BUSY_WITHIN_PERCENT = 5;
 
   private final NodeLiveness liveness;
@@ -61,6 +64,8 @@ final class HomePlacer {
   private final Map<Integer, Penalty> penalties = new HashMap<>();
   private final Map<Long, BetterHomes> better = new HashMap<>();
   private final Map<Long, Long> slowSinceMillis = new HashMap<>();
+  private long betweenMovesMillis = MIN_BETWEEN_MOVES_MILLIS;
+  private long nextMoveMillis = Long.MIN_VALUE;
 
   private record Penalty(long millis, long untilMillis, boolean isOver) {}
 
@@ -223,14 +228,32 @@ final class HomePlacer {
         homes.nodesByPartition().stream().filter(metadata::isSparedHomes).count()
             > best.stream().filter(metadata::isSparedHomes).count();
     long settleMillis = spares ? SPARE_AFTER_MILLIS : SETTLE_MILLIS;
-    return Optional.of(spares ? "a home is on a spared node" : "the homes are spread evenly again")
-        .filter(_ -> replayIsShort && now - known.sinceMillis() >= settleMillis)
-        .filter(_ -> spares || !isInABurst(metadata));
+    if (!replayIsShort
+        || now - known.sinceMillis() < settleMillis
+        || (!spares && isInABurst(metadata))
+        || !takeTurnToMove(metadata, generation)) {
+      return Optional.empty();
+    }
+    return Optional.of(spares ? "a home is on a spared node" : "the homes are spread evenly again");
+  }
+
+  /** Load wanders among many machines, and the main forest's homes must not keep chasing it. */
+  private boolean takeTurnToMove(ClusterMetadata metadata, ForestGeneration generation) {
+    if (!metadata.isLarge() || generation.isOfView()) {
+      return true;
+    }
+    long now = clock.getAsLong();
+    if (now < nextMoveMillis) {
+      return false;
+    }
+    nextMoveMillis = now + betweenMovesMillis;
+    betweenMovesMillis = Math.min(2 * betweenMovesMillis, MAX_BETWEEN_MOVES_MILLIS);
+    return true;
   }
 
   /** Among many nodes, even homes gain little, and a replay in a burst takes seconds. */
   private boolean isInABurst(ClusterMetadata metadata) {
-    return metadata.isLarge() && new CoreLoads(metadata, liveness).median() > QUIET_PERCENT;
+    return metadata.isLarge() && !new CoreLoads(metadata, liveness).isQuiet();
   }
 
   /** Among equals the first replica wins, because the directory spreads first places evenly. */

@@ -2,6 +2,7 @@ package io.ringstream.controller.reconcile;
 
 import com.google.common.base.Suppliers;
 import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.state.CoreLoads;
 import io.ringstream.controller.state.DiskRoom;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
@@ -165,7 +166,7 @@ public final class ReplicaReconciler {
       return Optional.empty();
     }
     if (leaver < 0 && target.size() >= wanted) {
-      return spread(metadata, group).or(() -> separated(metadata, group));
+      return spread(metadata, group).or(() -> betterReserved(metadata, group));
     }
     if (group != ClusterMetadata.CONTROLLER_GROUP && isFillingAReplica(placement, group)) {
       return Optional.empty();
@@ -211,20 +212,32 @@ public final class ReplicaReconciler {
         : byLoad;
   }
 
-  /** A target for the controller of a large cluster, of whose members fewer share a shard. */
-  private Optional<List<Integer>> separated(ClusterMetadata metadata, int group) {
+  /**
+   * A target for the controller of a large cluster, of whose members fewer share a shard, or fewer
+   * are weak. Homes must follow, so a weak one is replaced only while the cluster is quiet.
+   */
+  private Optional<List<Integer>> betterReserved(ClusterMetadata metadata, int group) {
     List<Integer> members = metadata.placements().placement(group).target();
     if (group != ClusterMetadata.CONTROLLER_GROUP
         || !metadata.isLarge()
         || !members.stream().allMatch(node -> liveness.hasCompleteReplica(node, group))) {
       return Optional.empty();
     }
-    Stream<Integer> fit =
-        metadata.membership().workers().stream()
-            .filter(node -> liveness.isReady(node) && !metadata.membership().isSlow(node));
-    return new ControllerPlacer(metadata)
-        .separatingMove(
-            liveness.leaderOf(metadata, group).orElseThrow(), joiners(metadata, group, fit))
+    var loads = new CoreLoads(metadata, liveness);
+    Supplier<Stream<Integer>> fit =
+        () ->
+            joiners(metadata, group, metadata.membership().workers().stream())
+                .filter(node -> liveness.isReady(node) && !metadata.membership().isSlow(node))
+                .filter(node -> !metadata.isSpared(node) && loads.isSteady(node));
+    var placer = new ControllerPlacer(metadata);
+    return placer
+        .separatingMove(liveness.leaderOf(metadata, group).orElseThrow(), fit.get())
+        .or(
+            () ->
+                members.stream()
+                    .filter(member -> loads.isWeak(member) && loads.isQuiet())
+                    .findFirst()
+                    .flatMap(weak -> placer.replacingMove(weak, fit.get())))
         .map(move -> move.applyTo(members));
   }
 

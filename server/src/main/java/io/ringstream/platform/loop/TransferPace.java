@@ -43,9 +43,11 @@ public final class TransferPace {
   }
 
   static TransferPace ofThisProcess() {
-    return ThreadPriorities.SHARE_ONE_CORE
-        ? new TransferPace(new CoreLoad(Path.of("/proc"))::busyPercent)
-        : UNLIMITED;
+    if (!ThreadPriorities.SHARE_ONE_CORE) {
+      return UNLIMITED;
+    }
+    var load = new CoreLoad(Path.of("/proc"));
+    return new TransferPace(() -> load.sample().busyPercent());
   }
 
   /** The most that the next reply should have. */

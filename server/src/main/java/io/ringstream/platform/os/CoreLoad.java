@@ -26,35 +26,50 @@ public final class CoreLoad {
 
   private final Path proc;
   private long busyTicks;
+  private long stolenTicks;
   private long allTicks;
+
+  /** {@code stolenPercent} is the part of {@code busyPercent} that the host has taken. */
+  public record Shares(int busyPercent, int stolenPercent) {
+    public static final Shares NONE = new Shares(0, 0);
+  }
 
   /** {@code proc} is the folder /proc. */
   public CoreLoad(Path proc) {
     this.proc = proc;
-    busyPercent();
+    sample();
   }
 
-  /** The busy share of the time since the last call, or 0 if the system does not say. */
-  public int busyPercent() {
+  /** The shares of the time since the last call, or none if the system does not say. */
+  public Shares sample() {
     long busyBefore = busyTicks;
+    long stolenBefore = stolenTicks;
     long allBefore = allTicks;
     try {
       count(allowedCores());
     } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException unknown) {
-      return 0;
+      return Shares.NONE;
     }
-    return allTicks > allBefore
-        ? Math.clamp(100 * (busyTicks - busyBefore) / (allTicks - allBefore), 0, 100)
-        : 0;
+    long ticks = allTicks - allBefore;
+    return ticks > 0
+        ? new Shares(
+            percent(busyTicks - busyBefore, ticks), percent(stolenTicks - stolenBefore, ticks))
+        : Shares.NONE;
+  }
+
+  private static int percent(long part, long all) {
+    return Math.clamp(100 * part / all, 0, 100);
   }
 
   private void count(BitSet cores) throws IOException {
     long busy = 0;
+    long stolen = 0;
     long all = 0;
     for (String line : Files.readAllLines(proc.resolve("stat"))) {
       if (line.startsWith("cpu") && Character.isDigit(line.charAt(3))) {
         List<String> words = WORDS.splitToList(line);
         if (cores.get(Integer.parseInt(words.getFirst().substring(3)))) {
+          stolen += Long.parseLong(words.get(STEAL));
           for (int column = 1; column <= STEAL; column++) {
             long ticks = Long.parseLong(words.get(column));
             all += ticks;
@@ -64,6 +79,7 @@ public final class CoreLoad {
       }
     }
     busyTicks = busy;
+    stolenTicks = stolen;
     allTicks = all;
   }
 

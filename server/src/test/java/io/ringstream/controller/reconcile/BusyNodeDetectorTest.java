@@ -9,6 +9,7 @@ import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.BusyNode;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.TestMetadata;
+import io.ringstream.platform.os.CoreLoad;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -41,8 +42,8 @@ class BusyNodeDetectorTest {
   }
 
   @Test
-  void atMostATenthIsSpared() {
-    assertThat(after(120, node -> node % 5 == 4 ? 90 : 50)).hasSize(NODES / 10);
+  void atMostAnEighthIsSpared() {
+    assertThat(after(120, node -> node % 5 == 4 ? 90 : 50)).hasSize(NODES / 8);
   }
 
   @Test
@@ -66,6 +67,15 @@ class BusyNodeDetectorTest {
   static NodeReport report(int busyPercent) {
     var disk = new NodeReport.Disk(0, false);
     return new NodeReport(
-        1, 1, disk, 100, 0, List.of(), List.of(), List.of(), Status.Delays.NONE, busyPercent);
+        1,
+        1,
+        disk,
+        100,
+        0,
+        List.of(),
+        List.of(),
+        List.of(),
+        Status.Delays.NONE,
+        new CoreLoad.Shares(busyPercent, 0));
   }
 }

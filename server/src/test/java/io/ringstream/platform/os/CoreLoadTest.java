@@ -20,13 +20,13 @@ class CoreLoadTest {
 
     writeStat("100 0 0 0 0 0 0 0 0 0", "20 30 5 10 5 1 4 25 20 0");
 
-    assertThat(load.busyPercent()).isEqualTo(55);
-    assertThat(load.busyPercent()).as("when no time has passed").isZero();
+    assertThat(load.sample()).isEqualTo(new CoreLoad.Shares(55, 25));
+    assertThat(load.sample()).as("when no time has passed").isEqualTo(CoreLoad.Shares.NONE);
   }
 
   @Test
   void aSystemThatDoesNotSayCountsAsIdle() {
-    assertThat(new CoreLoad(proc).busyPercent()).isZero();
+    assertThat(new CoreLoad(proc).sample()).isEqualTo(CoreLoad.Shares.NONE);
   }
 
   private void writeStat(String others, String own) throws IOException {
