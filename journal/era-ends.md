@@ -38,7 +38,15 @@ But it is under 1% of an era either way. The fault was that it came at once, so 
 | A folder is synced once for a stage, and not for each file. | The controller hears only of whole stages. |
 | A replica remembers its first missing file, and all replicas wake together. | See above. |
 
-**The price** is a longer replay. An era retires up to a second later, so a failure replays that much more. Nothing is spread while a second era waits or a node is stopping.
+| The directory's thread, on each of three nodes, in ms | Before | After |
+|---|--:|--:|
+| In its busiest tenth of a second | 30, 30, 38 | 17, 14, 17 |
+| In its median tenth | 0.6, 0.6, 0.6 | 0.4, 0.3, 0.4 |
+| In a second, on average | 14.8, 14.7, 15.1 | 17.7, 16.6, 17.3 |
+
+That is one run of each on a busy machine, with other changes in between, and the network's thread took a fifth more in the second run too. Still, short steps probably cost more in all, since each finds the processor's caches cold.
+
+**The price** is also a longer replay. An era retires up to a second later, so a failure replays that much more. Nothing is spread while a second era waits or a node is stopping.
 
 ## Two stalls at the head
 
@@ -67,5 +75,6 @@ The exact cure would be to pass the retired count, with its ring epoch, in every
 ## What is left
 
 - A large stage still leaves its host in pieces of 24 KB on 64 nodes, which is 3,000 requests for 80 MB. A scan's stages are a few pages for each partition.
+- A fifth of the thread's time is misses of the cache, as a home reads its memtable in sorted order. Copying the era into parts of 4,096 names first would avoid them.
 - One file for both of a partition's runs would save another six syncs and four requests.
 - Each retired stage makes the feeders' cached roots stale, so they look their sets up again.
