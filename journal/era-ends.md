@@ -2,7 +2,7 @@
 
 - **Decision:** a node spreads the writing and copying of an era over a quarter of the era, and its merges take a few percent of a core until they fall behind. The head uses a retired stage in memory for 400 ms more, and looks its waiting questions up together.
 - **Stands:** yes.
-- **Evidence:** counts and waits from the simulation, and CPU from three real nodes.
+- **Evidence:** counts and waits from the simulation, and CPU from three real nodes. **The spreading gained no time on 24 fast nodes,** and has not been timed by itself on slow ones.
 - **Repeat it:** [experiments/era-ends](../experiments/era-ends/README.md), and `bin/bench --nodes 3 --pin 0 --workload scan --rate 42k --forest-memory 128m`, which gives each node the eras that it has among 64.
 
 ## The problem
@@ -48,6 +48,20 @@ That is one run of each on a busy machine, with other changes in between, and th
 
 **The price** is also a longer replay. An era retires up to a second later, so a failure replays that much more. Nothing is spread while a second era waits or a node is stopping.
 
+## Timings of the spreading
+
+24 nodes, each pinned to a core of a quiet machine, took a scan of 900,000 links a second, with `--forest-memory 280m`. The commits took turns, and every answer was right.
+
+| ms | Before, `65f322af` | After, `15e67a3a` |
+|---|--:|--:|
+| Send to answer, p99 | 570, 365, 340 | 370, **783**, 382 |
+| A question, p99 | 383, 139, 110 | 122, 280, 190 |
+| The longest time without a fresh answer | 434, 229, 137 | 283, **889**, 266 |
+
+That is no gain, and we did not find the cause of the gap of 889 ms. These nodes were less than half busy, and shared one disk.
+We kept the spreading for the 64 machines, where the same thread takes 190 ms an era, and a round about as long. Later runs there had other changes too, and their p99 was set by slow rounds and single events, so they neither confirm nor refute it.
+To decide it, time those machines with `EraSpread.MAX_MILLIS` at 0 and at 1,000. If that shows nothing, set it to 0, which shortens the replay.
+
 ## Two stalls at the head
 
 We found these by reading who waits when a stage retires.
@@ -69,7 +83,7 @@ The exact cure would be to pass the retired count, with its ring epoch, in every
 ## Our wrong guesses
 
 - We believed that the stage's host served all three replicas of every partition. It serves only the home, which passes the file on.
-- We expected a node's own work to explain a gap of a second. It is a tenth of that, even on a slow machine. The rest was waiting for the slowest of 64 nodes, four times over.
+- We expected a node's own work to explain a gap of a second. It is a fifth of that on those machines. We think that the rest was waiting for the slowest of 64 nodes, once for each version.
 - We meant to give the directory's thread a low priority. Its fetches hold up retiring, and a priority cannot say that a merge is late.
 
 ## What is left
