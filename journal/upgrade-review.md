@@ -28,7 +28,7 @@ Four faults of earlier releases could still be in stored data, though their caus
 
 ## Limits
 
-- The review finds a mixed folder by its links. If only its index or its counts of pairs are older, nothing is found, and a search may give a dropped name. The review does not rebuild the index even when it finds older links; its warning says how.
+- The review finds a mixed folder by its links. An older index is found [by its own counts](index-binding.md).
 - A mixed folder stays wrong between the upgrade and the end of the review.
 - The comparison needs the history of terms to say where the links of 0.1 end. Version 0.2.0 shortened a very long history, and such a shard is not compared.
 - The count of empty batches is left as it is if a cut drops links during the review, or if there is another finding. If it is corrected, the counter of saved links falls once, which monitoring takes for a reset.
