@@ -40,6 +40,9 @@ public final class Indexer {
   private @Nullable Merge merge;
   private long tailSinceMillis;
 
+  /** Merges wait for more runs until then, since links come fast and questions hardly read them. */
+  private long burstEndsMillis = Long.MIN_VALUE;
+
   private record Merge(IndexRunMerger merger, Reservation room) {}
 
   /**
@@ -159,6 +162,8 @@ public final class Indexer {
     } else if (isLongEnough(end - indexedEnd)
         || loop.nowMillis() - tailSinceMillis >= settings.tailMillis()) {
       tailSinceMillis = loop.nowMillis();
+      boolean isBurst = end - indexedEnd >= settings.unreadTailLinks() && !isRead(end - indexedEnd);
+      burstEndsMillis = tailSinceMillis + (isBurst ? settings.tailMillis() : 0);
       wanted.add(new PositionRange(indexedEnd, end));
     }
     wanted.addAll(LinkIndex.holes(runs, indexedEnd));
@@ -171,14 +176,15 @@ public final class Indexer {
     return wanted.stream().flatMap(span -> firstStoredPart(span, gaps).stream()).findFirst();
   }
 
-  /**
-   * A longer first run spares its links a merge, which costs about as much as scanning them twice.
-   * So the newest links wait longer until readers have spent that much on them.
-   */
+  /** A longer first run spares its links a merge, so the newest links wait longer if unread. */
   private boolean isLongEnough(long tailLinks) {
     return tailLinks >= settings.unreadTailLinks()
-        || (tailLinks >= settings.tailLinks()
-            && index.unindexedChunks().linksRead() >= 2 * tailLinks);
+        || (tailLinks >= settings.tailLinks() && isRead(tailLinks));
+  }
+
+  /** Whether questions have spent as much on the newest links as a merge would: two scans. */
+  private boolean isRead(long tailLinks) {
+    return index.unindexedChunks().linksRead() >= 2 * tailLinks;
   }
 
   private static Optional<PositionRange> firstStoredPart(
@@ -201,7 +207,9 @@ public final class Indexer {
   private boolean merge(boolean justBuilt) throws IOException {
     if (merge == null) {
       long links = store.segments().stream().mapToLong(SegmentInfo::links).sum();
-      List<IndexRun> inputs = MergePolicy.next(current(index.runs()), store.closedEnd(), links);
+      List<IndexRun> inputs =
+          MergePolicy.next(
+              current(index.runs()), store.closedEnd(), links, loop.nowMillis() < burstEndsMillis);
       if (inputs.isEmpty() || (justBuilt && inputs.size() < MergePolicy.MAX_INPUTS)) {
         return false;
       }

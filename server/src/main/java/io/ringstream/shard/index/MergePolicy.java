@@ -10,12 +10,7 @@ final class MergePolicy {
   /** A merged run is at least this many times as long as any input, so a link is merged rarely. */
   private static final int GROWTH = 7;
 
-  /**
-   * Merging 24 runs costs hardly more a link than merging 7, and runs of this length come only
-   * under a load at which that cost matters. So they wait for more, unless no more would fit.
-   */
-  private static final long WIDELY_MERGED_POSITIONS = 1L << 16;
-
+  /** Merging this many runs costs hardly more a link, but questions must open them meanwhile. */
   private static final int WIDE_GROWTH = 24;
 
   /** About 1.5 GB. It bounds the disk that a merge needs, and a reader's set of buckets. */
@@ -40,8 +35,10 @@ final class MergePolicy {
    *
    * @param runs in the order of their first positions
    * @param closedEnd where the replica's closed segments end
+   * @param mayWait whether to wait for a wide merge, unless no more runs would fit into it
    */
-  static List<IndexRun> next(List<IndexRun> runs, long closedEnd, long storedLinks) {
+  static List<IndexRun> next(
+      List<IndexRun> runs, long closedEnd, long storedLinks, boolean mayWait) {
     long maxPositions = Math.clamp(storedLinks / 3, SOON_FILTERED_POSITIONS, MAX_POSITIONS);
     for (int first = 0; first < runs.size(); first++) {
       int best = first;
@@ -60,7 +57,7 @@ final class MergePolicy {
         boolean isFull =
             to - from + longest > maxPositions
                 || (last + 1 - first == MAX_INPUTS && GROWTH * run.span().length() >= longest);
-        int growth = isFull || longest < WIDELY_MERGED_POSITIONS ? GROWTH : WIDE_GROWTH;
+        int growth = mayWait && !isFull ? WIDE_GROWTH : GROWTH;
         if (to - from >= growth * longest) {
           best = last;
         }

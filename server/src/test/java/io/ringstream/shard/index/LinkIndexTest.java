@@ -92,6 +92,19 @@ class LinkIndexTest {
   }
 
   @Test
+  void theRunsOfABurstAreMergedOnceItIsOver() {
+    for (int run = 0; run < 10; run++) {
+      append(4_000, _ -> "leaf");
+      loop.runFor(500);
+    }
+    assertThat(index.runs()).hasSize(10);
+
+    loop.runFor(2_000);
+
+    assertThat(index.runs()).hasSize(1);
+  }
+
+  @Test
   void aLongListOfBucketsSpansEntries() {
     append(1_200_000, _ -> "leaf");
     loop.runFor(2_000);

@@ -18,12 +18,12 @@ class MergePolicyTest {
   void largeRunsAreMergedOnlyIfTheyAreASmallShareOfTheLinks() {
     List<IndexRun> runs = adjacent(LongStream.generate(() -> RUN_LINKS).limit(7));
 
-    assertThat(MergePolicy.next(runs, Long.MAX_VALUE, 300_000_000)).isEmpty();
-    assertThat(MergePolicy.next(runs, Long.MAX_VALUE, 1_000_000_000)).isEqualTo(runs);
+    assertThat(MergePolicy.next(runs, Long.MAX_VALUE, 300_000_000, false)).isEmpty();
+    assertThat(MergePolicy.next(runs, Long.MAX_VALUE, 1_000_000_000, true)).isEqualTo(runs);
   }
 
   @ParameterizedTest
-  @CsvSource({"7000, 7000, 5", "41000, 41000, 4", "41000, 166000, 4", "135000, 166000, 3"})
+  @CsvSource({"41000, 41000, 5", "41000, 166000, 5", "135000, 166000, 3"})
   void aFullShardHasFewRunsAndItsLinksAreMergedFewTimes(int shortest, int longest, int maxMerges) {
     var random = new Random(1);
     var runs = new ArrayList<IndexRun>();
@@ -32,7 +32,9 @@ class MergePolicyTest {
     while (end < 1_450_000_000) {
       runs.add(run(end, end + (random.nextInt(5) == 0 ? longest : shortest)));
       end = runs.getLast().span().to();
-      for (List<IndexRun> inputs; !(inputs = MergePolicy.next(runs, end, end)).isEmpty(); ) {
+      boolean mayWait = runs.getLast().span().length() > 100_000;
+      for (List<IndexRun> inputs;
+          !(inputs = MergePolicy.next(runs, end, end, mayWait)).isEmpty(); ) {
         IndexRun result = run(inputs.getFirst().span().from(), inputs.getLast().span().to());
         runs.set(runs.indexOf(inputs.getFirst()), result);
         runs.removeAll(inputs);
