@@ -34,6 +34,11 @@ public final class HomeGrid {
     return Lists.partition(Ints.asList(nodes), columns);
   }
 
+  /** The complete row along which that node sends. */
+  public List<Integer> rowAround(int node) {
+    return rows().get(rowOf(node));
+  }
+
   /** A node that is no home, or is in an incomplete last row, sends along some complete row. */
   int rowOf(int node) {
     int place = Arrays.binarySearch(nodes, node);

@@ -75,10 +75,7 @@ public final class RoundRouter {
         .map(
             row -> {
               int leader =
-                  hubAmong(
-                      way == Way.HUBS ? row : grid.rows().get(grid.rowOf(row.getFirst())),
-                      round,
-                      isUnfit);
+                  hubAmong(way == Way.HUBS ? row : grid.rowAround(row.getFirst()), round, isUnfit);
               RoundPlan plan =
                   way == Way.GRID_WITHOUT_PLAN
                       ? null

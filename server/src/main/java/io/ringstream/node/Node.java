@@ -64,6 +64,7 @@ import io.ringstream.query.base.BaseReadService;
 import io.ringstream.query.groups.GroupQueryService;
 import io.ringstream.query.links.LinkQueryService;
 import io.ringstream.query.links.LinkQueryStarter;
+import io.ringstream.query.stages.QuestionGatherer;
 import io.ringstream.query.stages.StagedForestReader;
 import io.ringstream.ring.RingNode;
 import io.ringstream.ring.protocol.RingMessages.LookupRequest;
@@ -233,9 +234,12 @@ public final class Node implements ClusterApi {
     this.dispatch =
         new BatchRouter(main, metadataCache, new SplittableRandom(random.nextLong()), clock);
     this.refusedBatches = new RefusedBatchTable(main, metadataCache::ready);
+    var servingHead = new QuestionGatherer(main, metadataCache);
     this.groupQueries =
         new GroupQueryService(
-            main, new StagedForestReader(main, metadataCache, null), LookupRequest.NO_TOKEN);
+            main,
+            new StagedForestReader(main, metadataCache, servingHead, null),
+            LookupRequest.NO_TOKEN);
     this.linkQueries =
         new LinkQueryService(
             new LinkQueryStarter(
@@ -255,7 +259,7 @@ public final class Node implements ClusterApi {
             generation ->
                 new GroupQueryService(
                     main,
-                    new StagedForestReader(main, metadataCache, generation),
+                    new StagedForestReader(main, metadataCache, servingHead, generation),
                     LookupRequest.NO_TOKEN),
             linkQueries);
     new ViewRefresher(

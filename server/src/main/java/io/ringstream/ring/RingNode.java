@@ -23,9 +23,11 @@ import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest.Done;
 import io.ringstream.ring.head.HomeNameResolver;
 import io.ringstream.ring.head.PendingQueries;
+import io.ringstream.ring.head.QuestionIntake;
 import io.ringstream.ring.head.RingHead;
 import io.ringstream.ring.head.RingTimeline;
 import io.ringstream.ring.protocol.RingContext;
+import io.ringstream.ring.protocol.RingMessages.GatheredQuestions;
 import io.ringstream.ring.protocol.RingMessages.LookUpInGeneration;
 import io.ringstream.ring.protocol.RingMessages.LookUpInView;
 import io.ringstream.ring.protocol.RingMessages.LookupRequest;
@@ -95,9 +97,11 @@ public final class RingNode {
     endpoint.answer(
         WaitingForStage.class,
         ringMessage -> tell(ringMessage.ringEpoch(), head -> head.waiting(ringMessage)));
-    endpoint.serve(
-        LookupRequest.class,
-        ask -> head(metadataCache.metadata().forests().serving().ringEpochId()).ask(ask));
+    var intake =
+        new QuestionIntake(
+            context, () -> head(metadataCache.metadata().forests().serving().ringEpochId()));
+    endpoint.serve(LookupRequest.class, intake::ask);
+    endpoint.serve(GatheredQuestions.class, intake::askAll);
     endpoint.serve(
         LookUpInGeneration.class, ask -> head(ask.generation()).askServingOrNot(ask.lookup()));
     endpoint.serve(LookUpInView.class, ask -> head(ask.generation()).ask(ask.lookup()));

@@ -98,6 +98,15 @@ class HomeRelayTest {
     assertThat(nodes.stream().mapToInt(node -> node.deliveries).sum()).isEqualTo(deliveries);
   }
 
+  /** Version 0.3.1 would refuse the field. */
+  @Test
+  void withoutAPlanNoReplyNamesItsLastSender() {
+    victimAnswers.complete(Done.DONE);
+
+    assertThat(send(Way.GRID_WITHOUT_PLAN, feeders.size()))
+        .allMatch(reply -> reply.resultNow().lastSender() == null);
+  }
+
   @Test
   void aNodeThatHeldRoundsUpIsNoHub() {
     router.roundEnded(List.of(new Straggler(24, 30), new Straggler(25, 1)));

@@ -31,7 +31,10 @@ import org.jspecify.annotations.Nullable;
  * @param viewGeneration the one generation of a view that it reads, or null for the main forest
  */
 public record StagedForestReader(
-    LoopRpc endpoint, MetadataCache metadataCache, @Nullable Long viewGeneration)
+    LoopRpc endpoint,
+    MetadataCache metadataCache,
+    QuestionGatherer servingHead,
+    @Nullable Long viewGeneration)
     implements ForestReader {
   /** The head gives up this much sooner than the asker, so that its reason gets back. */
   private static final long MARGIN_MILLIS = 400;
@@ -203,7 +206,7 @@ public record StagedForestReader(
   private CompletableFuture<LookupResponse> callHead(
       ClusterMetadata metadata, LookupRequest request, long timeoutMillis) {
     if (viewGeneration == null) {
-      return endpoint.call(metadata.forests().serving().head(), request, timeoutMillis);
+      return servingHead.ask(request, timeoutMillis);
     }
     int head =
         metadata

@@ -11,6 +11,7 @@ import io.ringstream.forest.StageStats;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.codec.Since;
+import io.ringstream.platform.rpc.ErrorResponse;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.platform.rpc.RpcRequest.Done;
 import io.ringstream.service.QuestionTimeline;
@@ -161,6 +162,7 @@ public final class RingMessages {
    * The answer to any question, and where to find the evidence for it.
    *
    * @param endStage every link of the answer's graph has reached a stage before this one
+   * @param crowded the head asks that further questions be gathered
    */
   public record LookupResponse(
       ReadView readView,
@@ -171,7 +173,57 @@ public final class RingMessages {
       long largest,
       @Nullable Shape shape,
       int endStage,
-      @Since(FeatureLevels.THIRD) @Nullable QuestionTimeline timeline) {}
+      @Since(FeatureLevels.THIRD) @Nullable QuestionTimeline timeline,
+      @Since(FeatureLevels.THIRD) boolean crowded) {
+    public LookupResponse(
+        ReadView readView,
+        List<EntityLookup> entityLookups,
+        long links,
+        long entities,
+        long groups,
+        long largest,
+        @Nullable Shape shape,
+        int endStage,
+        @Nullable QuestionTimeline timeline) {
+      this(
+          readView,
+          entityLookups,
+          links,
+          entities,
+          groups,
+          largest,
+          shape,
+          endStage,
+          timeline,
+          false);
+    }
+
+    public LookupResponse fromCrowdedHead() {
+      return new LookupResponse(
+          readView,
+          entityLookups,
+          links,
+          entities,
+          groups,
+          largest,
+          shape,
+          endStage,
+          timeline,
+          true);
+    }
+  }
+
+  /** Asks a gatherer to take a question to the serving head, together with others. */
+  public record PassQuestion(LookupRequest question) implements RpcRequest<LookupResponse> {}
+
+  public record GatheredQuestions(List<LookupRequest> questions)
+      implements RpcRequest<GatheredAnswers> {}
+
+  public record GatheredAnswers(List<GatheredAnswer> answers) {}
+
+  /** It has one of the two. */
+  public record GatheredAnswer(
+      @Nullable LookupResponse response, @Nullable ErrorResponse failure) {}
 
   /** The whole graph at an answer's watermark: its groups, and how far each shard's links reach. */
   public record Shape(GroupSizeHistogram histogram, long[] positions) {}
