@@ -51,7 +51,8 @@ final class BuildMemory {
         Math.max(
             ViewMemory.BUILDS_AT_ONCE / views,
             metadata.forests().view(own.scope().id()).heldShares() / SHARES_PER_BUILD);
-    return spec.withMemory(part(spec.memoryBytes(), part, MIN_VIEW_BYTES));
+    return new BuildSpec(
+        spec.positions(), spec.partitions(), part(spec.memoryBytes(), part, MIN_VIEW_BYTES));
   }
 
   void retain(Set<Long> generations) {

@@ -173,6 +173,7 @@ public final class BuildWorker {
     return new LinkTaskDriver(
         id,
         BuildMemory.ofFirstStep(request.spec(), id.generation(), metadata),
+        request.splits(),
         metadata.key(),
         links,
         scan.join(id.task(), ForestGeneration.isOfView(id.generation()), wake),

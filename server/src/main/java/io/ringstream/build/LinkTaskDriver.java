@@ -5,6 +5,7 @@ import io.ringstream.controller.protocol.BuildMessages.TaskId;
 import io.ringstream.forest.bulk.BuildSpec;
 import io.ringstream.forest.bulk.ContractTask;
 import io.ringstream.forest.bulk.HashedChunk;
+import io.ringstream.forest.bulk.ShardPart;
 import io.ringstream.forest.bulk.TaskOutput;
 import io.ringstream.forest.bulk.TaskSummary;
 import io.ringstream.metadata.ForestGeneration;
@@ -24,7 +25,7 @@ final class LinkTaskDriver implements TaskDriver {
   private static final int MEMORY_BYTES_PER_SLICE_LINK = 256;
 
   private final TaskId id;
-  private final BuildSpec.ShardPart part;
+  private final ShardPart part;
   private final boolean readsAll;
   private final int sliceLinks;
   private final GenerationLinks.Reader reader;
@@ -36,20 +37,21 @@ final class LinkTaskDriver implements TaskDriver {
   LinkTaskDriver(
       TaskId id,
       BuildSpec spec,
+      int splits,
       Label key,
       GenerationLinks.Reader reader,
       SharedScan.Member scan,
       TaskOutput output) {
     this.id = id;
     this.scan = scan;
-    this.part = spec.part(id.task());
-    this.readsAll = spec.splits() == 0;
+    this.part = ShardPart.of(spec, splits, id.task());
+    this.readsAll = splits == 0;
     this.read = new LinksRead(part.from(), 0, JobMatchCounts.NONE);
     this.sliceLinks =
         Math.clamp(spec.memoryBytes() / MEMORY_BYTES_PER_SLICE_LINK, 1, MAX_SLICE_LINKS);
     this.reader = reader;
     this.hasher = new NameHasher(key);
-    this.task = new ContractTask(spec, id.task(), output);
+    this.task = new ContractTask(spec, part, output);
   }
 
   @Override

@@ -172,8 +172,8 @@ final class BuildCoordinator {
     if (plan == null || memoryBytes < plan.spec().memoryBytes()) {
       List<Long> positions = LongStream.of(committedBase().positions()).boxed().toList();
       int partitions = generation.directory().partitions().size();
-      var spec = new BuildSpec(positions, partitions, memoryBytes, metadata.isLarge() ? 1 : 0);
-      plan = new BuildPlan(generation.id(), spec, locations);
+      var spec = new BuildSpec(positions, partitions, memoryBytes);
+      plan = new BuildPlan(generation.id(), spec, metadata.isLarge() ? 1 : 0, locations);
     }
     return plan;
   }
@@ -201,8 +201,7 @@ final class BuildCoordinator {
 
   private void runDueTasks(BuildPlan current) {
     List<TaskPlacer.Slot> slots = usable().map(this::slot).toList();
-    Map<Integer, TaskId> placed =
-        TaskPlacer.place(due, slots, id -> candidates(current.spec(), id));
+    Map<Integer, TaskId> placed = TaskPlacer.place(due, slots, id -> candidates(current, id));
     for (WorkerClient worker : usable().toList()) {
       TaskId task = placed.get(worker.node());
       if (task == null) {
@@ -226,8 +225,8 @@ final class BuildCoordinator {
     return new TaskPlacer.Slot(worker.node(), isSlow, worker.task(), stalledMillis);
   }
 
-  private List<Integer> candidates(BuildSpec spec, TaskId id) {
-    int shard = spec.part(id.task()).shard();
+  private List<Integer> candidates(BuildPlan current, TaskId id) {
+    int shard = current.part(id.task()).shard();
     List<Integer> replicas =
         id.step() == 0
             ? metadata.placements().placement(shard).holders()

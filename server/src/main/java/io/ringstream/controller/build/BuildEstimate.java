@@ -37,14 +37,13 @@ final class BuildEstimate {
     this.plan = plan;
     plan.results(0)
         .forEach(
-            (task, result) ->
-                add(plan.spec().part(task).length(), result.counts(), result.sentBytes()));
+            (task, result) -> add(plan.part(task).length(), result.counts(), result.sentBytes()));
     var counted = new HashSet<>(plan.results(0).keySet());
     for (RunningTask task : running) {
       int number = task.id().task();
       if (task.id().equals(plan.idOf(0, number)) && counted.add(number)) {
         add(
-            task.read().position() - plan.spec().part(number).from(),
+            task.read().position() - plan.part(number).from(),
             task.read().counts(),
             task.sentBytes());
       }
@@ -57,7 +56,7 @@ final class BuildEstimate {
   }
 
   boolean hasReadAll() {
-    return plan.results(0).size() == BuildStep.FIRST.tasks(plan.spec());
+    return plan.results(0).size() == plan.tasksOf(BuildStep.FIRST);
   }
 
   /** What the first step will have sent in all, and as much again for the step that reads it. */
@@ -85,7 +84,7 @@ final class BuildEstimate {
 
   private double shareOfLaterWork() {
     BuildStep step = plan.step();
-    double ofStep = plan.results(step.number()).size() / (double) step.tasks(plan.spec());
+    double ofStep = plan.results(step.number()).size() / (double) plan.tasksOf(step);
     return switch (step.kind()) {
       case CONTRACT -> 0;
       case SETTLE -> between(0, JOINING, ofStep);

@@ -8,6 +8,7 @@ import io.ringstream.controller.protocol.BuildMessages.TaskId;
 import io.ringstream.controller.protocol.BuildMessages.TaskResult;
 import io.ringstream.forest.bulk.BuildSpec;
 import io.ringstream.forest.bulk.BuildStep;
+import io.ringstream.forest.bulk.ShardPart;
 import io.ringstream.forest.bulk.TaskSummary;
 import io.ringstream.metadata.ForestBase;
 import io.ringstream.metadata.JobMatchCounts;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class BuildPlan {
   private final long generation;
   private final BuildSpec spec;
+  private final int splits;
   private final OutputLocations locations;
   private final List<PlannedStep> steps = new ArrayList<>();
 
@@ -54,16 +56,26 @@ final class BuildPlan {
     }
   }
 
-  BuildPlan(long generation, BuildSpec spec, OutputLocations locations) {
+  BuildPlan(long generation, BuildSpec spec, int splits, OutputLocations locations) {
+    this.splits = splits;
     this.generation = generation;
     this.spec = spec;
     this.locations = locations;
-    long inputs = Hashing.murmur3_128().hashBytes(CborCodec.encode(spec)).asLong();
+    long inputs = Hashing.murmur3_128().hashBytes(CborCodec.encode(spec)).asLong() + splits;
     steps.add(new PlannedStep(BuildStep.FIRST, inputs, new TreeMap<>()));
   }
 
   BuildSpec spec() {
     return spec;
+  }
+
+  int tasksOf(BuildStep step) {
+    return step.tasks(spec) * (step.number() == 0 ? splits + 1 : 1);
+  }
+
+  /** What that task of the first step reads. */
+  ShardPart part(int task) {
+    return ShardPart.of(spec, splits, task);
   }
 
   /** The furthest step that has begun. */
@@ -194,7 +206,7 @@ final class BuildPlan {
         }
       }
     }
-    return new RunTask(id, spec, step, sources, replacing);
+    return new RunTask(id, spec, step, sources, replacing, splits);
   }
 
   private List<Integer> holders(TaskResult sender, BuildStep.Input input) {
@@ -202,11 +214,11 @@ final class BuildPlan {
   }
 
   private IntStream unfinished(PlannedStep planned) {
-    return IntStream.range(0, planned.step().tasks(spec))
+    return IntStream.range(0, tasksOf(planned.step()))
         .filter(task -> !planned.results().containsKey(task));
   }
 
   private boolean isFinished(PlannedStep planned) {
-    return planned.results().size() == planned.step().tasks(spec);
+    return planned.results().size() == tasksOf(planned.step());
   }
 }

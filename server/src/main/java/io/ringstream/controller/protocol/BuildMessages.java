@@ -3,8 +3,11 @@ package io.ringstream.controller.protocol;
 import io.ringstream.forest.bulk.BuildSpec;
 import io.ringstream.forest.bulk.BuildStep;
 import io.ringstream.forest.bulk.Channel;
+import io.ringstream.forest.bulk.ShardPart;
 import io.ringstream.forest.bulk.TaskSummary;
 import io.ringstream.metadata.JobMatchCounts;
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
 import io.ringstream.platform.rpc.RpcRequest;
 import java.util.List;
 import java.util.Optional;
@@ -83,13 +86,15 @@ public final class BuildMessages {
    * @param sources in the order of reading. A later request may name other nodes for them.
    * @param replacing the only task that may be stopped for this one, so that a delayed request
    *     stops no later task
+   * @param splits see {@link ShardPart#of}
    */
   public record RunTask(
       TaskId id,
       BuildSpec spec,
       BuildStep step,
       List<BlockSource> sources,
-      @Nullable TaskId replacing)
+      @Nullable TaskId replacing,
+      @Since(FeatureLevels.THIRD) int splits)
       implements RpcRequest<TaskStatus> {}
 
   /** The task that the node runs now, and the output of the one that was asked for. */

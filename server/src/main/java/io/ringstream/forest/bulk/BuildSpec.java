@@ -1,10 +1,7 @@
 package io.ringstream.forest.bulk;
 
 import io.ringstream.forest.DirectoryPartitioner;
-import io.ringstream.platform.codec.FeatureLevels;
-import io.ringstream.platform.codec.Since;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * What all tasks of one build must agree on.
@@ -12,13 +9,8 @@ import java.util.stream.IntStream;
  * @param positions for each shard, a position after all the links that the build is given
  * @param memoryBytes what one task may use outside the heap. On the heap it uses at most 40 MB, and
  *     less with a smaller budget.
- * @param splits each shard is read by so many tasks more than one, in equal parts
  */
-public record BuildSpec(
-    List<Long> positions,
-    int partitions,
-    long memoryBytes,
-    @Since(FeatureLevels.THIRD) int splits) {
+public record BuildSpec(List<Long> positions, int partitions, long memoryBytes) {
   private static final int MAX_CACHE_ENTRIES = 1 << 15;
 
   /** One task takes about as long over that many as the barriers of another round would. */
@@ -27,31 +19,8 @@ public record BuildSpec(
   /** With fewer, a round costs each of them more than it spares the one task. */
   private static final int MIN_PARTITIONS_FOR_A_ROUND_TO_PAY = 3;
 
-  /** The positions that one task of the first step reads. */
-  public record ShardPart(int shard, long from, long to) {
-    public long length() {
-      return to - from;
-    }
-  }
-
   public int shards() {
     return positions.size();
-  }
-
-  /** The tasks of the first step: one for the first part of each shard, and so on. */
-  public List<ShardPart> parts() {
-    return IntStream.range(0, shards() * (splits + 1)).mapToObj(this::part).toList();
-  }
-
-  public ShardPart part(int task) {
-    int shard = task % shards();
-    int number = task / shards();
-    long end = positions.get(shard);
-    return new ShardPart(shard, end * number / (splits + 1), end * (number + 1) / (splits + 1));
-  }
-
-  public BuildSpec withMemory(long bytes) {
-    return new BuildSpec(positions, partitions, bytes, splits);
   }
 
   DirectoryPartitioner partitioner() {

@@ -39,13 +39,10 @@ public record BuildStep(int number, Kind kind, int round, int rounds, TaskSummar
   /** What the tasks of the step with that number sent on one channel. */
   public record Input(int step, Channel channel) {}
 
-  /**
-   * Task n reads {@linkplain BuildSpec#part part} n in the first step, and otherwise belongs to
-   * partition n.
-   */
+  /** Task n belongs to partition n, or in the first step to shard n, unless shards are split. */
   public int tasks(BuildSpec spec) {
     return switch (kind) {
-      case CONTRACT -> spec.parts().size();
+      case CONTRACT -> spec.shards();
       case CORE -> 1;
       default -> spec.partitions();
     };

@@ -24,8 +24,7 @@ public final class ContractTask implements AutoCloseable {
    */
   private int strangeness;
 
-  public ContractTask(BuildSpec spec, int task, TaskOutput output) {
-    BuildSpec.ShardPart part = spec.part(task);
+  public ContractTask(BuildSpec spec, ShardPart part, TaskOutput output) {
     context = new TaskContext(spec, part.shard(), output);
     // Names that are seen only once need no room, and fresh memory costs page faults.
     filter = new CycleFilter(context, spec.memoryBytes(), part.length() / 2);

@@ -68,7 +68,7 @@ public final class LocalBuild {
   }
 
   private TaskSummary contract(int shard) {
-    try (var task = new ContractTask(spec, shard, new Output(shard))) {
+    try (var task = new ContractTask(spec, ShardPart.of(spec, 0, shard), new Output(shard))) {
       linksOfShard.accept(task, shard);
       return task.finish();
     }

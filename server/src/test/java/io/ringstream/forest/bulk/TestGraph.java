@@ -71,7 +71,7 @@ final class TestGraph {
   }
 
   BuildSpec spec(int partitions, long memoryBytes) {
-    return new BuildSpec(LongStream.of(positions).boxed().toList(), partitions, memoryBytes, 0);
+    return new BuildSpec(LongStream.of(positions).boxed().toList(), partitions, memoryBytes);
   }
 
   Label fingerprint(int name) {

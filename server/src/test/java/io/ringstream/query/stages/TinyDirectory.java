@@ -54,7 +54,7 @@ final class TinyDirectory {
     var rows = new BitSet();
     rows.set(0, links.size());
     var hasher = new NameHasher(KEY);
-    var spec = new BuildSpec(List.of((long) links.size()), PARTITIONING.partitions(), 4_096, 0);
+    var spec = new BuildSpec(List.of((long) links.size()), PARTITIONING.partitions(), 4_096);
     ForestTotals totals =
         new LocalBuild(
                 spec,
