@@ -2,7 +2,7 @@
 
 - **Decision:** each node has a peer echo a large message once a second. A node whose last three echoes took a second each is marked as slow after two more, and its homes leave without waiting for an era.
 - **Stands:** yes, but it takes about 6 to 10 s by the rules, and the target is 5.
-- **Evidence:** tests only. The loss of large packets has been tested only against a model of the network.
+- **Evidence:** tests, and one run of five processes whose relays dropped large packets. The times have not been measured on a narrow line.
 - **Repeat it:** `LargeMessagesTest`, `LostPacketsTest`, and `SlowNodeIT`.
 
 ## The problem
@@ -28,3 +28,5 @@ An echo of 64 KiB would show a line of 1 Mbit/s even when idle. At 140 µs a pac
 ## What it does not cover
 
 The figure travels in the heartbeat, over the same line. If no heartbeat gets through, the node counts as silent or down instead.
+That is what happened when the relays held every stream of one node from its first write of over 1,400 bytes. The node was down within 2.7 s and stayed so, its shard had a new leader, and no summary took over 0.7 s.
+So the guess that such a node would come and go was wrong, at least under load. The status then says only that it is down.

@@ -26,6 +26,9 @@ So a replay takes about 0.35 s, and 0.3 s for each million links. That is 5 µs 
 With eras of no length at all, about 2 million links would remain, and the gap after a freeze would be 1.2 + 0.95 s. **So shorter eras alone cannot reach 2 s.** They would cut the worst case, by 0.3 s for each second of era.
 But on 64 machines, the ends of eras raised the slowest 1% of answers from 0.9 to 1.4 s, all the time and not only after a loss. The default stays until both have been measured there. Reaching the target takes rounds that can be done again, without any replay.
 
+On 64 machines, two replays of 1.6 million links took 2.0 s, and 3.6 s on nodes that were still cold. There a round takes 0.2 s however small it is, and a new head needs three for so many links.
+It guesses 96 bytes of bundle a link and may only halve that each round, though a scan has one. Trusting the first round would save another, but a change of traffic could then put some hundred megabytes on the head's heap. The old epoch knows the true figure, and could pass it on.
+
 ## The fixed costs
 
 - **The cache of names** was swept for names of unretired eras, which took 15 to 380 ms on the feed loop before the first window. A name now carries a mark that stands for its era in one ring epoch, and a new epoch notes in a bit set which marks have lapsed.

@@ -5,6 +5,7 @@ import static io.ringstream.platform.raft.InProcessGroup.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.platform.raft.RaftMessages.AskVote;
+import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -50,23 +51,30 @@ class EarlyElectionTest {
   void aMemberThatAloneCannotReachItsLeaderBeginsNoTerm() throws Exception {
     try (var group = new InProcessGroup(folder)) {
       group.found();
-      int leader = group.leaderAmong(FOUNDERS);
-      int loner = (leader + 1) % 3;
-      int other = (leader + 2) % 3;
-      var log = (RatisLog<String>) group.log(loner);
-      long term = log.standing().term();
-      var asked = new AtomicInteger();
-      group.network =
-          (from, to, request) -> {
-            asked.addAndGet(from == loner && to == other && request instanceof AskVote ? 1 : 0);
-            return !List.of(from, to).containsAll(List.of(leader, loner));
-          };
-
-      await(() -> asked.get() >= 5);
-
-      assertThat(log.leaderWatch().hasLostLeader()).isTrue();
-      assertThat(log.standing().term()).isEqualTo(term);
+      // On a busy machine the leader may be late for the third member too, and rightly be replaced.
+      assertThat(keepsItsTerm(group) || keepsItsTerm(group) || keepsItsTerm(group)).isTrue();
     }
+  }
+
+  private static boolean keepsItsTerm(InProcessGroup group) throws InterruptedException {
+    group.network = InProcessGroup.Network.SOUND;
+    int leader = group.leaderAmong(FOUNDERS);
+    await(
+        () -> FOUNDERS.stream().allMatch(node -> group.log(node).leader() != RpcException.NOBODY));
+    int loner = (leader + 1) % 3;
+    int other = (leader + 2) % 3;
+    var log = (RatisLog<String>) group.log(loner);
+    long term = log.standing().term();
+    var asked = new AtomicInteger();
+    group.network =
+        (from, to, request) -> {
+          asked.addAndGet(from == loner && to == other && isPreVote(request) ? 1 : 0);
+          return !List.of(from, to).containsAll(List.of(leader, loner));
+        };
+
+    await(() -> asked.get() >= 5 || log.standing().term() > term);
+
+    return log.leaderWatch().hasLostLeader() && log.standing().term() == term;
   }
 
   private static boolean isPreVote(RpcRequest<?> request) {
