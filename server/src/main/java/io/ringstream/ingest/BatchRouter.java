@@ -98,22 +98,23 @@ public final class BatchRouter implements ClusterApi.Links {
         });
   }
 
-  /** Returns 0 if the batch should leave at once, since it would find no other for its shard. */
+  /** Returns 0 if the batch should leave at once. */
   private long periodFor(Batch batch) {
     long bytes = batch.bytes();
     if (bytes > BatchCoalescer.MAX_BATCH_BYTES) {
       return 0;
     }
-    long periodMillis = beat.periodMillis();
-    long batchesInPeriod = rate.count(endpoint.loop().nowMillis()) * periodMillis / 1_000;
-    int shards = metadataCache.metadata().placements().shards().size();
+    long perSecond = rate.count(endpoint.loop().nowMillis());
     if (batch.deferrable()) {
       return Beat.LONGEST_MILLIS;
     }
+    long periodMillis = beat.periodMillis();
+    int shards = metadataCache.metadata().placements().shards().size();
     boolean isSmall = bytes <= BatchCoalescer.SMALL_BYTES;
-    return batchesInPeriod >= (isSmall ? Math.min(shards, RelayGrid.MIN_NODES) : shards)
-        ? periodMillis
-        : 0;
+    boolean findsCompany =
+        perSecond * periodMillis / 1_000 >= (isSmall ? Math.min(shards, RelayGrid.MIN_NODES) : shards);
+    // While the core has room, a larger batch's message matters less than its sender's next batch.
+    return findsCompany && (isSmall || periodMillis > Beat.SHORTEST_MILLIS) ? periodMillis : 0;
   }
 
   private boolean hasThirdLevel() {

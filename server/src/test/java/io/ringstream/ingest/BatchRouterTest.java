@@ -1,5 +1,8 @@
 package io.ringstream.ingest;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.metadata.MetadataCache;
@@ -87,6 +90,36 @@ class BatchRouterTest {
     assertThat(peers.waiting(SaveMany.class))
         .extracting(all -> all.saves().size())
         .containsExactly(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // The core's fill, the batches' bytes, how many come a second, and the longest wait in ms.
+    "0.9, 10000, 4, 0",
+    "0.9, 10000, 100, 200",
+    "0.6, 10000, 100, 100",
+    "0.3, 10000, 100, 0",
+    "0.3, 100, 100, 50",
+    "0.9, 100000, 100, 0"
+  })
+  void batchesWaitOnlyIfTheyFindCompanyAndLongerAsTheCoreFills(
+      double fill, int bytes, int perSecond, int longestMillis, @TempDir Path folder) {
+    var loop = new ManualEventLoop();
+    loop.setCoreFill(fill);
+    var router =
+        router(new ManualRpc(), loop, TestMetadata.metadataCache(folder, TestMetadata.founding(1)));
+    var waits = new ArrayList<BatchTimeline>();
+
+    for (int i = 0; i < 2 * perSecond; i++) {
+      var batch =
+          new Batch(null, new ClientKey("token", "c"), List.of(new PackedChunk(new byte[bytes])));
+      router.save(batch);
+      waits.add(batch.timeline());
+      loop.runFor(1_000 / perSecond);
+    }
+
+    assertThat(waits.stream().mapToInt(it -> it.millis(BatchTimeline.Phase.BEAT)).max())
+        .hasValue(longestMillis);
   }
 
   private static BatchRouter router(

@@ -12,10 +12,10 @@ import java.util.function.IntConsumer;
  * ones still meet. Clocks that differ cost only more messages. Any thread may call.
  */
 public final class Beat {
-  public static final long LONGEST_MILLIS = 200;
+  public static final long SHORTEST_MILLIS = 50;
+  public static final long LONGEST_MILLIS = 4 * SHORTEST_MILLIS;
 
-  private static final long MIDDLE_MILLIS = LONGEST_MILLIS / 2;
-  private static final long SHORTEST_MILLIS = MIDDLE_MILLIS / 2;
+  private static final long MIDDLE_MILLIS = 2 * SHORTEST_MILLIS;
   private static final double MIDDLE_FROM_FILL = 0.5;
   static final double LONGEST_FROM_FILL = 0.75;
 

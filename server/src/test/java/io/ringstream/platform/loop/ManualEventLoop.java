@@ -9,6 +9,7 @@ public final class ManualEventLoop implements EventLoop {
 
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingLong(Task::dueMillis).thenComparingLong(Task::order));
+  private double coreFill;
   private long nowMillis;
   private long scheduled;
 
@@ -21,6 +22,15 @@ public final class ManualEventLoop implements EventLoop {
       next.action().run();
     }
     nowMillis = endMillis;
+  }
+
+  public void setCoreFill(double fill) {
+    coreFill = fill;
+  }
+
+  @Override
+  public double coreFill() {
+    return coreFill;
   }
 
   @Override
