@@ -42,6 +42,9 @@ The commits `b23e9d08` and `04749aa2` took turns with `bin/bench --nodes 8 --pin
 We expected a longer tail. The lower figures are no gain, since waiting cannot make an acknowledgement sooner: the runs differ more than the change does.
 All nodes shared one disk and had no network between them, so replicas were unusually alike. Separate machines, a scan and a full core were not measured.
 
+A link later seemed to cost 7 to 9% more CPU than in 0.3.1, and the leader's look every millisecond was a suspect. Switched in turns on three busy nodes, that look cost 2%, which is within the noise: 7,837, 7,335, 7,237 and 6,103 ns a link, against 7,368, 6,752, 6,858, 6,731 and 7,261.
+The other suspect was the reading of times, but a plain link passes only two more comparisons for it. With the event, a profiled run had 8,527 ns against 8,567 for 0.3.1, and the same requests. So no cause was proved.
+
 ## A node that is marked as slow
 
 A node keeps its slow mark for 30 s or more after it is well, and the status is healthy meanwhile. At first such a node got only 10 ms, so any short stall opened the window.

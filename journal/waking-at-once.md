@@ -33,4 +33,5 @@ These are the means of each turn, in ms. The directory's and the upkeep's loops 
 | **Only background threads** | 18, 17, 17, 16, 17 | 7, 9, 7, 6, 6 | 5, 5, 5, 5, 5 | +6% | 12,900 |
 | Also a slice of 0.5 ms for the network's thread | 19, 17, 18, 15, 16 | 7, 9, 6, 5, 6 | 6, 5, 6, 5, 6 | +6% | 14,700 |
 
+At full speed, three nodes took 0.85, 1.09 and 1.07 million links a second with it, and 1.11, 1.07 and 1.06 without.
 A shorter slice gains nothing more, and needs a system call that the C library lacks.

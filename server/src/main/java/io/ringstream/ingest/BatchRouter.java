@@ -108,7 +108,7 @@ public final class BatchRouter implements ClusterApi.Links {
     if (batch.deferrable()) {
       return Beat.LONGEST_MILLIS;
     }
-    long periodMillis = beat.periodMillis();
+    long periodMillis = Beat.periodMillis(endpoint.loop());
     int shards = metadataCache.metadata().placements().shards().size();
     boolean isSmall = bytes <= BatchCoalescer.SMALL_BYTES;
     boolean findsCompany =

@@ -30,7 +30,7 @@ public final class Beat {
   }
 
   /** A longer period saves CPU and adds to every wait, so it lengthens only as the core fills. */
-  public long periodMillis() {
+  public static long periodMillis(EventLoop loop) {
     double fill = loop.coreFill();
     return fill >= LONGEST_FROM_FILL
         ? LONGEST_MILLIS

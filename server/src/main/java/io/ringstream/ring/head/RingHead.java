@@ -1,5 +1,6 @@
 package io.ringstream.ring.head;
 
+import io.ringstream.platform.loop.Beat;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -59,7 +60,7 @@ public final class RingHead {
   // Reads of the controller overlap, so that a question's read goes into the next round and not the
   // one after.
   private static final long READ_EVERY_MILLIS = 8;
-  private static final long STRAINED_READ_EVERY_MILLIS = 25;
+  private static final int READS_PER_ROUND = 8;
   private static final int MAX_READS = 4;
 
   /**
@@ -395,9 +396,7 @@ public final class RingHead {
     context
         .loop()
         .after(
-            unread.size() > 1 && context.loop().isShortOfCpu()
-                ? STRAINED_READ_EVERY_MILLIS
-                : READ_EVERY_MILLIS,
+            unread.size() > 1 ? sharedReadMillis() : READ_EVERY_MILLIS,
             () -> {
               justRead = false;
               read();
@@ -421,6 +420,18 @@ public final class RingHead {
               unread.forEach(question -> question.reply.completeExceptionally(failure));
               read();
             });
+  }
+
+  /**
+   * Each read costs the controller's members requests, and brings its own lookups and ring message.
+   * Questions wait for a round anyway, so they share a read for a small part of its time, or longer
+   * once the core fills. See journal/one-beat.md.
+   */
+  private long sharedReadMillis() {
+    long roundMillis = planner.isAtRest() ? 0 : runner.lastRound().millis();
+    return Beat.periodMillis(context.loop()) > Beat.SHORTEST_MILLIS
+        ? Beat.SHORTEST_MILLIS
+        : Math.clamp(roundMillis / READS_PER_ROUND, READ_EVERY_MILLIS, Beat.SHORTEST_MILLIS);
   }
 
   /** A watermark is for this ring only if the ring was still in the metadata at that watermark. */
