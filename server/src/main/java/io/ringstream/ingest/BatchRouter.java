@@ -112,7 +112,8 @@ public final class BatchRouter implements ClusterApi.Links {
     int shards = metadataCache.metadata().placements().shards().size();
     boolean isSmall = bytes <= BatchCoalescer.SMALL_BYTES;
     boolean findsCompany =
-        perSecond * periodMillis / 1_000 >= (isSmall ? Math.min(shards, RelayGrid.MIN_NODES) : shards);
+        perSecond * periodMillis / 1_000
+            >= (isSmall ? Math.min(shards, RelayGrid.MIN_NODES) : shards);
     // While the core has room, a larger batch's message matters less than its sender's next batch.
     return findsCompany && (isSmall || periodMillis > Beat.SHORTEST_MILLIS) ? periodMillis : 0;
   }

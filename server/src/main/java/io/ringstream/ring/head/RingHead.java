@@ -1,6 +1,5 @@
 package io.ringstream.ring.head;
 
-import io.ringstream.platform.loop.Beat;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -19,6 +18,7 @@ import io.ringstream.metadata.GenerationPurpose;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.loop.Beat;
 import io.ringstream.platform.rpc.Futures;
 import io.ringstream.ring.head.PendingQueries.Question;
 import io.ringstream.ring.protocol.RingContext;
