@@ -1,8 +1,8 @@
 # A node whose core is full sheds work, and gets it back when it has idle time
 
-- **Decision:** heartbeats say how busy each node's cores are, by `/proc/stat`. In a large cluster, a node that is full while its neighbours are not hands over its shards, windows and clients, and later its homes. In any cluster, a node that held up rounds gets its homes back only once it is as idle as the others.
-- **Stands:** yes. The thresholds are reasoned from one set of machines, and have not been tried on them.
-- **Evidence:** simulated, before and after, in one run each.
+- **Decision:** heartbeats say how busy each node's cores are, by `/proc/stat`. In a large cluster, a node that is full while its neighbours are not hands over its shards, windows and clients, and later its homes. One whose host steals much of its time hands over all at once. In any cluster, a node that held up rounds gets its homes back only once it is as idle as the others.
+- **Stands:** yes. The thresholds are reasoned from the machines' figures. Those for stolen time have not been tried on them.
+- **Evidence:** simulated, before and after: one run each for full cores, and three for stolen time, which showed no clear gain.
 - **Repeat it:** `BusyNodeDetectorTest`, `LargeClusterTest`, and [`ManyNodes`](many-nodes.md) with `-Dmessage.micros=225 -Dweak.every=16 -Dweak.factor=12 -Dordinary.seconds=45` and the arguments `64 8`.
 
 ## The problem
@@ -40,7 +40,24 @@ A simulated scan of 900,000 links a second on 64 nodes. Four of them pay twelve 
 
 The first step was enough, and no home moved. The other nodes were only 14% busy here, so this is the best case. At first the weak nodes paid 2.5 times as much, at 0.6 ms a message. They then stayed below the threshold, and nothing changed.
 
+## Stolen time
+
+The first version missed the machines that mattered most. A node whose host takes a quarter of its time may still be a fifth idle, but it loses that time in pieces of 50 to 300 ms. On the machines each of a round's barriers waited about 40 ms for the worst node, and those were mostly the ones with much stolen time.
+Stolen time shows in an idle cluster too, and stays with a machine for minutes or longer. So a node is *weak* once its average over about 25 s reaches 15%, and three times the median. It loses its homes at once, and up to an eighth of the nodes may be spared.
+A weak member of the controller is replaced while the cluster is quiet, and the head follows. Since stolen time wanders, the wait between two unforced moves of homes doubles from 15 s to ten minutes.
+
+The same scan, with `-Dstolen=12,30,39,47`: four nodes lose 30% of their time, and one of them is the head. Three seeds, as median/p99 in ms:
+
+| | Acknowledgement | Send to answer |
+|---|--:|--:|
+| Stolen time is ignored | 52/206, 51/171, 52/204 | 90/842, 86/396, 86/179 |
+| Weak nodes are spared | 52/280, 52/188, 51/185 | 86/413, 83/248, 84/1,027 |
+
+**That is no clear gain.** The log of the last run shows why the two are alike: the simulated pieces often run together, so the head also names such a home as slow, and they leave one by one in either case. Each p99 rests on about 160 answers.
+On the machines the head did not name them, since it looks for delays of 400 ms.
+
 ## What stands in the way
 
-- A node that stalls often but has idle time is not spared.
-- The reserved nodes are chosen by their place, and not by their speed. A weak one stays the head or the controller.
+- A weak node still holds three shards' replicas, and an acknowledgement waits for all three. The slowest took 0.5 to 1.2 s above.
+- Three weak nodes that share a shard cannot all be spared.
+- A slow core that is neither full nor stolen from is not noticed.

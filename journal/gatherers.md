@@ -2,7 +2,7 @@
 
 - **Decision:** from 32 workers on, one node in each row of √n passes the row's reports to the controller in one request, just before the round, and its heartbeats in another. A node that waits too long also asks directly. A calm controller reconciles on changes.
 - **Stands:** yes.
-- **Evidence:** simulated, with the product's code and a cost for each message. Each part was switched off by itself.
+- **Evidence:** simulated, with the product's code and a cost for each message. Each part was switched off by itself. One run on 64 machines, among other changes.
 - **Repeat it:** `LargeClusterTest`, and [`ManyNodes`](many-nodes.md) with `-Dmessage.micros=225 -Dseed=1000019 -Dwithout.cut=true` and the arguments `64 8`. `-Dstalls=5` adds stalls.
 
 ## The problem
@@ -53,6 +53,9 @@ With five stalls a second, each of 50 to 300 ms on some node, at 3 ms, and with 
 | Gathered, with no hedging | 89/416 | 648/1,178 |
 | Gathered and hedged | 93/296 | 522/956 |
 
+On 64 machines, in one run that had other changes too, an acknowledgement went from 316/623 to **125/400** ms, of which the controller's part was 66. A question went from 230/917 to **400/880**, for the reason above.
+The controller's packets fell from 3,500 a second to 2,350.
+
 ## A wrong guess: the p99 of 498 ms
 
 We blamed a storm of hedged reports, which would lengthen the rounds and so cause more. With stalls the p99 was 922 to 1,020 ms with hedging and 341 without, which seemed to prove it. But no report had been slow.
@@ -69,6 +72,6 @@ That made 2 a second when idle or under ordinary load, and 4.4 in the scan. It s
 
 ## What stands in the way
 
-- Each question's read is confirmed by all four followers. That was 195 requests a second on the machines. Asking two at first would halve it, but the read would then wait for the slower of those two.
+- Each question's read is confirmed by all four followers. That is 240 requests a second on the machines, and now its largest item. Asking two at first would halve it, but the read would then wait for the slower of those two.
 - Every node still pulls the archive once a second, and the alerts' blocks every five. That is 77 requests a second on 64 nodes, and the only work that still grows with each node.
 - A gatherer that stalls still holds up its row's eight shards for 100 ms.

@@ -38,4 +38,6 @@ A simulated scan of 900,000 links a second on 64 nodes, in which each end of a r
 | The same at the busiest other node | 0.23 | 0.23 |
 | Acknowledgement, median and p99, ms | 261, 487 | 259, 471 |
 
-So by itself it hardly shortens the wait. The controller still spaces its rounds by 2.5 ms for each report, whatever else its core does.
+So by itself it hardly shortened the wait, because the controller spaced its rounds by 2.5 ms for each report. [Gatherers](gatherers.md) end that.
+
+With 32 real processes on four cores, the members moved apart in four steps, and no answer was wrong. The steps were so slow there that the homes followed three of them, each with a replay. They now wait until no member is moving.
