@@ -56,8 +56,16 @@ The same scan, with `-Dstolen=12,30,39,47`: four nodes lose 30% of their time, a
 **That is no clear gain.** The log of the last run shows why the two are alike: the simulated pieces often run together, so the head also names such a home as slow, and they leave one by one in either case. Each p99 rests on about 160 answers.
 On the machines the head did not name them, since it looks for delays of 400 ms.
 
+## On the machines, the first version did harm
+
+In a scan with two billion links stored, it spared six nodes, three of them next to a reserved node. Each move of homes cost a gap of 2 s, which set the p99.
+Node 22 was reserved, and node 21 was spared. So node 23, the third replica of their shard, got work from both. It was 3% idle, was last in a third of all rounds, and could not be spared itself. It held up rounds four times as long as the node with the most stolen time.
+
+So no node is spared any longer if it shares a shard with a spared one, and the neighbours' room is checked again before homes move. That has not been tried on the machines.
+
 ## What stands in the way
 
 - A weak node still holds three shards' replicas, and an acknowledgement waits for all three. The slowest took 0.5 to 1.2 s above.
-- Three weak nodes that share a shard cannot all be spared.
+- **Work moves in pieces that are too large.** A node has two homes and one shard, so a spared node's neighbour gets half as many homes again, or twice the shards. The 20 neighbours of the reserved nodes are therefore the likeliest to be full, and none of them can be spared. Smaller partitions, or passing the extra work along a chain of nodes, would even that out.
+- The head knows which nodes hold up its rounds, which is a better measure than either load or stolen time. It does not tell the controller.
 - A slow core that is neither full nor stolen from is not noticed.

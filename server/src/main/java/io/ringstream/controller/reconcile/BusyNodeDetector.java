@@ -84,7 +84,7 @@ public final class BusyNodeDetector {
     var busy = new ArrayList<BusyNode>();
     metadata.membership().busy().stream()
         .filter(marked -> workers.contains(marked.node()))
-        .forEach(marked -> review(marked, loads).ifPresent(busy::add));
+        .forEach(marked -> review(metadata, marked, loads).ifPresent(busy::add));
     if (busy.size() < metadata.membership().workers().size() / WORKERS_PER_MARK) {
       workers.stream()
           .filter(node -> isFullFor(node, SPARE_AFTER_SECONDS) || loads.isWeak(node))
@@ -105,7 +105,7 @@ public final class BusyNodeDetector {
   }
 
   /** The node's mark from now on, if it keeps one. */
-  private Optional<BusyNode> review(BusyNode marked, CoreLoads loads) {
+  private Optional<BusyNode> review(ClusterMetadata metadata, BusyNode marked, CoreLoads loads) {
     int node = marked.node();
     int fitsPercent = marked.keepsHomes() ? FITS_THE_REST_PERCENT : FITS_HOMES_PERCENT;
     boolean hasRoom = loads.of(node) <= fitsPercent && loads.isSteady(node);
@@ -118,7 +118,9 @@ public final class BusyNodeDetector {
       return marked.keepsHomes() ? Optional.empty() : Optional.of(new BusyNode(node, true));
     }
     // Every round waits for a weak home, however little else it has to do.
-    if (marked.keepsHomes() && (isFullFor(node, MOVE_HOMES_AFTER_SECONDS) || loads.isWeak(node))) {
+    if (marked.keepsHomes()
+        && (isFullFor(node, MOVE_HOMES_AFTER_SECONDS) || loads.isWeak(node))
+        && neighboursHaveRoom(metadata, loads, node)) {
       LOG.info("Node {} is {}% busy, and gives up its homes too", node, loads.of(node));
       return Optional.of(new BusyNode(node, false));
     }
@@ -130,24 +132,21 @@ public final class BusyNodeDetector {
   }
 
   /**
-   * Each of its shards must have another replica to lead it, and any of those may get that. Even a
-   * full node holds up a round less than a weak one.
+   * Its work goes to the nodes with which it shares shards, so all of them must be able to take it.
+   * If one were spared already, another would get the work of both, and hold up every round.
    */
   private boolean neighboursHaveRoom(ClusterMetadata metadata, CoreLoads loads, int node) {
-    int mostPercent = loads.isWeak(node) ? 100 : loads.of(node) - MARGIN_PERCENT;
-    for (ReplicaPlacement shard : metadata.placements().shards()) {
-      if (shard.target().contains(node)) {
-        List<Integer> takers =
-            shard.target().stream()
-                .filter(it -> it != node && liveness.isUp(it))
-                .filter(it -> !metadata.isSpared(it) && !metadata.membership().isSlow(it))
-                .toList();
-        if (takers.isEmpty() || takers.stream().anyMatch(it -> loads.of(it) > mostPercent)) {
-          return false;
-        }
-      }
-    }
-    return true;
+    int mostPercent = loads.isWeak(node) ? FULL_PERCENT : loads.of(node) - MARGIN_PERCENT;
+    return metadata.placements().shards().stream()
+        .map(ReplicaPlacement::target)
+        .filter(replicas -> replicas.contains(node))
+        .flatMap(List::stream)
+        .filter(other -> other != node)
+        .allMatch(
+            other ->
+                loads.of(other) <= mostPercent
+                    && !metadata.isSpared(other)
+                    && !metadata.membership().isSlow(other));
   }
 
   private static int count(Map<Integer, Integer> seconds, int node, boolean isSo) {

@@ -64,9 +64,13 @@ final class ControllerPlacer {
         .findFirst();
   }
 
-  /** A move that replaces a member, and leaves no more of them neighbours. */
+  /**
+   * A move that replaces a member, and leaves no more of them neighbours. The leaver can then be
+   * spared.
+   */
   Optional<Zones.Move> replacingMove(int leaver, Stream<Integer> joiners) {
-    return replace(leaver, joiners.toList(), neighboursAmong(members, leaver));
+    List<Integer> apart = joiners.filter(node -> !neighboursOf(leaver).contains(node)).toList();
+    return replace(leaver, apart, neighboursAmong(members, leaver));
   }
 
   private Optional<Zones.Move> replace(int leaver, List<Integer> candidates, long mostNeighbours) {

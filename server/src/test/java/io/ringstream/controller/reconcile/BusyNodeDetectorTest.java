@@ -42,6 +42,21 @@ class BusyNodeDetectorTest {
   }
 
   @Test
+  void twoNodesThatShareAShardAreNeverBothSpared() {
+    after(SPARE_AFTER_SECONDS, node -> node == 20 ? 90 : 50);
+
+    assertThat(after(120, node -> node == 22 ? 90 : 50)).containsExactly(new BusyNode(20, true));
+  }
+
+  @Test
+  void homesStayIfANeighbourHasFilledMeanwhile() {
+    after(SPARE_AFTER_SECONDS, node -> node == 20 ? 90 : 50);
+
+    assertThat(after(120, node -> node == 20 ? 90 : node == 22 ? 80 : 50))
+        .containsExactly(new BusyNode(20, true));
+  }
+
+  @Test
   void atMostAnEighthIsSpared() {
     assertThat(after(120, node -> node % 5 == 4 ? 90 : 50)).hasSize(NODES / 8);
   }
