@@ -1,8 +1,8 @@
 # A small round goes through hubs
 
-- **Decision:** A round of up to 8,192 links for each home sends its letters through two *hubs*, and not over the grid. The head chooses hubs among the nodes that have held rounds up least. Letters are packed as bytes.
+- **Decision:** A round of up to 8,192 links for each home, or 256 among fewer than 24 homes, sends its letters through two *hubs*, and not over the grid. The head chooses hubs among the nodes that have held rounds up least. Letters are packed as bytes.
 - **Stands:** yes.
-- **Evidence:** Before and after, in a model that runs the product's code on 64 simulated machines, three seeds each. One run on 64 real machines. Nothing was timed on a single machine, where requests are cheap and hubs may gain nothing.
+- **Evidence:** Before and after, in a model that runs the product's code on 64 simulated machines, three seeds each. One run on 64 real machines. Nothing was timed on real processes of a single machine.
 - **Repeat it:** [experiments/round-model](../experiments/round-model/README.md). `HomeRelayTest` counts the requests. On a cluster, the head's `ringstream_round_phase_seconds` divides its rounds.
 
 ## The problem
@@ -29,6 +29,9 @@ Only 16 nodes relay, so the head can choose them. Each stop notes who came last 
 
 A hub carries eight times a relay's bytes, about 175 ns for each link of the round. So large rounds keep the grid.
 We first set the limit at 4,096 links a home, by calculation. On the machines, rounds of the scan were just that large. They took 220 ms through hubs and 330 over the grid, and a slow round made the next one large. The limit is now twice that.
+
+**On 16 nodes with cheap requests, hubs lose.** The model was given 0.025 ms for a message, 2 ns a byte, and other work that takes 37% of each core in turns of 1.5 ms. In a scan of 900,000 links a second, a round then took 136, 129 and 130 ms through hubs, and 78, 76 and 100 over the grid.
+A hub there carries a quarter of all bytes, and saves little. So fewer than 24 homes use hubs only for very small rounds. The sizes between 16 and 64 were not tried.
 
 Two further effects made the next changes simple. A home now gets all of a round's claims in one request, and all its binds in another. See [held lookups](held-lookups.md) and [summed growths](summed-growths.md).
 
@@ -81,7 +84,10 @@ The model reproduces that if hosts steal 7% of a mean machine and up to 30%, and
 | Other replicas feed for the nodes that hold rounds up (first two seeds) | 243/512, 264/522 | 410/823, 398/945 |
 | No machine loses over 17% of its time, which replaces one in seven (first two seeds) | 137/238, 116/166 | 217/391, 178/280 |
 
-So the worst few machines cost more than half of a round, and the way of the letters under a tenth. They must lose their homes, which the controller decides by the time that their hosts steal.
+A later run measured the hosts' pauses by themselves: the worst of 64 machines is 9 ms late on average, and 67 at p99. That explains only about 80 ms of a round, so the model's pauses are too long, and stand for something else as well.
+The rest was the queue for the core of one full node, which alone held rounds up for 17% of the time. That run still had the first limit, and its rounds took 270 to 440 ms, mostly over the grid.
+
+Either way, the worst few machines cost more than half of a round, and the way of the letters under a tenth. They must lose their homes, which the controller decides by the time that their hosts steal.
 Moving only their windows gained much in one seed and little in the other. It was not kept: a follower may learn of a commit only with the next entry, and the model has no such delay.
 
 Two steps are left. A round could be done again without a node that stalls, or switch away from it without a replay.

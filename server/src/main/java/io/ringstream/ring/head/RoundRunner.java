@@ -47,6 +47,11 @@ final class RoundRunner {
   /** In a larger round, a row's bytes would delay its hubs more than the grid's requests do. */
   private static final long HUB_LINKS_PER_HOME = 8_192;
 
+  /** A smaller grid has so few requests that hubs pay only in very small rounds. */
+  private static final int MANY_HOMES = 24;
+
+  private static final long HUB_LINKS_PER_HOME_OF_FEW = 256;
+
   private final RingContext context;
   private final RingEpochId ringEpoch;
   private final RoundPlanner planner;
@@ -86,7 +91,9 @@ final class RoundRunner {
     this.onProgress = onProgress;
     this.startMillis = context.loop().nowMillis();
     this.router = homes.usesGrid() ? new RoundRouter(new HomeGrid(homes)) : null;
-    this.maxHubLinks = Math.min(homes.roundLinks() / 2, homes.nodeCount() * HUB_LINKS_PER_HOME);
+    long linksPerHome =
+        homes.nodeCount() < MANY_HOMES ? HUB_LINKS_PER_HOME_OF_FEW : HUB_LINKS_PER_HOME;
+    this.maxHubLinks = Math.min(homes.roundLinks() / 2, homes.nodeCount() * linksPerHome);
     this.avoided = homes.avoided();
     this.log = new RoundLog(generation.id(), startMillis);
   }
