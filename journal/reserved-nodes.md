@@ -41,3 +41,8 @@ A simulated scan of 900,000 links a second on 64 nodes, in which each end of a r
 So by itself it hardly shortened the wait, because the controller spaced its rounds by 2.5 ms for each report. [Gatherers](gatherers.md) end that.
 
 With 32 real processes on four cores, the members moved apart in four steps, and no answer was wrong. The steps were so slow there that the homes followed three of them, each with a replay. They now wait until no member is moving.
+
+## One seed runs out of time
+
+Of about ninety large seeds on four versions, one failed: 32000023, at `51817bf5`. Its jobs had not all ended 90 s after the storm. We replayed its first 106 of 142 s, and nothing hung there: several jobs were queued, and each build took 15 to 18 s for about 30 steps.
+We suspect the size of the cluster, and that a spared node's neighbours run three tasks a step instead of two, but have not shown it. The limit is unchanged, and the failure stays open.
