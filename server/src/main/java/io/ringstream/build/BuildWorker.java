@@ -17,10 +17,8 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.platform.disk.DiskLedger;
-import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.loop.LoopRpc;
-import io.ringstream.platform.loop.TransferPace;
 import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
@@ -91,7 +89,7 @@ public final class BuildWorker {
     endpoint.answer(ListOutputs.class, this::list);
     endpoint.serve(RunTask.class, this::run);
     endpoint.serve(HandOverBase.class, this::handOver);
-    endpoint.serve(ReadBlocks.class, this::read);
+    endpoint.answer(ReadBlocks.class, store::read);
     metadataCache.watch(endpoint.loop(), this::arrange);
   }
 
@@ -108,13 +106,6 @@ public final class BuildWorker {
         store.memoryBytes(generation, memory.bytesOf(generation, metadataCache.metadata())),
         store.list(generation),
         running(generation).map(TaskAttempt::id).orElse(null));
-  }
-
-  private CompletableFuture<ReadBlocks.Blocks> read(ReadBlocks request) {
-    EventLoop loop = endpoint.loop();
-    TransferPace pace = loop.transferPace();
-    ReadBlocks.Blocks reply = store.read(request.upTo(pace.replyBytes(loop.nowMillis())));
-    return pace.release(loop, reply, reply.blocks().stream().mapToLong(it -> it.length).sum());
   }
 
   private CompletableFuture<TaskStatus> run(RunTask request) {

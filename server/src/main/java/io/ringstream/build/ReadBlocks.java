@@ -18,10 +18,6 @@ record ReadBlocks(BlockSource source, int receiver, int skip, int maxBytes)
   /** At least one block, unless there is none left. */
   record Blocks(List<byte[]> blocks, boolean hasMore) {}
 
-  ReadBlocks upTo(int bytes) {
-    return new ReadBlocks(source, receiver, skip, Math.min(maxBytes, bytes));
-  }
-
   @Override
   public boolean bulk() {
     return true;

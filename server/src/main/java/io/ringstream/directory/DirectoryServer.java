@@ -94,9 +94,8 @@ public final class DirectoryServer {
     DurableFiles.createDirectories(folders.forest());
     peers.serve(
         LookUp.class, request -> queue(request, request.live() ? loops.workers() : loops.scan()));
-    var files = new EraFileWait(endpoint, metadataCache, this::readPages);
     endpoint.serve(
-        ReadPages.class, new BaseCopyPace(endpoint.loop(), metadataCache, files::read)::read);
+        ReadPages.class, new EraFileWait(endpoint, metadataCache, this::readPages)::read);
     metadataCache.watch(endpoint.loop(), this::arrange);
     endpoint
         .loop()

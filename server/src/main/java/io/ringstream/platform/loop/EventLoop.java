@@ -49,11 +49,6 @@ public interface EventLoop extends Executor {
     return coreFill() >= Beat.LONGEST_FROM_FILL;
   }
 
-  /** The node's one limit on the bytes that it sends in the background. */
-  default TransferPace transferPace() {
-    return TransferPace.UNLIMITED;
-  }
-
   void after(long millis, Runnable task);
 
   /** Runs {@code task} now, and then again each time {@code millis} have passed. */

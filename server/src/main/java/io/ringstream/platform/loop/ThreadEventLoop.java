@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 public final class ThreadEventLoop implements EventLoop {
   private static final CoreUse USE =
       new CoreUse(CoreUse.cpuNanosOfThisProcess(), System.nanoTime());
-  private static final TransferPace TRANSFERS = TransferPace.ofThisProcess();
 
   private final String name;
   private final ScheduledExecutorService thread;
@@ -79,11 +78,6 @@ public final class ThreadEventLoop implements EventLoop {
   @Override
   public double coreFill() {
     return ThreadPriorities.SHARE_ONE_CORE ? USE.cores(System.nanoTime()) : 0;
-  }
-
-  @Override
-  public TransferPace transferPace() {
-    return TRANSFERS;
   }
 
   @Override
