@@ -2,7 +2,7 @@
 
 - **Decision:** A round of up to 8,192 links for each home, or 256 among fewer than 24 homes, sends its letters through two *hubs*, and not over the grid. The head chooses hubs among the nodes that have held rounds up least. Letters are packed as bytes.
 - **Stands:** yes.
-- **Evidence:** Before and after, in a model that runs the product's code on 64 simulated machines, three seeds each. One run on 64 real machines. Nothing was timed on real processes of a single machine.
+- **Evidence:** Before and after, in a model that runs the product's code on 64 simulated machines, three seeds each. Single runs on 64 real machines showed fewer requests, and no shorter round. Nothing was timed on real processes of a single machine.
 - **Repeat it:** [experiments/round-model](../experiments/round-model/README.md). `HomeRelayTest` counts the requests. On a cluster, the head's `ringstream_round_phase_seconds` divides its rounds.
 
 ## The problem
@@ -87,8 +87,12 @@ The model reproduces that if hosts steal 7% of a mean machine and up to 30%, and
 A later run measured the hosts' pauses by themselves: the worst of 64 machines is 9 ms late on average, and 67 at p99. That explains only about 80 ms of a round, so the model's pauses are too long, and stand for something else as well.
 The rest was the queue for the core of one full node, which alone held rounds up for 17% of the time. That run still had the first limit, and its rounds took 270 to 440 ms, mostly over the grid.
 
-Either way, the worst few machines cost more than half of a round, and the way of the letters under a tenth. They must lose their homes, which the controller decides by the time that their hosts steal.
+In the model, the worst few machines cost more than half of a round, and the way of the letters under a tenth. They must lose their homes, which the controller decides by the time that their hosts steal.
 Moving only their windows gained much in one seed and little in the other. It was not kept: a follower may learn of a commit only with the next entry, and the model has no such delay.
+
+**The machines did not confirm that.** In a last run, at `51817bf5`, all rounds went through hubs and 13 nodes had lost their homes. Hosts then stole 12% of a mean machine, against 7% before.
+A round still took 270 to 450 ms, with 180 to claim, 110 to bind and 58 to feed. No single node was to blame, and a mean one was 41% idle. So hubs have shown fewer requests there, but no shorter round.
+We do not know where that time goes. The next measurement should time each stop of a letter, since a hub's bytes under TLS and the wait for its core are the first suspects.
 
 Two steps are left. A round could be done again without a node that stalls, or switch away from it without a replay.
 And the next round could read and send its claims while this one binds, with each home holding them until this one has ended there. We estimate that this takes the time between rounds from five waits to three.
