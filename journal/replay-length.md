@@ -26,8 +26,9 @@ So a replay takes about 0.35 s, and 0.3 s for each million links. That is 5 µs 
 With eras of no length at all, about 2 million links would remain, and the gap after a freeze would be 1.2 + 0.95 s. **So shorter eras alone cannot reach 2 s.** They would cut the worst case, by 0.3 s for each second of era.
 But on 64 machines, the ends of eras raised the slowest 1% of answers from 0.9 to 1.4 s, all the time and not only after a loss. The default stays until both have been measured there. Reaching the target takes rounds that can be done again, without any replay.
 
-On 64 machines, two replays of 1.6 million links took 2.0 s, and 3.6 s on nodes that were still cold. There a round takes 0.2 s however small it is, and a new head needs three for so many links.
-It guesses 96 bytes of bundle a link and may only halve that each round, though a scan has one. Trusting the first round would save another, but a change of traffic could then put some hundred megabytes on the head's heap. The old epoch knows the true figure, and could pass it on.
+On 64 machines, warm replays of 2.0 to 2.5 million links took 1.3 to 1.9 s, and one of 15 million 3.5 s. Cold or disturbed ones took 2.0 to 6.9 s for about 2 million. So a short replay there is mostly fixed cost: a round takes 0.2 s or more, however small it is.
+A new head guesses 96 bytes of bundle a link, though a scan has one, and could only halve that each round. Two million links thus took three rounds. It now trusts the measure of a large round, and they take two. That was counted, and not timed.
+A sudden change of traffic can then make the second round's bundles too large, as it already could any later round's. The old epoch knows the true figure, and passing it on would save one more round.
 
 ## The fixed costs
 

@@ -16,6 +16,9 @@ final class RoundPace {
 
   private static final int MAX_BYTES_PER_LINK = 96;
 
+  /** A smaller round says little, and may only double the next. A replay's first is this large. */
+  private static final long TELLING_ROUND_LINKS = ROUND_BYTES / MAX_BYTES_PER_LINK / 2;
+
   /** A window with fewer links for each column has too few homes to need the grid. */
   private static final int GRID_LINKS_PER_COLUMN = 4;
 
@@ -56,8 +59,8 @@ final class RoundPace {
   void roundEnded(Round round, long nowMillis) {
     bindsTwice = round.mostlyBoundTwice();
     lastRoundMillis = nowMillis - round.beganMillis();
-    bytesPerLink =
-        Math.clamp(round.bundleBytes() / round.size() + 1, bytesPerLink / 2, MAX_BYTES_PER_LINK);
+    long least = round.size() >= TELLING_ROUND_LINKS ? 1 : bytesPerLink / 2;
+    bytesPerLink = Math.clamp(round.bundleBytes() / round.size() + 1, least, MAX_BYTES_PER_LINK);
     nextStartMillis = round.beganMillis() + MILLIS_PER_REQUEST * round.requests() / homeNodes;
   }
 }

@@ -17,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -74,6 +75,22 @@ class RoundPlannerTest {
 
     assertThat(round.ends()).containsExactly(75_000, 25_000);
     assertThat(round.ranges()).allMatch(range -> range.to() - range.from() <= Feed.MAX_LINKS);
+  }
+
+  @Test
+  void aReplayOfLinksWithSmallBundlesTakesTwoRounds() {
+    var hosts = IntStream.range(0, 64).mapToObj(node -> new HomeAssignment.Host(node, 1)).toList();
+    var homes = new HomeAssignment(hosts, List.of(), 2_000_000, 1_000_000);
+    planner =
+        new RoundPlanner(
+            new RingEpochId(1, 1), RingCheckpoint.empty(2), homes, ReadPolicy.ALL_LINKS);
+    planner.aimAt(target(1, 1_000_000, 1_000_000));
+
+    feedRound(0, 500_000);
+    assertThat(planner.isAtRest()).isFalse();
+
+    feedRound(0, 2_000_000);
+    assertThat(planner.isAtRest()).isTrue();
   }
 
   @Test
