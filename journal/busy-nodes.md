@@ -61,7 +61,7 @@ On the machines the head did not name them, since it looks for delays of 400 ms.
 In a scan with two billion links stored, it spared six nodes, three of them next to a reserved node. Each move of homes cost a gap of 2 s, which set the p99.
 Node 22 was reserved, and node 21 was spared. So node 23, the third replica of their shard, got work from both. It was 3% idle, was last in a third of all rounds, and could not be spared itself. It held up rounds four times as long as the node with the most stolen time.
 
-So no node is spared any longer if it shares a shard with a spared one, and the neighbours' room is checked again before homes move. That has not been tried on the machines.
+So no node is spared any longer if it shares a shard with a spared one, a full node's neighbours must be within 5 points of the median, and their room is checked again before homes move. That has not been tried on the machines.
 
 ## What stands in the way
 

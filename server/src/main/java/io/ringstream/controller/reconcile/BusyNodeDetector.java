@@ -27,8 +27,11 @@ public final class BusyNodeDetector {
 
   static final int FULL_PERCENT = 75;
 
-  /** Work moves only to nodes that are less busy by this much. */
+  /** A full node is spared only if it is this far above the median. */
   static final int MARGIN_PERCENT = 20;
+
+  /** Its work moves only to nodes that are no further above the median than this. */
+  static final int USUAL_WITHIN_PERCENT = 5;
 
   static final int FITS_HOMES_PERCENT = 25;
   static final int FITS_THE_REST_PERCENT = 40;
@@ -136,7 +139,7 @@ public final class BusyNodeDetector {
    * If one were spared already, another would get the work of both, and hold up every round.
    */
   private boolean neighboursHaveRoom(ClusterMetadata metadata, CoreLoads loads, int node) {
-    int mostPercent = loads.isWeak(node) ? FULL_PERCENT : loads.of(node) - MARGIN_PERCENT;
+    int mostPercent = loads.isWeak(node) ? FULL_PERCENT : loads.median() + USUAL_WITHIN_PERCENT;
     return metadata.placements().shards().stream()
         .map(ReplicaPlacement::target)
         .filter(replicas -> replicas.contains(node))

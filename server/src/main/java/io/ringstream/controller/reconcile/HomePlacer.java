@@ -57,8 +57,6 @@ final class HomePlacer {
   private static final long MIN_BETWEEN_MOVES_MILLIS = 15_000;
   private static final long MAX_BETWEEN_MOVES_MILLIS = 600_000;
 
-  private static final int AS_BUSY_WITHIN_PERCENT = 5;
-
   private final NodeLiveness liveness;
   private final LongSupplier clock;
   private final Map<Integer, Penalty> penalties = new HashMap<>();
@@ -350,6 +348,8 @@ final class HomePlacer {
   private boolean lacksIdleTime(ClusterMetadata metadata, int node) {
     var loads = new CoreLoads(metadata, liveness);
     return loads.of(node)
-        > Math.max(BusyNodeDetector.FITS_HOMES_PERCENT, loads.median() + AS_BUSY_WITHIN_PERCENT);
+        > Math.max(
+            BusyNodeDetector.FITS_HOMES_PERCENT,
+            loads.median() + BusyNodeDetector.USUAL_WITHIN_PERCENT);
   }
 }

@@ -37,8 +37,8 @@ class BusyNodeDetectorTest {
   }
 
   @Test
-  void workDoesNotMoveToANeighbourThatIsNearlyAsBusy() {
-    assertThat(after(60, node -> node == 20 ? 90 : node == 22 ? 74 : 50)).isEmpty();
+  void workDoesNotMoveToANeighbourThatIsBusierThanMost() {
+    assertThat(after(60, node -> node == 20 ? 90 : node == 22 ? 60 : 50)).isEmpty();
   }
 
   @Test
