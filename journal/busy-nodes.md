@@ -1,7 +1,7 @@
 # A node whose core is full sheds work, and gets it back when it has idle time
 
 - **Decision:** heartbeats say how busy each node's cores are, by `/proc/stat`. In a large cluster, a node that is full while its neighbours are not hands over its shards, windows and clients, and later its homes. One whose host steals much of its time hands over all at once. In any cluster, a node that held up rounds gets its homes back only once it is as idle as the others.
-- **Stands:** yes. The thresholds are reasoned from the machines' figures. Those for stolen time have not been tried on them.
+- **Stands:** in doubt. It has shown no gain on real machines, where each move of homes cost 2 to 3 s.
 - **Evidence:** simulated, before and after: one run each for full cores, and three for stolen time, which showed no clear gain.
 - **Repeat it:** `BusyNodeDetectorTest`, `LargeClusterTest`, and [`ManyNodes`](many-nodes.md) with `-Dmessage.micros=225 -Dweak.every=16 -Dweak.factor=12 -Dordinary.seconds=45` and the arguments `64 8`.
 
@@ -62,6 +62,9 @@ In a scan with two billion links stored, it spared six nodes, three of them next
 Node 22 was reserved, and node 21 was spared. So node 23, the third replica of their shard, got work from both. It was 3% idle, was last in a third of all rounds, and could not be spared itself. It held up rounds four times as long as the node with the most stolen time.
 
 So no node is spared any longer if it shares a shard with a spared one, a full node's neighbours must be within 5 points of the median, and their room is checked again before homes move. That has not been tried on the machines.
+
+Sparing weak nodes was tried there before that rule, in one run, when the hosts took 12% of a mean node. Thirteen nodes were without homes, and rounds still took 270 to 450 ms, with no single culprit. Each of four moves of homes raised the p99 to between 2 and 2.9 s.
+**So stolen time was a wrong guess at what makes rounds slow.** If the present rules do no better, homes should move only while the cluster is quiet.
 
 ## What stands in the way
 
