@@ -20,7 +20,7 @@ final class MergePolicy {
    * A restart deletes every run that reaches beyond the closed segments, because the log may
    * replace those links. So only runs that are quick to build again may do so.
    */
-  private static final long MAX_UNSYNCED_POSITIONS = 1L << 21;
+  private static final long MAX_UNSYNCED_POSITIONS = 1L << 22;
 
   /**
    * A cut by time rewrites the run in which its limit lies. So a run of over this many positions
