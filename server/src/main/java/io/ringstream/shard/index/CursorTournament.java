@@ -1,5 +1,6 @@
 package io.ringstream.shard.index;
 
+import java.util.Arrays;
 import java.io.IOException;
 import java.util.List;
 
@@ -85,8 +86,8 @@ final class CursorTournament {
   private long breakTie(int node, long earlier, long later) {
     IndexFileCursor one = inputs[(int) (earlier & INPUT_MASK)];
     IndexFileCursor other = inputs[(int) (later & INPUT_MASK)];
-    int shorter = Math.min(one.keyLength(), other.keyLength());
-    int shared = ShortKeys.shared(one.keyBytes(), 0, other.keyBytes(), 0, shorter);
+    int differsAt = Arrays.mismatch(one.keyBytes(), 0, one.keyLength(), other.keyBytes(), 0, other.keyLength());
+    int shared = differsAt < 0 ? one.keyLength() : differsAt;
     boolean earlierWins = byteAt(one, shared) <= byteAt(other, shared);
     int loser = (int) ((earlierWins ? later : earlier) & INPUT_MASK);
     losers[node] = codeOf(loser, shared);
@@ -106,7 +107,7 @@ final class CursorTournament {
     int column = shared / COLUMN_BYTES;
     int length = Math.min(COLUMN_BYTES, cursor.keyLength() - column * COLUMN_BYTES);
     long bytes =
-        ShortKeys.bigEndianAt(cursor.keyBytes(), column * COLUMN_BYTES)
+        KeyList.longAt(cursor.keyBytes(), column * COLUMN_BYTES)
             & ~(-1L >>> (Byte.SIZE * length));
     return (long) (LAST_COLUMN - column) << COLUMN_SHIFT
         | bytes >>> (Long.SIZE - Byte.SIZE * COLUMN_BYTES) << VALUE_SHIFT

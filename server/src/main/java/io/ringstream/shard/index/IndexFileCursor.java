@@ -20,8 +20,8 @@ final class IndexFileCursor {
   private int bucket;
 
   private static final class Block {
-    final byte[] entries = new byte[IndexRunFile.BLOCK_ARRAY_BYTES];
-    final byte[] key = new byte[IndexRunFile.KEY_ARRAY_BYTES];
+    final byte[] entries = new byte[IndexRunFile.MAX_BLOCK_BYTES];
+    final byte[] key = new byte[IndexRunFile.MAX_KEY_BYTES + Long.BYTES];
     int length;
     int keyLength;
 
@@ -52,7 +52,7 @@ final class IndexFileCursor {
       shared = varint();
       int rest = varint();
       int valueLength = varint();
-      ShortKeys.copy(entries, at, key, shared, rest);
+      System.arraycopy(entries, at, key, shared, rest);
       keyLength = shared + rest;
       at += rest;
       valueEnd = at + valueLength;
@@ -206,7 +206,7 @@ final class IndexFileCursor {
     return leaf.shared;
   }
 
-  /** The array that holds the current key until the cursor moves. */
+  /** The array that holds the current key until the cursor moves, and eight more bytes. */
   byte[] keyBytes() {
     return leaf.key;
   }

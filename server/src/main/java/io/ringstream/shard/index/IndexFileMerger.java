@@ -17,7 +17,7 @@ final class IndexFileMerger implements AutoCloseable {
 
   private final List<Input> inputs = new ArrayList<>();
   private @Nullable CursorTournament tournament;
-  private final byte[] key = new byte[IndexRunFile.KEY_ARRAY_BYTES];
+  private final byte[] key = new byte[IndexRunFile.MAX_KEY_BYTES];
   private int[] buckets = new int[1024];
 
   /** What an input's keys mean for the result. */
@@ -78,7 +78,7 @@ final class IndexFileMerger implements AutoCloseable {
   private int mergeNextKey(CursorTournament lowest) throws IOException {
     IndexFileCursor first = inputs.get(lowest.input()).cursor();
     int keyLength = first.keyLength();
-    ShortKeys.copy(first.keyBytes(), 0, key, 0, keyLength);
+    System.arraycopy(first.keyBytes(), 0, key, 0, keyLength);
     int entries = 0;
     int count = 0;
     boolean isAdded = false;

@@ -48,13 +48,6 @@ public final class IndexRunFile implements AutoCloseable {
   static final int MAX_KEY_BYTES = 1024;
   static final int MAX_BLOCK_BYTES = BLOCK_BYTES + MAX_KEY_BYTES + MAX_VALUE_BYTES + 16;
 
-  /**
-   * The size of an array for any key, or any block, with the slack that {@link ShortKeys} needs.
-   */
-  static final int KEY_ARRAY_BYTES = MAX_KEY_BYTES + ShortKeys.SLACK;
-
-  static final int BLOCK_ARRAY_BYTES = MAX_BLOCK_BYTES + ShortKeys.SLACK;
-
   private static final int MAGIC = 0x52534958; // "RSIX"
   private static final int VERSION = 4;
   private static final List<IndexRun.Layout> LAYOUTS =

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a {@link IndexRunFile} from keys in ascending order, with one block of each level in
- * memory. A key's array must have the slack that {@link ShortKeys} needs.
+ * memory.
  */
 final class IndexRunWriter implements AutoCloseable {
   private static final int MAX_VARINT_BYTES = 5;
@@ -29,27 +29,25 @@ final class IndexRunWriter implements AutoCloseable {
   private final List<Block> levels = new ArrayList<>(List.of(new Block()));
   private long flushedBytes;
 
-  private final byte[] value = new byte[MAX_VALUE_BYTES + ShortKeys.SLACK];
+  private final byte[] value = new byte[MAX_VALUE_BYTES];
 
   private static final class Block {
-    final byte[] entries = new byte[IndexRunFile.BLOCK_ARRAY_BYTES];
-    final byte[] lastKey = new byte[IndexRunFile.KEY_ARRAY_BYTES];
+    final byte[] entries = new byte[IndexRunFile.MAX_BLOCK_BYTES];
+    final byte[] lastKey = new byte[IndexRunFile.MAX_KEY_BYTES];
     int length;
     int lastKeyLength;
 
     void add(byte[] key, int from, int to, byte[] value, int valueLength) {
-      int shared =
-          length == 0
-              ? 0
-              : ShortKeys.shared(lastKey, 0, key, from, Math.min(lastKeyLength, to - from));
+      int differsAt = Arrays.mismatch(lastKey, 0, length == 0 ? 0 : lastKeyLength, key, from, to);
+      int shared = differsAt < 0 ? to - from : differsAt;
       int rest = to - from - shared;
       int at = putVarint(entries, length, shared);
       at = putVarint(entries, at, rest);
       at = putVarint(entries, at, valueLength);
-      ShortKeys.copy(key, from + shared, entries, at, rest);
-      ShortKeys.copy(value, 0, entries, at + rest, valueLength);
+      System.arraycopy(key, from + shared, entries, at, rest);
+      System.arraycopy(value, 0, entries, at + rest, valueLength);
       length = at + rest + valueLength;
-      ShortKeys.copy(key, from, lastKey, 0, to - from);
+      System.arraycopy(key, from, lastKey, 0, to - from);
       lastKeyLength = to - from;
     }
   }
@@ -162,7 +160,7 @@ final class IndexRunWriter implements AutoCloseable {
   private void addToParent(int level, long offset, byte[] lastKey, int keyLength)
       throws IOException {
     int storedBytes = (int) (flushedBytes + out.position() - offset);
-    ByteBuffer child = ByteBuffer.allocate(ShortKeys.SLACK).putLong(offset).putInt(storedBytes);
+    ByteBuffer child = ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(offset).putInt(storedBytes);
     blockWithRoom(level + 1).add(lastKey, 0, keyLength, child.array(), child.position());
   }
 

@@ -1,9 +1,14 @@
 package io.ringstream.shard.index;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Byte strings that are laid end to end in one array, and numbered from 0. */
 final class KeyList {
+  private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   private byte[] bytes = new byte[256];
   private int[] starts = new int[16];
   private int size;
@@ -11,6 +16,11 @@ final class KeyList {
   /** Keeps the compiler from removing the reads of {@link #prefetch}. */
   @SuppressWarnings("UnusedVariable")
   private int prefetched;
+
+  /** Eight bytes of a key, of which the first is the most significant. */
+  static long longAt(byte[] bytes, int at) {
+    return (long) LONGS.get(bytes, at);
+  }
 
   int size() {
     return size;
@@ -26,7 +36,7 @@ final class KeyList {
 
   /** Makes room for that many more keys, with that much text in all. */
   void reserve(int keys, int textBytes) {
-    int length = starts[size] + textBytes + ShortKeys.SLACK;
+    int length = starts[size] + textBytes + Long.BYTES;
     if (length > bytes.length) {
       bytes = Arrays.copyOf(bytes, Math.max(length, bytes.length + bytes.length / 2));
     }
@@ -36,8 +46,7 @@ final class KeyList {
   }
 
   /**
-   * The array that {@link #start} and {@link #end} point into, until the next addition. It has the
-   * slack that {@link ShortKeys} needs.
+   * The array that {@link #start} and {@link #end} point into, until the next addition. A long can be read at the end of any key.
    */
   byte[] bytes() {
     return bytes;

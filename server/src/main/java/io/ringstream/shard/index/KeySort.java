@@ -80,7 +80,7 @@ final class KeySort {
       int start = keys.start(numbers[i]) + offset;
       int left = Math.min(keys.end(numbers[i]) - start, Long.BYTES);
       long padding = -1L >>> (Byte.SIZE * Math.min(left, WORD_BYTES));
-      words[i] = (ShortKeys.bigEndianAt(bytes, start) & ~padding) | left;
+      words[i] = (KeyList.longAt(bytes, start) & ~padding) | left;
     }
   }
 

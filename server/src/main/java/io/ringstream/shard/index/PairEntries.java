@@ -31,7 +31,7 @@ final class PairEntries {
 
   private final IndexRunWriter writer;
   private final NameHashSet names;
-  private final ByteBuffer key = ByteBuffer.allocate(IndexRunFile.KEY_ARRAY_BYTES);
+  private final ByteBuffer key = ByteBuffer.allocate(IndexRunFile.MAX_KEY_BYTES);
 
   /** Writes entries, which must come in order, about the members of {@code names}. */
   PairEntries(IndexRunWriter writer, NameHashSet names) {

@@ -97,8 +97,7 @@ class KeyOrderTest {
     try (IndexRunWriter writer = writer(path)) {
       for (var entry : chosen.entrySet()) {
         byte[] key = HexFormat.of().parseHex(entry.getKey());
-        byte[] padded = Arrays.copyOf(key, key.length + ShortKeys.SLACK);
-        writer.add(padded, 0, key.length, entry.getValue(), 0, entry.getValue().length);
+        writer.add(key, 0, key.length, entry.getValue(), 0, entry.getValue().length);
       }
       writer.finish();
     }
