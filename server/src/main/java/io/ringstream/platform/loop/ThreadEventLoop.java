@@ -41,7 +41,7 @@ public final class ThreadEventLoop implements EventLoop {
         name ->
             switch (name) {
               case EventLoops.SCAN, EventLoops.QUERY, EventLoops.COMPILER, EventLoops.BUILD ->
-                  deferring(name);
+                  deferring(name, pacer);
               case EventLoops.INDEX -> new BackgroundEventLoop(deferring(name), pacer);
               case EventLoops.RING, EventLoops.FEED, EventLoops.DIRECTORY, EventLoops.HOME ->
                   preferred(name);
@@ -52,7 +52,11 @@ public final class ThreadEventLoop implements EventLoop {
 
   /** A loop with a low priority. */
   public static ThreadEventLoop deferring(String name) {
-    return new ThreadEventLoop(name, ThreadPriorities.low(Thread.ofPlatform().name(name)), null);
+    return deferring(name, null);
+  }
+
+  private static ThreadEventLoop deferring(String name, @Nullable BackgroundPacer pacer) {
+    return new ThreadEventLoop(name, ThreadPriorities.low(Thread.ofPlatform().name(name)), pacer);
   }
 
   private static ThreadEventLoop preferred(String name) {
