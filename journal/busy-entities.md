@@ -1,7 +1,7 @@
 # Busy entities' links are counted ahead of the question
 
 - **Decision:** for each window of 5.5 million positions, the replica that indexes stores how many links its busy names have with each neighbour.
-- **Stands:** yes.
+- **Stands:** yes, and counting [has become a third cheaper](index-speed.md).
 - **Evidence:** before and after, on one folder, on an overloaded machine. The rival designs were only reasoned about.
 - **Repeat it:** `bin/bench index --nodes 1 --links 150M` asks such questions. The figures came from a separate script, and the first 150 million of 1.45 billion links of `Desk`.
 

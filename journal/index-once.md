@@ -14,7 +14,7 @@ A repaired node also had to index everything again, and got its questions back a
 ## How it works
 
 - A run names buckets of positions, on which all replicas agree. So its files are valid on any of them.
-- The replica that questions go to first does the indexing. The others list its runs every second while they lack any, and copy them. They verify the checksums, and decompress no leaf.
+- The replica that questions go to first does the indexing. The others list its runs every few seconds while they lack any, and copy them. They verify the checksums, and decompress no leaf.
 - They index for themselves while it is silent, or has listed nothing new for 18 s. No election is needed, since two indexers only waste work.
 - A replica that is far behind copies from any other, each run once its segments have arrived.
 - A copied run must be purged at least as far as the replica that takes it, which must also know of every cut that the run reflects.

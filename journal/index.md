@@ -1,7 +1,7 @@
 # An index of the stored links
 
 - **Decision:** every shard replica keeps its own sorted runs of `name → positions`, as a hint that is checked against the stored links.
-- **Stands:** yes, but a purge now [filters the runs](index-purge.md), and [only one replica builds them](index-once.md).
+- **Stands:** yes, but a purge now [filters the runs](index-purge.md), [only one replica builds them](index-once.md), and they [cost half as much](index-speed.md).
 - **Evidence:** the rivals were measured as prototypes, in another form than was built; the result was measured with and without the index.
 - **Repeat it:** `bin/bench index --nodes 8 --pin 0 --links 300M`. The figures below came from other generators, through `--stdin`.
 
@@ -39,7 +39,7 @@ is that all three replicas sort and merge strings, which is why the CPU target i
   binary, or its name backwards) for networks and suffixes.
 - **A purge marks runs obsolete.** They serve questions until their spans have been indexed again, and `purged` waits for that. After 3 s plus
   10 µs a link they are deleted anyway, because deleting names on time matters more than fast questions.
-- **A restart drops the runs beyond the snapshot,** since a new epoch may put other links there. Merges keep those runs under 2 million links.
+- **A restart drops the runs beyond the snapshot,** since a new epoch may put other links there. Merges keep those runs under 4 million links.
 - **The indexer sleeps in proportion to how long it waited for the core** (`platform.loop.BackgroundEventLoop`). A threshold on the rate of links would let
   the index fall behind on an idle node. The lowest thread priority would let a starved thread hold up a garbage collection. Both were only reasoned.
 - **A neighbour's count is exact only after all the entity's links have been read.** That can outlast a request, and partial counts do not fit
