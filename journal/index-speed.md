@@ -30,7 +30,7 @@ One shard of 20 million links of `Desk` and 12 million of `Scan`, at 14,000 a se
 | Counts of pairs, 0.3.1 | 643, 529, 696 | 688, 591, 661 | | 2.2; 2.0 |
 | **Counts of pairs, now** | 448, 392, 426 | 529, 447, 440 | | 2.2; 1.9 |
 
-The rival is about 0.23 µs cheaper on both, and it alone could keep neighbours and links indexed on a full core while search lags. It lost for these reasons, which are reasoned and not measured:
+The rival is about 0.2 µs cheaper on both, and it alone could keep neighbours and links indexed on a full core while search lags. It lost for these reasons, which are reasoned and not measured:
 
 - Its figure leaves out late files, counts of links, and the strong hash that a table of seen names needs. It also writes 20 to 27 more bytes a link, which two followers must copy. Coding the differences would about halve its postings, for more CPU.
 - A file of names that leaves out those seen lately depends on earlier files. A purge or damage in one then spoils the others, and a search under a predicate must check names in another structure.

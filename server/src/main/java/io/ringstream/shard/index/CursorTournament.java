@@ -1,7 +1,7 @@
 package io.ringstream.shard.index;
 
-import java.util.Arrays;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -86,7 +86,8 @@ final class CursorTournament {
   private long breakTie(int node, long earlier, long later) {
     IndexFileCursor one = inputs[(int) (earlier & INPUT_MASK)];
     IndexFileCursor other = inputs[(int) (later & INPUT_MASK)];
-    int differsAt = Arrays.mismatch(one.keyBytes(), 0, one.keyLength(), other.keyBytes(), 0, other.keyLength());
+    int differsAt =
+        Arrays.mismatch(one.keyBytes(), 0, one.keyLength(), other.keyBytes(), 0, other.keyLength());
     int shared = differsAt < 0 ? one.keyLength() : differsAt;
     boolean earlierWins = byteAt(one, shared) <= byteAt(other, shared);
     int loser = (int) ((earlierWins ? later : earlier) & INPUT_MASK);
@@ -107,8 +108,7 @@ final class CursorTournament {
     int column = shared / COLUMN_BYTES;
     int length = Math.min(COLUMN_BYTES, cursor.keyLength() - column * COLUMN_BYTES);
     long bytes =
-        KeyList.longAt(cursor.keyBytes(), column * COLUMN_BYTES)
-            & ~(-1L >>> (Byte.SIZE * length));
+        KeyList.longAt(cursor.keyBytes(), column * COLUMN_BYTES) & ~(-1L >>> (Byte.SIZE * length));
     return (long) (LAST_COLUMN - column) << COLUMN_SHIFT
         | bytes >>> (Long.SIZE - Byte.SIZE * COLUMN_BYTES) << VALUE_SHIFT
         | (long) length << INPUT_BITS

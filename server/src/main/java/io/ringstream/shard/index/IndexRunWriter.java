@@ -160,7 +160,8 @@ final class IndexRunWriter implements AutoCloseable {
   private void addToParent(int level, long offset, byte[] lastKey, int keyLength)
       throws IOException {
     int storedBytes = (int) (flushedBytes + out.position() - offset);
-    ByteBuffer child = ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(offset).putInt(storedBytes);
+    ByteBuffer child =
+        ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(offset).putInt(storedBytes);
     blockWithRoom(level + 1).add(lastKey, 0, keyLength, child.array(), child.position());
   }
 

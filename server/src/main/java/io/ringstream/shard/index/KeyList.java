@@ -7,7 +7,8 @@ import java.util.Arrays;
 
 /** Byte strings that are laid end to end in one array, and numbered from 0. */
 final class KeyList {
-  private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private byte[] bytes = new byte[256];
   private int[] starts = new int[16];
@@ -46,7 +47,8 @@ final class KeyList {
   }
 
   /**
-   * The array that {@link #start} and {@link #end} point into, until the next addition. A long can be read at the end of any key.
+   * The array that {@link #start} and {@link #end} point into, until the next addition. A long can
+   * be read at the end of any key.
    */
   byte[] bytes() {
     return bytes;
