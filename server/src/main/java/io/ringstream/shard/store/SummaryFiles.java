@@ -1,5 +1,7 @@
 package io.ringstream.shard.store;
 
+import java.io.UncheckedIOException;
+
 import com.google.common.collect.Iterables;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -85,12 +87,12 @@ final class SummaryFiles {
   }
 
   void save(ClosedSegment segment, SummaryDraft draft) {
-    draft.finish(segment).write(directory.summaryOf(segment));
-    sound.add(segment.serial());
     try {
+      draft.finish(segment).write(directory.summaryOf(segment));
       segments.requireListed(segment);
-    } catch (MissingLinksException _) {
-      // A reader has just found the segment damaged.
+      sound.add(segment.serial());
+    } catch (UncheckedIOException | MissingLinksException _) {
+      // The disk is full, or a reader has just found the segment damaged. Readers do without.
       directory.deleteSummaryOf(segment);
     }
   }
