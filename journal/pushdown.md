@@ -60,13 +60,39 @@ Patching in place would save the copy too. But a reader that meets a half-writte
 
 ## Results
 
-RESULTS
+One node of 2 GB on one core, with 80 million links of desk traffic, a warm page cache and no ingest. Each run began with a restart and took other names.
+Both versions gave the same counts, and those by name equalled the links that the index lists.
+
+| Seconds, from the best run to the worst | `96f4163b` | `8709138c` | MB read, before and after |
+|---|--:|--:|--:|
+| Dry run by name, as the first request | 10.6 to 11.0 | 1.1 to 1.5 | 925, 27 |
+| The same by the command, with its start | 11.1 to 11.9 | 1.6 to 1.7 | 923, 12 |
+| Dry run of a sensor's hour | 6.7 to 7.7 | 0.2 | 923, 2 |
+| Dry run of a tag that 0.13% of the links have | 6.1 to 6.5 | 1.3 to 1.5 | 923, 328 |
+| Tagging by name, as the first request | 12.7 to 15.1 | 1.8 to 2.7 | 970, 36 |
+| View of one sensor, as the first request | 12.4 to 15.2 | 3.1 to 4.8 | 752, 21 |
+| Cut that drops nothing | 33 to 41 | 0.1 to 0.2 | 2,927, 1 |
+| Its purge | 12 to 17 | 0.4 to 0.6 | 1,561, 3 |
+| Cut of one account | 40 to 42 | 37 to 42 | the same |
+| Its purge | 30 to 37 | 7.7 to 12.1 | 2,231, 993 |
+
+The first requests are mostly the JIT compiler. After three dry runs, a tagging took 0.4 to 0.8 s at 97 million links. On a busy machine, the fourth dry run by name took 0.08 s.
+There, in single runs, the patch alone took a purge's CPU from 19.7 to 8.4 s, and the index's part of it from about 16 to 0.5 s.
+
+**No large store was measured.** The one that was meant to be had only 97 million links when its time for loading ran out.
+The roofline of a search is the matching chunks, at 0.1 ms each, and one pass over the summaries, which are 45 MB for a full shard of 1.45 billion links. A warm pass took 0.04 s here, which scales to 0.7 s.
+A purge took about 0.1 s for each segment that lost a link. For 100 links on three full replicas, that is 30 s, and copying their 12 GB of index about as long again. So a full node would be near a minute on an idle core with a fast disk, and over it otherwise.
+
+The summaries' cost to ingest was not measured.
+
+`PushdownTest` caught three planted bugs: trusting every run, ignoring unwritten taggings, and keeping a summary unchanged through a purge. `IndexPurgeTest` caught a patch that missed a name which goes on in the next leaf.
 
 ## What stands in the way
 
 - A cut that drops a link, and every mute, still builds the forest from all links.
 - A purge rewrites each segment that loses a link, and copies each such run. Both grow with the store, and are bound by the disk.
 - Any cut that drops a link deletes the counts of pairs whose times it may touch, which for a cut by name is all. They are counted again in the background.
+- A dry run reads all frames of a slice of 16,384 positions that has one candidate, to count the others. That is most of the 328 MB above.
 - Prefixes and suffixes of names could use the index's order, and do not. Questions about links still use only names and times.
 
 ## For a table of pairs

@@ -1,8 +1,7 @@
 package io.ringstream.shard.store;
 
-import java.io.UncheckedIOException;
-
 import com.google.common.collect.Iterables;
+import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
