@@ -2,7 +2,7 @@
 
 - **Decision:** a follower asks a leader that is late, and stands at once if it is lost. A new controller takes over what it knew as a follower. When the controller cannot hear a node, every other node tries it too, and then fails all calls to it. A planned stop ends the era first.
 - **Stands:** yes. A frozen machine still costs over 2 s under the burst, and the rest is [the replay](replay-length.md).
-- **Evidence:** before and after on a quiet machine, but with only one complete run before and two after. The changes were timed together. The rivals were reasoned about.
+- **Evidence:** before and after on a quiet machine, but with only one complete run before and two after. The changes were timed together, with a breaker that opened 0.4 s sooner than it does now. The rivals were reasoned about.
 - **Repeat it:** `bin/bench --nodes 16 --pin 0 --workload scan --rate 900k --warm-up 20 --duration 75 --ask connected,group,summary --outages freeze:home,freeze:head,freeze:control-leader,stop:home,kill:control-leader`
 
 ## The problem
@@ -14,8 +14,8 @@ A frozen node cost up to 5 s, of which the replay was under 2. Each part of the 
 | The controller, for a home | 1.2 s | The same |
 | A shard or the controller, for its leader, even a dead one | 0.9 to 1.6 s | 0.8 s, and for a dead one a round trip |
 | A new controller, for its predecessor | 1.2 s more | What is left of 1.2 s |
-| Batches, reports, questions and lookups, for their connection | 2.5 s | 1.2 s |
-| The head, for a window at a node without homes | 3.5 s | 1.2 s |
+| Batches, reports, questions and lookups, for their connection | 2.5 s | 1.6 s |
+| The head, for a window at a node without homes | 3.5 s | 1.6 s |
 | A shard's new leader, for the old one as its third replica | Until it was down, at 2 s | 1.2 s |
 | A stopping home, for an era to end | 8 s, and then it left as in a crash | One era's retiring |
 
@@ -29,7 +29,7 @@ A frozen node cost up to 5 s, of which the replay was under 2. Each part of the 
 | A new leader tells all nodes | Not built. It helps batches and reports, but not windows, lookups or questions. |
 | **A circuit breaker with two witnesses** (`node.health.SilentPeers`) | Chosen. Every caller already leaves a process that has ended, so a silent machine is made to look like one. |
 
-After 0.8 s of silence the controller sends one message to each node. Each asks the silent one's network thread, and opens its breaker 0.4 s later. So nothing is given up sooner than the homes already were,
+After 1.2 s of silence the controller sends one message to each node. Each asks the silent one's network thread, and opens its breaker 0.4 s later. So nothing is given up sooner than the homes already were,
 and a healthy cluster sends nothing. The breaker wraps the `Rpc` interface, so the simulation runs it. In a log of five nodes, all four breakers opened within 110 ms of each other.
 
 ## Elections
@@ -63,4 +63,8 @@ Five nodes on a busy machine showed the single faults, one run each. Six freezes
 ## What went wrong
 
 - **The breaker first declined the controller's own probes.** A declined probe means a process that has ended, so a node counted as down after 1.3 s instead of 2. `ThirdReplicaTest` caught it. Probes now pass the breaker.
+- **The notice first went out after 0.8 s,** so that the breakers would open just as the homes moved. On 64 machines that took three running nodes for lost in eight minutes, and each cost a replay of 3 to 4.8 s.
+  Their hosts took 13 to 66% of the core, and their network threads ran for 50 to 130 ms a second and were queued for most of the rest. They still carried over 800 packets a second. No epoch was begun for a silent home, so the controller had probably heard them again, but nothing took its doubt back.
+  And 63 tries at once are about 30 ms of work, which is 0.4 s for such a thread. The two witnesses were thus not independent: the first caused what the second saw. The notice now waits for the full 1.2 s. That has not yet run on those machines.
+  A better witness would count any byte from the node, and not only the reply to one try.
 - **A shorter silence** than 1.2 s would be the simplest gain. But processes that have just started stand still for up to a second, and each false alarm costs a replay.

@@ -66,11 +66,15 @@ final class FailureDetector {
     endpoint.loop().after(TICK_MILLIS, this::tick);
   }
 
-  /** Each silence is told once. A leader that hears less than half the nodes is itself at fault. */
+  /**
+   * Each silence is told once, and no sooner than it costs a ring epoch anyway, because the tries
+   * of all nodes would finish off one that is only starved. A leader that hears less than half the
+   * nodes is itself at fault.
+   */
   private void spreadDoubts(List<Integer> members) {
     List<Integer> silent =
         members.stream()
-            .filter(node -> liveness.isSilentFor(node, NodeLiveness.DOUBT_MILLIS))
+            .filter(node -> liveness.isSilentFor(node, NodeLiveness.QUIET_MILLIS))
             .toList();
     List<Integer> news =
         silent.stream().filter(node -> !doubted.contains(node) && !liveness.isDown(node)).toList();

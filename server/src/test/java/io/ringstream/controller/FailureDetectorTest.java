@@ -101,7 +101,7 @@ class FailureDetectorTest {
   void theOthersAreToldOnceOfANodeThatIsSilent() {
     leadAndHearOnce();
 
-    loop.runFor(NodeLiveness.DOUBT_MILLIS - 100);
+    loop.runFor(NodeLiveness.QUIET_MILLIS - 100);
     assertThat(peers.waiting(CheckNodes.class)).isEmpty();
 
     loop.runFor(10_000);

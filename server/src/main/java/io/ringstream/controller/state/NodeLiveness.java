@@ -27,9 +27,6 @@ public final class NodeLiveness {
   /** Nothing waits for a node that has been silent for this long, though it is not yet down. */
   public static final long QUIET_MILLIS = 1_200;
 
-  /** After this much silence, the other nodes begin to find that out for themselves. */
-  public static final long DOUBT_MILLIS = 800;
-
   /** A process that answers probes but sends no heartbeat for this long counts as down too. */
   public static final long BUSY_MILLIS = 10_000;
 

@@ -40,8 +40,7 @@ public final class SilentPeers implements Rpc {
   /** The wait is counted in steps, so that this node's own pause is not held against the other. */
   private static final int STEPS = 4;
 
-  private static final long STEP_MILLIS =
-      (NodeLiveness.QUIET_MILLIS - NodeLiveness.DOUBT_MILLIS) / STEPS;
+  private static final long STEP_MILLIS = 100;
 
   private final Rpc network;
   private final EventLoop loop;
