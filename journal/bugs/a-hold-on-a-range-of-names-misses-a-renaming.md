@@ -8,7 +8,10 @@
 
 **Fix:** A comparison of order counts whichever way it turns. A name that enters a range is therefore refused too.
 
-**Test:** `NameTestsTest`.
+**The first fix was not enough.** A second independent test lost a link under that very hold. Names were tried only if some test was true of them, and inside a closed range both tests are false.
+The first fix's test had called only the later step. Now a predicate with a bound has all its examples tried.
+
+**Tests:** `NameTestsTest`, and the ranges in `RenamingGuardTest`.
 
 **Not covered:** A name that enters an exclusion, as in `!src.startsWith("host:printer")`, passes on purpose: otherwise no printer could ever be added to the assets.
 Tests of a name's length, and of text that joins both ends, as in `(src + dst).contains(…)`, cannot be checked, so [such a hold refuses every renaming](../renamings.md#holds).

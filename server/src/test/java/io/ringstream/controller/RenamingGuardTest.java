@@ -174,11 +174,15 @@ class RenamingGuardTest extends WatchCoordinatorFixture {
           assets; true;  src == 'host:10.0.0.7' || (kind == 'dns' && src == 'host:db1.corp.example')
           assets; false; [src, dst].exists(e, e in ['host:10.0.0.7', 'host:db1.corp.example'])
           assets; false; kind == 'dns' && dst == 'host:10.0.0.7' || dst == 'host:db1.corp.example' && kind == 'dns'
+          assets; true;  src >= 'host:10.0.0.0' && src <= 'host:10.0.0.9'
+          assets; false; src >= 'host:10.0.0.0' && src <= 'host:10.0.0.5'
           assets; false; src == 'host:db1.corp.example'
           assets; false; dst.startsWith('domain:') || src == 'host:10.0.0.8' || sensor == 'host:10.0.0.7'
           site;   true;  dst == 'host:192.168.7.7'
           site;   true;  src.startsWith('host:10.9.')
           site;   true;  src.startsWith('host:fd12:3')
+          site;   true;  src >= 'host:10.0.0.0' && src <= 'host:10.0.0.9'
+          site;   true;  src >= 'host:10.0.0.7' && src <= 'host:10.0.0.7'
           site;   true;  src.matches(r'^host:172\\.(17|18)\\.44\\.')
           site;   false; src.startsWith('host:10.9.') || src.startsWith('host:oslo/10.9.')
           site;   false; src == 'host:203.0.113.7' || src.endsWith('.7')
@@ -307,6 +311,7 @@ class RenamingGuardTest extends WatchCoordinatorFixture {
           """
           true;  'host:10.0.0.7' in [src, dst]
           true;  src.startsWith('host:10.0.')
+          true;  src >= 'host:10.0.0.0' && src <= 'host:10.0.0.9'
           true;  src == 'account:root'
           false; [src, dst].exists(e, e in ['host:10.0.0.7', 'host:db1.corp.example'])
           false; src == 'host:db1.corp.example' || src == 'host:10.0.0.8' || dst == '10.0.0.9'

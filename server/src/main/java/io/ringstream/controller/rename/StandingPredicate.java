@@ -126,7 +126,7 @@ record StandingPredicate(String kind, String id, String text, long setMillis) {
   private static List<String> picked(NameTests tests, List<String> names) {
     List<BitSet> outcomes = tests.outcomes(names);
     return IntStream.range(0, names.size())
-        .filter(i -> !outcomes.get(i).isEmpty())
+        .filter(i -> tests.mayEscape(outcomes.get(i)))
         .mapToObj(names::get)
         .toList();
   }

@@ -118,6 +118,11 @@ public final class NameTests {
                     && !isOfKind(test.getKey()));
   }
 
+  /** False only if a name with those outcomes {@link #escapes} under no new name. */
+  public boolean mayEscape(BitSet old) {
+    return !old.isEmpty() || numbers.keySet().stream().anyMatch(NameTests::isBound);
+  }
+
   /** True only if no link's match depends on which of two names, with those outcomes, it has. */
   public boolean treatsAlike(BitSet one, BitSet other) {
     return alike.computeIfAbsent(
