@@ -415,7 +415,9 @@ final class LogMember<R> implements ReplicatedLog<R> {
     R result = entry.data() == null ? null : machine.apply(entry.data());
     applied++;
     lastData = entry.data() == null ? lastData : applied;
-    if ((entry.erase() || applied - disk.snapshotAt >= host.snapshotEvery())
+    if ((entry.erase()
+            || applied - disk.snapshotAt >= host.snapshotEvery()
+            || machine.wantsSnapshot())
         && machine.canSnapshot()) {
       disk.trimmed = entry.erase() ? applied : disk.snapshotAt;
       disk.snapshot = machine.snapshot();

@@ -143,7 +143,8 @@ final class RatisStateMachine<R> extends BaseStateMachine {
       updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
       bytesSinceSnapshot += entry.size() + ENTRY_OVERHEAD_BYTES;
       owesErasure |= LogEntryCodec.kindOf(entry) == LogEntryCodec.ERASE;
-      if ((owesErasure || bytesSinceSnapshot >= snapshotBytes) && machine.canSnapshot()) {
+      if ((owesErasure || bytesSinceSnapshot >= snapshotBytes || machine.wantsSnapshot())
+          && machine.canSnapshot()) {
         snapshot(TermIndex.valueOf(logged), owesErasure);
         owesErasure = false;
       }

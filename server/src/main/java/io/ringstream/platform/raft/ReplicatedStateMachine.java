@@ -23,6 +23,11 @@ public interface ReplicatedStateMachine<R> {
   /** Whether the state can be saved as it is now. */
   boolean canSnapshot();
 
+  /** Whether a snapshot is due, however little has been logged since the last. */
+  default boolean wantsSnapshot() {
+    return false;
+  }
+
   /**
    * Takes a snapshot. The returned bytes, together with the state machine's own files, replace all
    * entries so far.

@@ -58,6 +58,9 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
   private static final Logger LOG = LoggerFactory.getLogger(ShardStateMachine.class);
   private static final String LINKS = "links";
 
+  /** Files of producers are merged only once a snapshot has them, and a lookup asks each file. */
+  private static final int MAX_UNMERGED_SPILLS = 16;
+
   /** Holds salvaged links until the snapshot that replaces their entries is in place. */
   private static final String SALVAGED = "salvaged";
 
@@ -256,6 +259,11 @@ public final class ShardStateMachine implements ReplicatedStateMachine<List<Appe
   @Override
   public synchronized boolean canSnapshot() {
     return partial == null && !needsReplay();
+  }
+
+  @Override
+  public synchronized boolean wantsSnapshot() {
+    return producers.spillCount() - snapshotSpills >= MAX_UNMERGED_SPILLS;
   }
 
   @Override
