@@ -29,11 +29,13 @@ import io.ringstream.shard.index.IndexCopier;
 import io.ringstream.shard.index.IndexService;
 import io.ringstream.shard.index.Indexer;
 import io.ringstream.shard.index.PairCounter;
+import io.ringstream.shard.protocol.ShardMessages.FetchRange;
 import io.ringstream.shard.protocol.ShardMessages.Save;
 import io.ringstream.shard.protocol.ShardMessages.Saved;
 import io.ringstream.shard.protocol.SharedSaves;
 import io.ringstream.shard.read.BackupSource;
 import io.ringstream.shard.read.GenerationLinks;
+import io.ringstream.shard.read.RangeService;
 import io.ringstream.shard.read.ShardReadService;
 import io.ringstream.shard.read.WatermarkLinkReader;
 import io.ringstream.shard.scan.ScanService;
@@ -56,6 +58,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -143,6 +146,11 @@ public final class LocalShardReplicas {
             metadataCache,
             this::machine,
             forest);
+    new LoopRpc(peers, loops.scan())
+        .answer(
+            FetchRange.class,
+            new RangeService(metadataCache, this::machine, shard -> machine(shard, _ -> true))
+                ::serve);
     new ScanService(new LoopRpc(peers, loops.query()), this::reader, config.budget().scanBytes());
     new LoopRpc(peers, loops.scan()).answer(FetchProducers.class, this::serveProducers);
     new IndexService(
@@ -582,15 +590,18 @@ public final class LocalShardReplicas {
    * the jobs, so it reads nothing.
    */
   private ShardStateMachine machine(int shard) {
+    return machine(
+        shard,
+        log ->
+            log.isReadableIn(
+                metadataCache.metadata().placements().placement(shard).epoch().number()));
+  }
+
+  private ShardStateMachine machine(int shard, Predicate<ReplicatedLog<?>> isUsable) {
     return Optional.ofNullable(replicas.get(shard))
         .filter(_ -> !controller.isRemoved())
         .flatMap(replica -> replica.replicaHandle.taken())
-        .filter(
-            taken ->
-                taken
-                    .log()
-                    .isReadableIn(
-                        metadataCache.metadata().placements().placement(shard).epoch().number()))
+        .filter(taken -> isUsable.test(taken.log()))
         .map(RaftReplicaHandle.Open::machine)
         .filter(replica -> !readiness.missedTheMigration(shard, replica))
         .orElseThrow(() -> RpcException.declined("this node has no replica of shard " + shard));

@@ -27,6 +27,7 @@ import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.PositionRange;
 import io.ringstream.shard.store.SetAsideLinks;
 import io.ringstream.shard.store.StoredChunk;
+import io.ringstream.shard.store.TermHistory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -260,12 +261,27 @@ final class ReplicaMaintenance {
         .loop()
         .when(
             maintenance.call(
-                from, new FetchRange(shard, epoch(), gap.from(), gap.to()), FETCH_RANGE_MILLIS),
+                from,
+                new FetchRange(shard, epoch(), gap.from(), gap.to(), historyFor(from)),
+                FETCH_RANGE_MILLIS),
             rangeResponse -> fill(gap, rangeResponse),
             _ -> {
               lender++;
               rest();
             });
+  }
+
+  /**
+   * A replica that is leaving may be outside the group already, so that no leader will confirm its
+   * links in a new epoch. It may yet have the only copy, and this replica's history vouches for it.
+   */
+  private @Nullable TermHistory historyFor(int node) {
+    ClusterMetadata metadata = metadataCache.metadata();
+    return metadata.featureLevel() >= FeatureLevels.THIRD
+            && epoch() > 0
+            && !metadata.placements().placement(shard).target().contains(node)
+        ? machine.history()
+        : null;
   }
 
   /**

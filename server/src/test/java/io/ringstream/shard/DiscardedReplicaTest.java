@@ -9,6 +9,7 @@ import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.JobSpec;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.ReplicaPlacement;
+import io.ringstream.metadata.ShardEpoch;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.migration.LocalMigrations;
 import io.ringstream.model.Chunks;
@@ -16,6 +17,7 @@ import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.disk.TestLedgers;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
+import io.ringstream.platform.raft.LogEntryId;
 import io.ringstream.platform.raft.ManualLog;
 import io.ringstream.platform.raft.RaftReplicaHandle;
 import io.ringstream.platform.raft.RecoveryEpoch;
@@ -29,6 +31,7 @@ import io.ringstream.shard.index.Indexer;
 import io.ringstream.shard.protocol.BatchFragment;
 import io.ringstream.shard.protocol.ShardMessages.FetchRange;
 import io.ringstream.shard.protocol.ShardMessages.RangeResponse;
+import io.ringstream.shard.read.RangeService;
 import io.ringstream.shard.state.ShardStateMachine;
 import io.ringstream.shard.store.PositionRange;
 import io.ringstream.shard.store.StoredChunk;
@@ -57,6 +60,7 @@ class DiscardedReplicaTest {
   private ShardStateMachine leader;
   private boolean hasRoom = true;
   private boolean leaderLends;
+  private RangeService leaver;
   private ClusterMetadata metadata = TestMetadata.founding(3);
 
   @BeforeEach
@@ -130,6 +134,33 @@ class DiscardedReplicaTest {
 
     discardAndRepair();
 
+    assertThat(replica.store().gaps()).containsExactly(new PositionRange(2, 3));
+    assertThat(stored()).containsExactly("a", "b");
+  }
+
+  @Test
+  void aReplicaThatHasLeftTheGroupLendsTheLinksThatTheShardHasKept() {
+    var epoch = new ShardEpoch(1, LogEntryId.NONE, List.of(), List.of());
+    metadata =
+        metadata.withPlacement(
+            0, ReplicaPlacement.at(List.of(0, 1, 2)).towards(List.of(0, 1)).in(epoch));
+    var left = new ShardStateMachine(folder.resolve("left"), 3);
+    left.open(null);
+    apply(left, 1, "a", "b");
+    leader.jumpTo(left.snapshot());
+    apply(left, 1, "lost", "lost too");
+    apply(leader, NEXT_EPOCH, "c");
+    leaver =
+        new RangeService(
+            TestMetadata.metadataCache(folder, metadata),
+            _ -> {
+              throw RpcException.declined("no leader has confirmed its snapshot");
+            },
+            _ -> left);
+
+    discardAndRepair();
+
+    left.close();
     assertThat(replica.store().gaps()).containsExactly(new PositionRange(2, 3));
     assertThat(stored()).containsExactly("a", "b");
   }
@@ -366,7 +397,13 @@ class DiscardedReplicaTest {
     for (int round = 0; round < 20; round++) {
       loop.runFor(500);
       for (FetchRange fetch : peers.waiting(FetchRange.class)) {
-        if (leaderLends
+        if (leaver != null) {
+          try {
+            peers.reply(FetchRange.class, _ -> true, leaver.serve(fetch));
+          } catch (RpcException refusal) {
+            peers.fail(FetchRange.class, refusal);
+          }
+        } else if (leaderLends
             && leader.store().gaps().stream().noneMatch(gap -> gap.contains(fetch.from()))) {
           var chunks = leader.store().read(new PositionRange(fetch.from(), fetch.to()), MAX_LINKS);
           peers.reply(FetchRange.class, _ -> true, new RangeResponse(chunks, 0, 0));

@@ -15,6 +15,7 @@ import io.ringstream.platform.rpc.ErrorResponse;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.predicate.Formula;
 import io.ringstream.shard.store.StoredChunk;
+import io.ringstream.shard.store.TermHistory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -263,8 +264,18 @@ public final class ShardMessages {
 
   public record Exported(long reached, List<PackedChunk> chunks) {}
 
-  /** Sent by a replica that has a gap, to fetch the missing links from another. */
-  public record FetchRange(int shard, int epoch, long from, long to)
+  /**
+   * Sent by a replica that has a gap, to fetch the missing links from another.
+   *
+   * @param history the sender's. With it, the other lends the links on which both histories agree,
+   *     and needs no leader's word that they belong to the epoch.
+   */
+  public record FetchRange(
+      int shard,
+      int epoch,
+      long from,
+      long to,
+      @Since(FeatureLevels.THIRD) @Nullable TermHistory history)
       implements RpcRequest<RangeResponse> {
     @Override
     public boolean bulk() {

@@ -20,10 +20,7 @@ import io.ringstream.shard.protocol.ShardMessages.Feed;
 import io.ringstream.shard.protocol.ShardMessages.FeedRow;
 import io.ringstream.shard.protocol.ShardMessages.FeedWindow;
 import io.ringstream.shard.protocol.ShardMessages.Fetch;
-import io.ringstream.shard.protocol.ShardMessages.FetchRange;
 import io.ringstream.shard.protocol.ShardMessages.Fetched;
-import io.ringstream.shard.protocol.ShardMessages.RangeResponse;
-import io.ringstream.shard.state.ReplicaMigration;
 import io.ringstream.shard.state.ShardStateMachine;
 import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.MissingLinksException;
@@ -36,11 +33,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 
 /**
- * Reads stored links for the ring, for questions and for other replicas. It relies on no state
- * between requests, so any replica of a shard can go on where another stopped.
+ * Reads stored links for the ring and for questions. It relies on no state between requests, so any
+ * replica of a shard can go on where another stopped.
  */
 public final class ShardReadService {
-  private static final int SERVE_RANGE_LINKS = 200_000;
   private static final long VIEW_WINDOW_MILLIS = 50;
   private static final long SHARED_FEED_BYTES = 12 << 20;
   private static final long SHARED_BUILD_BYTES = 8 << 20;
@@ -88,7 +84,6 @@ public final class ShardReadService {
             new WindowFeedService(feed.loop(), workers, scan.loop(), this::windowSlice, homes)
                 ::feed);
     query.serveReadOnly(Fetch.class, request -> fetch(query.loop(), request));
-    scan.answer(FetchRange.class, this::serveRange);
     scan.answerReadOnly(
         Export.class, new BackupReader(scan.loop(), metadataCache, replicas)::export);
     scan.serveReadOnly(CountMatches.class, request -> countMatches(scan.loop(), request));
@@ -256,18 +251,6 @@ public final class ShardReadService {
               }
               return surveyor.result(positionsRead);
             });
-  }
-
-  private RangeResponse serveRange(FetchRange request) {
-    ClusterMetadata metadata = metadataCache.inEpoch(request.shard(), request.epoch());
-    ShardStateMachine replica = replicas.apply(request.shard());
-    if (request.from() < ReplicaMigration.pendingEnd(metadata, request.shard(), replica.store())) {
-      throw RpcException.declined("this replica has yet to migrate those links");
-    }
-    int purgedThrough = replica.purgedThrough();
-    List<StoredChunk> chunks =
-        read(replica.store(), new PositionRange(request.from(), request.to()), SERVE_RANGE_LINKS);
-    return new RangeResponse(chunks, metadataCache.metadata().version(), purgedThrough);
   }
 
   private ReadFilter rules(

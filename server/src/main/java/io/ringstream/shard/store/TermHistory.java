@@ -52,7 +52,7 @@ public record TermHistory(List<Term> terms) {
    * Returns a position before which two stores have the same links, wherever both have any. It is
    * {@link Long#MAX_VALUE} if both histories end in the same term.
    */
-  long agreementWith(TermHistory other) {
+  public long agreementWith(TermHistory other) {
     var theirs = new HashSet<>(other.terms);
     for (int mine = terms.size() - 1; mine >= 0; mine--) {
       Term term = terms.get(mine);
