@@ -15,7 +15,7 @@ Older entries use the words of their time, which [the glossary](../docs/glossary
 5. [A member that comes back with an old disk](old-disks.md), and its sequel, [healing after a loss and a restart](shard-epochs.md)
 
 The evidence is *rivals* if competing designs were measured, *before and after* if only the change was, *measured* if the
-result was measured alone, *tests* if failures were reproduced, and *reasoned* otherwise.
+result was measured alone, *tests* if failures were reproduced, *simulated* if the figures are from the simulation, and *reasoned* otherwise.
 
 ## The forest
 
@@ -26,7 +26,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [A bulk build hooks names on in stars, and the hooks are its trees](bulk-build.md) | Yes | Before and after |
 | [Sealed stages retire, instead of each entity having a home node](retire-or-homes.md) | In part | Rivals |
 | [Names get homes, and the ring joins only sets](homes.md) | Yes | Rivals |
-| [Rounds go over a grid, and a home keeps one table](homes-tuning.md) | Yes | Single runs |
+| [Rounds go over a grid, and a home keeps one table](homes-tuning.md) | In part | Single runs |
 | [Sixty-four machines, for version 0.3](sixty-four-machines.md) | Yes | Rivals |
 | [Retired stages form a directory of sorted runs](directory.md) | Yes | Before and after |
 | [Lookups read less, and the ring's thread goes first](directory-speed.md) | In part | Rivals |
@@ -97,7 +97,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [Senders share the gateway's memory](admission.md) | In part | Rivals |
 | [Refusals are delayed](refusals.md) | Yes | Rivals |
 | [Log entries are few and large](cost-of-a-link.md) | Yes | Before and after |
-| [All gateways release small batches together](fixed-costs.md) | Yes | Before and after |
+| [All gateways release small batches together](fixed-costs.md) | In part | Before and after |
 | [Small batches share a message and a chunk](swarm.md) | Yes | Rivals |
 
 ## Sensors, analysts and operators
@@ -132,7 +132,7 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [The Prometheus client exports the metrics](metrics.md) | Yes | Measured |
 | [A node is one process](launcher.md) | Yes | Reasoned |
 | [Nodes start from a trained cache](starting-warm.md) | Yes | Measured |
-| [A busy core takes longer turns, and optimises late](cost-of-a-busy-core.md) | Yes | Measured |
+| [A busy core takes longer turns, and optimises late](cost-of-a-busy-core.md) | In part | Measured |
 | [Shards are added empty, and a batch first asks its earlier shards](adding-shards.md) | Yes | Before and after |
 | [A restore saves each page as a batch, and builds the forest afterwards](restoring.md) | Yes | Measured |
 | [Membership is one list, and a backup is pages of links](growing.md) | Yes | Reasoned |
@@ -219,3 +219,33 @@ result was measured alone, *tests* if failures were reproduced, and *reasoned* o
 | [The controller and the metadata have a part for each subject](metadata-parts.md) | Yes | Tests |
 | [Second readings of the tests that changed](changed-tests-0.4.md) | Yes | Reading |
 | [What independent tests tried on these fixes](checks-0.4.md) | Yes | Tests |
+
+## The speed of 0.4
+
+| Decision | Stands | Evidence |
+|---|---|---|
+| [Where the time goes on 64 machines](where-the-time-goes.md) | Yes | Measured |
+| [Version 0.4 against 0.3.1, on one machine](performance-0.4.md) | Yes | Before and after |
+| [Nodes get the metadata as changes, and store it off the main loop](metadata-as-changes.md) | Yes | Simulated; no gain in waiting on real nodes |
+| [An era's end is spread out, and nobody waits for the news of it](era-ends.md) | Yes | Simulated; no gain in waiting on real nodes |
+| [A large cluster reserves the controller's five members](reserved-nodes.md) | Yes | Simulated |
+| [Rows gather their reports, and watermarks come every 40 ms](gatherers.md) | Yes | Simulated, and single runs |
+| [A node whose core is full sheds work, and gets it back when it has idle time](busy-nodes.md) | Yes | Simulated; no gain on 64 machines |
+| [A small round goes through hubs](hubs.md) | Yes | Rivals, simulated; no clear gain on 64 machines |
+| [A home holds a question's lookup until the round has ended](held-lookups.md) | Yes | Simulated |
+| [The homes sum a round's growths by set](summed-growths.md) | Yes | Simulated |
+| [Rows gather the questions of a crowded head](gathered-questions.md) | Yes | Simulated |
+| [A cut beside a scan](cuts-beside-a-scan.md) | Yes | Single runs |
+| [Leaving a lost node everywhere at once](leaving-a-silent-node.md) | Yes | Before and after |
+| [What a new ring epoch costs](replay-length.md) | Yes | Measured |
+| [A node whose line carries only pings](choked-lines.md) | Yes | Tests |
+| [One beat for all batches, and a grid for the small ones](one-beat.md) | Yes | Rivals |
+| [A thread that others wait for runs as soon as it wakes](waking-at-once.md) | Yes | Rivals |
+| [A line that is like the one before is read without its keys](lines-that-are-alike.md) | Yes | Before and after |
+| [Reading a log's JSON as bytes](logs-as-bytes.md) | Yes | Rivals |
+| [A cheaper index, still sorted by name](index-speed.md) | Yes | Rivals |
+| [The index is bound to its links](index-binding.md) | Yes | Tests |
+| [A budget for the search of a shorter chain](path-budget.md) | Yes | Measured; no clear gain |
+| [Homes cache the records that they read, and every replica still merges](names-at-homes.md) | Yes | Rivals, in a model |
+| [Reading only what a predicate can match](pushdown.md) | Yes | Before and after |
+| [A cut that drops nothing builds nothing](empty-cuts.md) | Yes | Before and after |

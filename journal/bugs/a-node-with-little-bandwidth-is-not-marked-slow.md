@@ -1,4 +1,4 @@
-# A node with little bandwidth is not marked as slow (open)
+# A node with little bandwidth was not marked as slow
 
 **Found by** an independent test of the network.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The probes time small pings, which such a link carries well. Only a ring message that takes 20 s shows the fault, and it does not say which end is to blame.
 
-**Fix.** None. After one such message both ends lose their stages, so no second one comes to single out the node, and a mark would be a guess. It takes a probe of bandwidth. The controller's log names both ends.
+**Fix.** Each node sends [an echo that finds a narrow line](../choked-lines.md).
 
-**Test.** `RingReconcilerTest.aNodeWhoseMessagesAreTooSlowForEveryPeerIsMarked` is expected to fail.
+**Test.** `SlowNodeIT.workLeavesANodeWithLittleBandwidth`.
