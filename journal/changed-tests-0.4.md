@@ -47,3 +47,19 @@ Some of them need another set-up now. These tests keep their checks.
 | `syslog-ng-loses-records-at-a-rotation` | The recipe that the guide has withdrawn | `SyslogNgIT` |
 | Two that set a bare `trust-disk` | Its code | `RepairIT`, `TrustedDiskTest` |
 | `adding-the-tokens-to-a-trial-restore-turns-the-real-webhooks-on` | A backup of 0.3.1, since newer ones have no webhook | No test was identified |
+
+## Changes that came with the work on speed
+
+These are the changes since `96f4163b`, read by someone who made none of them.
+
+| Test | Verdict |
+|---|---|
+| `EarlyElectionTest.aMemberThatAloneCannotReachItsLeaderBeginsNoTerm` | **Weaker than its first form.** It passes if any of three tries keeps the term, so it would miss a fault that shows only at times. It should try again only if the third member has lost the leader too. |
+| The simulation, and `bin/bench --orders` | **Weaker without having changed.** A cut that matches nothing no longer builds. So the cut during a node's or a zone's loss, and the benchmark's last cut, may read no shard. How often that happens was not counted. |
+| `AcceptedGapIT` | Its waiting cut matches nothing, so it may now end without a build. |
+| `Drill`, the checker's last cut | As strict. The first still demands a cut that drops links and a build that read every shard. The second adds a cut of `false`, which always builds. |
+| `CutIT`, `EvidenceIT`, `FollowedNamesIT`, `WatchingIT`, `SickNodeIT`, `SlowNodeIT`, `ThirdReplicaTest`, `SimulationTest`, `.ci/run` | Stricter: they only gained cases, assertions or seeds. The large seeds end at 32000012, and [32000023 fails](reserved-nodes.md#one-seed-runs-out-of-time). |
+| `Storm`, `Shape`, `World`, `Host`, `Life`, `LogGroup`, `LogMember`, `Network`, `Port` | As strict. New faults are drawn only for the large seeds, and no deadline or oracle changed. |
+| `ManyNodes`, `Traffic` | They measure. Every answer is still checked, and the cut is left out only on request. |
+| `LostPacketsTest`, `PolicyRunnerTest`, `HealthWatchdogTest`, `ShardLeaderTest` | As strict or stricter. Two known bugs became plain assertions, and two cases follow the new rules for a crawling disk and a marked replica. |
+| `RingReconcilerTest` | It lost the known bug of a node with little bandwidth, which `SlowNodeIT` now tests on real processes. |

@@ -64,6 +64,7 @@ A restore's holds pass, since a refused hold would keep nothing. So does a hold 
 
 The check tries names on a predicate's tests, and finds those names in its fixed texts. `size(src) == 13`, `(src + dst).contains(…)` and `src in tags` show no name.
 Trying all names would do for the assets, but a site renames 17 million addresses. So any such hold refuses every renaming, and the finalize.
+An independent test set such a hold after the assets, and lost a link under it. That order is now refused too, once assets, sites or realms replace any name. Local accounts do not count there, or no cluster would take such a hold.
 Mutes are left out, because one cannot be changed: a recorded cluster has `size(src) == 99` in a mute, which would block its finalize.
 
 ## Spellings that no setting shows

@@ -332,6 +332,17 @@ class RenamingGuardTest extends WatchCoordinatorFixture {
     }
   }
 
+  @Test
+  void holdThatCannotBeFollowedIsRefusedOnceNamesAreReplaced() {
+    var hold = new SetHold("h", "(src + dst).contains('10.0.0.7')", 1, ANALYST, 0);
+    Runnable check = () -> watches.renamings().requireNewNames(rounds.state().metadata(), hold);
+    check.run();
+
+    rename(assets(DB1));
+
+    assertThatThrownBy(check::run).hasMessageContaining("nobody can tell");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

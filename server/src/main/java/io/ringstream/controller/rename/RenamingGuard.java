@@ -138,6 +138,15 @@ public final class RenamingGuard {
         || (known != null && known.keep().equals(hold.keep()))) {
       return;
     }
+    // The finalize's completing of local accounts is left out, or no cluster would take such a
+    // hold.
+    if (!source.inLogs(metadata.withFeatureLevel(FeatureLevels.SECOND)).isEmpty()
+        && !predicate.isTraceable()) {
+      throw new Refusal(
+          Code.CONFLICT,
+          "Nothing was changed. Assets, sites or realms give new links other names, and nobody can tell whether a hold keeps those if it tests a name's length, or joins or compares it with other fields. %s."
+              .formatted(UNTRACEABLE_REMEDY));
+    }
     List<String> misses = missed.by(List.of(predicate), source.inLogs(metadata));
     if (!misses.isEmpty()) {
       throw new Refusal(

@@ -69,9 +69,13 @@ record StandingPredicate(String kind, String id, String text, long setMillis) {
   /** The ids of the holds of which no example can show whether they survive a renaming. */
   static List<String> untraceableHolds(ClusterMetadata metadata) {
     return in(metadata).stream()
-        .filter(it -> it.kind().equals(HOLD) && !new NameTests(it.outline()).areTraceable())
+        .filter(it -> it.kind().equals(HOLD) && !it.isTraceable())
         .map(StandingPredicate::id)
         .toList();
+  }
+
+  boolean isTraceable() {
+    return new NameTests(outline()).areTraceable();
   }
 
   boolean readsNames() {
