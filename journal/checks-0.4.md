@@ -79,3 +79,34 @@ Eight pinned nodes took 900,000 links a second of ordinary traffic: `bin/bench -
 | Seconds that the host withheld the CPUs | 2; 76; 17 | 14; 29; 13 |
 
 The waits follow the host's noise, and say nothing. But a link cost 7 to 9% more CPU in each pair, and we have not traced that. The reading of times and the polling for the third replica are the first suspects.
+
+## Reading less, the new readers, and the last losses
+
+All ran on real processes, at `20e0681e` and `6942a383`.
+
+**Jobs.** Random predicates, from about 40 kinds of test joined by `!`, `&&`, `||`, `==`, `!=` and `?:`, were compared with a list of the links in Python. The four clusters had one or three nodes and 50,000 to 450,000 links, some of them late.
+One began under 0.3.1, and ran for a while before its finalize.
+
+- 1,181 dry runs, 64 cuts that dropped links, 12 that dropped none, 71 taggings, 5 mutes and 228 summaries of views were exact, under changing holds. So were the listings after the cuts.
+- Nodes were killed 21 times amid a job or its purge. Seven times one was away during jobs, and six times it came back without its index.
+- After 53 purges no dropped name or sensor was in any data file. A plain `grep` proves nothing here, since the files are compressed. So every zstd frame was unpacked, which before the cuts found the words in logs, segments, summaries and the index.
+  The controller's files and the audit log were left out, because they keep the predicates.
+
+**The index and paths.** An index from before a cut was put back, once from 0.3.1 and once from this release. Searches and neighbours were right at once. Of 480 paths, all were true chains, and the 85 that claimed to be shortest were.
+The other 395 were asked of a starved core. It was not shown that shortest chains return after such a time.
+
+**Readers.** The public samples, 10,690 bodies with damaged lines and about 360 variants of small files got the same replies from the new readers as from those of `593d6b22`. These were dry runs, which show counts, faults and the first 100 links.
+The replies of 0.3.1 often differ, also before the new readers, and those differences were not sorted.
+
+**The fixes of losses.**
+
+- Seventeen misspelled tests of tags, most with computed or ordered text, failed the cut, in it or in a hold. A test with no fixed text, such as `t == sensor`, is not checked.
+- Ten events of no known format got 503 on Splunk's route and with the User-Agents of Fluent Bit and Vector, and nothing was saved. Damaged JSON, and a stray line behind a record, are skipped as unreadable.
+- Watches followed a site in plain, Splunk and bulk requests, across a kill and a restore, and a realm that was stated after they were set. A later watch does not gain that realm, which the guide now says. One on `host:oslo/10.0.0.9` does not follow to another request's site.
+- A flood of about 250,000 links a second on a disk of 200 MB was refused at 86%, and a steady token got 309 of 309 batches through.
+- Eight times, a replica that was marked as slow stalled for 0.8 s while the status was healthy. No batch was acknowledged meanwhile.
+
+**Two holds lost a link,** and both are fixed: one [on a closed range](bugs/a-hold-on-a-range-of-names-misses-a-renaming.md), and one [on joined names that was set after the assets](renamings.md#holds).
+A range that lies between `domain:` and a machine's new name also refuses the assets because that name enters it, and adding the new name does not help. Prefixes avoid that.
+
+Not tried: stores of many large segments, damaged summaries, policies' cuts, clusters of mixed releases, real agents, and wiping two disks during the stall.
