@@ -45,4 +45,4 @@ With 32 real processes on four cores, the members moved apart in four steps, and
 ## One seed runs out of time
 
 Of about ninety large seeds on four versions, one failed: 32000023, at `51817bf5`. Its jobs had not all ended 90 s after the storm. We replayed its first 106 of 142 s, and nothing hung there: several jobs were queued, and each build took 15 to 18 s for about 30 steps.
-We suspect the size of the cluster, and that a spared node's neighbours run three tasks a step instead of two, but have not shown it. The limit is unchanged, and the failure stays open.
+[A second replay](bugs/small-build-on-a-large-cluster-waits-for-round-trips.md) shows where that time goes. The limit is unchanged, and the failure stays open.
