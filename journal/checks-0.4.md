@@ -110,3 +110,32 @@ The replies of 0.3.1 often differ, also before the new readers, and those differ
 A range that lies between `domain:` and a machine's new name also refuses the assets because that name enters it, and adding the new name does not help. Prefixes avoid that.
 
 Not tried: stores of many large segments, damaged summaries, policies' cuts, clusters of mixed releases, real agents, and wiping two disks during the stall.
+
+## The reshaped ring and its failover
+
+Every cluster shared four cores of an overloaded machine, so these runs judge answers and not times. No link was lost, no answer about the graph was wrong, and no cluster stayed stopped.
+
+| What is promised | What was done under load | What was checked |
+|---|---|---|
+| Answers are exact and fresh with hubs, held lookups, summed growths and cached records | 16 nodes took a mixed scan of a million links. The busiest hub was killed and frozen. So were the controller, the head and the builder as an era changed, and a hub was frozen with the controller. | 5,266 answers, and every site's size |
+| The loss of a gatherer or of a reserved node costs only time | 32 nodes took 1.1 million such links, in over 30 eras. A gatherer and an ordinary node were each killed and frozen. The active controller was killed during an empty cut, and later frozen. | 4,469 answers, and every site's size |
+| Syncing a folder once for a stage loses nothing | Five nodes lost power six times, five of them all at once. Four cuts struck just as a node was to sync a partition's folder or rename a retired run. | 72,000 checks of the record, with 3,512 answers and 743 alerts |
+| The metadata survives a change of controller | In that run, the controller failed three times while a node was stopped at the renaming of its metadata or of a stage's file. | The same |
+| A node withdraws from a stuck disk, and silent peers are left | On five nodes with views, one disk and then all hung, one crawled and one was wiped. Meanwhile nodes were cut off or deaf, and their bytes were delivered late. Another run had narrow lines. | 26,000 and 15,000 checks |
+| A cut without a build drops what it should, and is final | Three nodes ran 103 cuts, with 29 freezes and six kills of the controller or the head. The one link that each could match was absent, held, muted, plain, sent just after the order, or tagged just before or after it. | Each cut's counts, and 954 answers that could be stale, also from a view and from the node that had just woken |
+
+**One bug.** A removal of a policy whose reply was lost got 404 when it was retried with its key, though it had removed the policy. The API's description says that such a retry succeeds.
+
+**`bin/try-upgrade` from 0.3.1 timed out.** Three nodes were upgraded and one was taken back, with four cuts that took effect. The fifth cut, during which the active controller was upgraded, had reached 99.8% when the trial's 120 s ran out.
+Its rings were still feeding, and a compiler and another cluster shared the cores. So that run never finalized, and its record was never judged.
+In a second run, beside only the compiler, that cut took effect. That run had not ended when this was written.
+
+**Not traced.** On 32 nodes, the controller changed once more, 13 s after the kill, while the killed node was starting. Fresh answers were then away for 10.6 s. We think that the node was starved, but its log says nothing.
+
+**The recorder had fallen behind.** It sent changes without If-Match, and took a restore that names a webhook for a failure, so the run with narrow lines checked no backup's links. It also dated a batch by the try that was answered first, which showed a false breach of a closed watermark. All three are corrected.
+It still takes the refusal of a cut that spares an unknown tag, and the 404 for an unknown policy, for faults. Those cases were judged by hand.
+
+Reading the held lookups, the caches' marks, the changes of the metadata, the relays' failures, the sums and the search of an empty cut found nothing.
+
+Not tried: relayed batches and gathered questions, which need more traffic than four cores give; large rounds on the grid; network faults, power cuts, or a cut that drops links on 16 nodes or more; a gatherer's loss together with the controller's.
+The two large runs were on `a6eee98e`, and the others on `17ab5425` or `6942a383`, except the one with narrow lines.
