@@ -128,7 +128,7 @@ Every cluster shared four cores of an overloaded machine, so these runs judge an
 
 **`bin/try-upgrade` from 0.3.1 timed out.** Three nodes were upgraded and one was taken back, with four cuts that took effect. The fifth cut, during which the active controller was upgraded, had reached 99.8% when the trial's 120 s ran out.
 Its rings were still feeding, and a compiler and another cluster shared the cores. So that run never finalized, and its record was never judged.
-In a second run, beside only the compiler, that cut took effect. That run had not ended when this was written.
+A second run, with less beside it, upgraded all five nodes and finalized, and all eight cuts took effect. We stopped it before its last restart and its verdict, because the machine was needed.
 
 **Not traced.** On 32 nodes, the controller changed once more, 13 s after the kill, while the killed node was starting. Fresh answers were then away for 10.6 s. We think that the node was starved, but its log says nothing.
 
