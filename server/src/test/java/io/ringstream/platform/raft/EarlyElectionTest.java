@@ -3,7 +3,11 @@ package io.ringstream.platform.raft;
 import static io.ringstream.platform.raft.InProcessGroup.FOUNDERS;
 import static io.ringstream.platform.raft.InProcessGroup.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAccumulator;
 import io.ringstream.platform.raft.RaftMessages.AskVote;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
@@ -51,30 +55,39 @@ class EarlyElectionTest {
   void aMemberThatAloneCannotReachItsLeaderBeginsNoTerm() throws Exception {
     try (var group = new InProcessGroup(folder)) {
       group.found();
-      // On a busy machine the leader may be late for the third member too, and rightly be replaced.
-      assertThat(keepsItsTerm(group) || keepsItsTerm(group) || keepsItsTerm(group)).isTrue();
+      int leader = group.leaderAmong(FOUNDERS);
+      await(() -> FOUNDERS.stream().allMatch(id -> group.log(id).leader() != RpcException.NOBODY));
+      int loner = (leader + 1) % 3;
+      int other = (leader + 2) % 3;
+      var log = (RatisLog<String>) group.log(loner);
+      long term = log.standing().term();
+      var asked = new AtomicInteger();
+      var lastCallNanos = new AtomicLong(System.nanoTime());
+      var longestGapNanos = new LongAccumulator(Math::max, 0);
+      Runnable noteCall =
+          () -> {
+            long now = System.nanoTime();
+            longestGapNanos.accumulate(now - lastCallNanos.getAndSet(now));
+          };
+      group.network =
+          (from, to, request) -> {
+            if (from == leader && to == other) {
+              noteCall.run();
+            }
+            asked.addAndGet(from == loner && to == other && isPreVote(request) ? 1 : 0);
+            return !List.of(from, to).containsAll(List.of(leader, loner));
+          };
+
+      await(() -> asked.get() >= 5 || log.standing().term() > term);
+
+      boolean hadLostLeader = log.leaderWatch().hasLostLeader();
+      long laterTerm = log.standing().term();
+      noteCall.run();
+      // A leader that the machine made late for the third member too is rightly replaced.
+      assumeThat(Duration.ofNanos(longestGapNanos.get())).isLessThan(Duration.ofMillis(400));
+      assertThat(hadLostLeader).isTrue();
+      assertThat(laterTerm).isEqualTo(term);
     }
-  }
-
-  private static boolean keepsItsTerm(InProcessGroup group) throws InterruptedException {
-    group.network = InProcessGroup.Network.SOUND;
-    int leader = group.leaderAmong(FOUNDERS);
-    await(
-        () -> FOUNDERS.stream().allMatch(node -> group.log(node).leader() != RpcException.NOBODY));
-    int loner = (leader + 1) % 3;
-    int other = (leader + 2) % 3;
-    var log = (RatisLog<String>) group.log(loner);
-    long term = log.standing().term();
-    var asked = new AtomicInteger();
-    group.network =
-        (from, to, request) -> {
-          asked.addAndGet(from == loner && to == other && isPreVote(request) ? 1 : 0);
-          return !List.of(from, to).containsAll(List.of(leader, loner));
-        };
-
-    await(() -> asked.get() >= 5 || log.standing().term() > term);
-
-    return log.leaderWatch().hasLostLeader() && log.standing().term() == term;
   }
 
   private static boolean isPreVote(RpcRequest<?> request) {
