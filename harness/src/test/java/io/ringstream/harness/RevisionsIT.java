@@ -171,6 +171,22 @@ class RevisionsIT {
   }
 
   @Test
+  void aRetriedRemovalOfAPolicyGetsTheReplyOfItsFirstTry() {
+    client.sendAsItIs(Request.put("/v1/policies/known", new Policy.Schedule("false", 86_400)));
+
+    Map.of("/v1/policies/known", 200, "/v1/policies/misspelled", 404)
+        .forEach(
+            (path, status) -> {
+              Request removal =
+                  Request.delete(path)
+                      .header("If-Match", etagOf(path))
+                      .header("Idempotency-Key", "once");
+              assertThat(client.sendAsItIs(removal).status()).as(path).isEqualTo(status);
+              assertThat(client.sendAsItIs(removal).status()).as("its retry").isEqualTo(status);
+            });
+  }
+
+  @Test
   void aLateRequestWithoutARevisionLetsNobodyIn() {
     String person = "/v1/people/late@example.com";
     assertThat(client.sendAsItIs(Request.put(person, Map.of("shut_out", false))))

@@ -13,6 +13,7 @@ import io.ringstream.controller.protocol.ControllerMessages.SetHold;
 import io.ringstream.controller.protocol.ControllerMessages.SetPolicy;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.service.Author;
+import io.ringstream.service.Precondition;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -53,8 +54,7 @@ final class RetentionRequests {
   private static CompletableFuture<Policies> removePolicy(
       ActiveController active, RemovePolicy ask) {
     var wasUnknown = new AtomicBoolean();
-    return policies(
-            active, ask.author(), next -> wasUnknown.set(!PolicyUpdater.remove(next, ask.id())))
+    return policies(active, ask.author(), next -> wasUnknown.set(!remove(next, ask)))
         .thenApply(
             left -> {
               if (wasUnknown.get()) {
@@ -62,6 +62,20 @@ final class RetentionRequests {
               }
               return left;
             });
+  }
+
+  /** Whether the policy was removed, by this try of the request or by an earlier one. */
+  private static boolean remove(NextControllerState next, RemovePolicy ask) {
+    boolean isRemoved = PolicyUpdater.remove(next, ask.id());
+    Precondition stated = ask.author().precondition();
+    if (stated == null) {
+      return isRemoved;
+    }
+    String removal = "removal of the policy " + ask.id();
+    if (isRemoved) {
+      next.revisions().accept(removal, stated.changeId());
+    }
+    return next.revisions().isLatest(removal, stated.changeId());
   }
 
   private static CompletableFuture<HoldList> holds(
