@@ -51,9 +51,11 @@ public record WatchEndpoints(ClusterApi cluster) {
 
   public CompletableFuture<Watch.Saved> put(AdmittedRequest call) {
     long bytes = call.body().heldBytes();
-    call.claim().growTo(2 * bytes + Math.min(bytes / 4, 7 * Watch.MAX_NAMES) * BYTES_PER_NAME);
     JsonBody body =
-        JsonBody.readLong(call.body())
+        JsonBody.readLong(
+                call.body(),
+                values ->
+                    call.claim().growTo(2 * bytes + Math.min(bytes / 4, values) * BYTES_PER_NAME))
             .only(
                 "a",
                 "b",

@@ -4,9 +4,11 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
@@ -22,13 +24,17 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 
 /** The one JSON object that is the body of a question, a job or a policy. */
 public final class JsonBody {
   private static final int MAX_STRING_CHARS = 64 << 10;
+  private static final int USUAL_LONG_VALUES = 3 * Watch.MAX_NAMES;
+  private static final int MAX_LONG_VALUES = 7 * Watch.MAX_NAMES;
+  private static final long SPARE_TOKENS = 100;
 
   private static final JsonFactory PARSERS = parsers(ClusterApi.Questions.MAX_LOOKUP);
-  private static final JsonFactory LONG_PARSERS = parsers(7 * Watch.MAX_NAMES);
+  private static final JsonFactory LONG_PARSERS = parsers(MAX_LONG_VALUES);
 
   private final JsonNode object;
 
@@ -37,12 +43,16 @@ public final class JsonBody {
   }
 
   static JsonBody read(InputStream body) {
-    return read(body, PARSERS);
+    return read(body, PARSERS, () -> {});
   }
 
-  /** For a body with long lists. The caller must have claimed the memory for them. */
-  public static JsonBody readLong(InputStream body) {
-    return read(body, LONG_PARSERS);
+  /**
+   * For a body with long lists. {@code claimFor} must claim the memory for that many values. Only a
+   * watch that also says which names follow from which has more than it is first asked for.
+   */
+  public static JsonBody readLong(InputStream body, IntConsumer claimFor) {
+    claimFor.accept(USUAL_LONG_VALUES);
+    return read(body, LONG_PARSERS, () -> claimFor.accept(MAX_LONG_VALUES));
   }
 
   /** Without these limits a body of tiny values would take many times its size as a tree. */
@@ -52,15 +62,26 @@ public final class JsonBody {
         .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
         .streamReadConstraints(
             StreamReadConstraints.builder()
-                .maxTokenCount(maxValues + 100L)
+                .maxTokenCount(maxValues + SPARE_TOKENS)
                 .maxStringLength(MAX_STRING_CHARS)
                 .maxNestingDepth(8)
                 .build())
         .build();
   }
 
-  private static JsonBody read(InputStream body, JsonFactory parsers) {
-    try (JsonParser parser = parsers.createParser(StrictDecoding.reader(body))) {
+  private static JsonBody read(InputStream body, JsonFactory parsers, Runnable onUnusualLength) {
+    try (JsonParser parser =
+        new JsonParserDelegate(parsers.createParser(StrictDecoding.reader(body))) {
+          private long tokens;
+
+          @Override
+          public JsonToken nextToken() throws IOException {
+            if (++tokens == USUAL_LONG_VALUES + SPARE_TOKENS) {
+              onUnusualLength.run();
+            }
+            return super.nextToken();
+          }
+        }) {
       JsonNode tree = Json.MAPPER.readTree(parser);
       if (tree == null || !tree.isObject() || parser.nextToken() != null) {
         throw StrictDecoding.invalid("body", "must be one JSON object");
