@@ -63,3 +63,5 @@ These are the changes since `96f4163b`, read by someone who made none of them.
 | `ManyNodes`, `Traffic` | They measure. Every answer is still checked, and the cut is left out only on request. |
 | `LostPacketsTest`, `PolicyRunnerTest`, `HealthWatchdogTest`, `ShardLeaderTest` | As strict or stricter. Two known bugs became plain assertions, and two cases follow the new rules for a crawling disk and a marked replica. |
 | `RingReconcilerTest` | It lost the known bug of a node with little bandwidth, which `SlowNodeIT` now tests on real processes. |
+
+`EarlyElectionTest` no longer has three tries. Its one try measures the leader's longest pause towards the third member, and is skipped if the machine made that 400 ms or more. It passed 25 of 25 times on a full machine, with none skipped. Nobody else has read that version.

@@ -1,6 +1,6 @@
 # Where the time goes on 64 machines
 
-- **Decision:** The machines mostly wait, so change how they coordinate before making anything cheaper. A cut's catching up is the worst part by far.
+- **Decision:** The machines mostly wait, so change how they coordinate before making anything cheaper. The last steps of a cut are the worst part by far, and then the rounds.
 - **Stands:** yes.
 - **Evidence:** Single runs on virtual machines. Every answer was checked, and none was wrong.
 - **Repeat it:** `bin/bench flood --trace` on five load machines, `harness/machines/record.py` beside each node, and then `harness/machines/report.py`.
@@ -65,3 +65,61 @@ It sent 200 requests a second and served as many, in 1,600 packets. With the tun
 
 - We took the ends of eras for the main obstacle to the goal. They set the p99 of a plain scan, but the catching up of a cut costs thirty times as much. The [earlier run](sixty-four-machines.md) had missed that, because its scan ended before that step.
 - We expected slower processors to make the tails. In every step with a tail, the last machine was the active controller, whose processor was ordinary.
+
+## After the first work on speed, at `6942a383`
+
+These ran on a second set of machines, which was worse and grew worse still: hosts stole 8 to 12% of a mean machine's time, and up to 58% of single ones. So they cannot be compared with the table above.
+
+### The versions in turn, on the same machines
+
+Each run founded a cluster, sent 200,000 links a second for 45 s, and then the scan at 900,000 for 130 s. The figures are for its last 70 s, as median/p99 in ms. There was one run each, in this order.
+
+| | Acknowledgement | A question | Send to answer | Longest gap | The worst gap of its first minute |
+|---|--:|--:|--:|--:|--:|
+| 0.3.1 | 764/5,328 | 1,063/8,839 | 2,635/10,166 | 8,030 | 21,050 |
+| This version | 272/1,559 | 579/2,489 | 927/3,127 | 2,474 | 14,037 |
+| The same, with the scan's rounds on the grid and not through [hubs](hubs.md) | 158/616 | 491/1,265 | 698/1,531 | 600 | 29,639 |
+
+The generator now leaves nodes that say that they are slow or reserved, as the product's client does, and only this version reserves any. In the second run one machine's disk became slow, and the controller's node was saturated.
+So the third does not show that the grid beats hubs, though its rounds were shorter too (294 against 342 ms). An earlier run on the grid, begun cold, gave 1,016/3,581. **Hubs have no measured gain at this rate,** and the next runs should settle whether they stay.
+
+### The table again
+
+The store had 2.6 to 3.2 billion links, and about a billion entities at the cut. That is three times the entities of the first cut.
+
+| Run | Took | Limit | Half | 90% | Last | Computing, % | Network | Stolen | Disk | Waiting | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| **Scan at 900,000/s,** send to answer, ms | | 37 | 960 | | p99 2,319 | 30 | 13 | 12 | 1 | 44 | Three quarters of the slowest questions began in one second, when homes were moved. |
+| … its acknowledgement | | 20 | 152 | | p99 963 | | | | | | The slowest waited 915 ms in a leader's queue. |
+| … an analyst's question | | 17 | 771 | | p99 1,571 | | | | | | 254 ms for the round before, and 437 for its own. |
+| **30,000/s,** a question, ms | | 17 | 107 | | p99 316 | 15 | 10 | 8 | 0 | 67 | One gap of a second. |
+| **A weekly cut** beside that scan, s | 502 | about 100 | | | | | | | | | |
+| … reading | 74 | | 43 | 72 | 74 | 49 | 14 | 11 | 0 | 25 | See below. |
+| … settling | 152 | | 128 | 144 | 150 | 41 | 17 | 12 | 1 | 29 | A machine was destroyed 62 s into it. |
+| … joining | 43 | | 40 | 41 | 42 | 34 | 17 | 12 | 1 | 37 | A dozen steps, in each of which all wait for all. |
+| … writing | 83 | | 68 | 81 | 82 | 42 | 17 | 12 | 1 | 28 | See below. |
+| … copying | 52 | | | | | 31 | 23 | 15 | 0 | 31 | Not measured. |
+| … catching up | 96 | | | | | 32 | 12 | 8 | 2 | 46 | The scan had ended. It took in about 340 million links. |
+| **Send to answer during the cut,** but for the rows below, ms | | 37 | 730 to 1,340 | | p99 1,300 to 2,800 | | | | | | |
+| … while the base was copied | | 37 | **14,800** | | **p99 31,700** | | | | | | Not traced. All nodes copy at once, at full speed. |
+| **A machine destroyed:** no fresh answer, s | 10.2 | 0.1 | | | | | | | | | The replay of 6.4 million links took 6.4 s. A node had been taken for silent 19 s earlier, which cost 6.1 s. |
+
+The builds' threads ran for about 36 s on the mean node, from which the cut's limit is counted as before. The cut's tails cannot be read off this time: the measure now finds nodes that had almost no tasks, because they are spared.
+The build's thread had only 8 to 16% of a core while a quarter of it was idle. No answer was wrong, and no node had more than 1,304 MiB resident.
+
+### What we learned
+
+- **Acknowledgements take half as long, and questions have gained nothing.** Rounds now follow each other at once, so a question waits for one and a half of them. A round takes 260 to 440 ms, where its [roofline](hubs.md#the-roofline) is 47 for a fifth as many links.
+- **The hosts' pauses explain about 80 ms of a round.** A program with real-time priority slept for 5 ms at a time on every machine. At a random moment the worst of 64 was 9 ms late on average, and 67 at p99. Without the eight worst machines that was 3.5 and 18.
+- **It is not lost packets.** One segment in 10,000 was sent again, nearly always needlessly, and a node had 14 timeouts in half an hour.
+- **The network's thread waits for its core twice as long as it runs:** 150 to 170 ms a second against 80, although its priority is raised. The tunnel is in another scheduling group, and HTTP's thread has a higher priority.
+- **Every remedy that moves a home costs more than it saves, so far.** Each is a replay of 1.5 to 2.5 s, and those are the p99 of the plain scan.
+- **We blamed the pacing of a build's bytes for a cut of 464 s,** at `e6f54565`, and [took it out](cuts-beside-a-scan.md). The next cut took 502 s without it, for more than twice the entities, and its copying stopped fresh answers. The paced copying had run after its scan had ended. So pacing may well be needed for that step alone.
+- **A cold cluster can [replay again and again](bugs/a-cold-cluster-replays-again-and-again.md),** in both versions.
+
+### What stands in the way
+
+1. A round waits five times for the slowest of all nodes, and on such machines some are always starved. Only rounds that go on without a node, and homes that move without a replay, can end that. They would also end the 10 s at a loss.
+2. About 200 ms of a round are still unexplained. Time each stop of a letter.
+3. The copying of a base must give way to rounds and batches.
+4. The new rule for slowing senders has still not met a scan on these machines, since both cuts outlasted their scans.

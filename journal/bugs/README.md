@@ -43,6 +43,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [After an accepted gap, most lost batches are too old to send again](lost-batches-are-too-old-to-send-again.md)
 - [A misspelled tag in text that a cut computes spared nothing](a-misspelled-tag-in-computed-text-spares-nothing.md)
 - [Files of producers stayed unmerged until the next snapshot](files-of-producers-wait-for-a-snapshot.md)
+- [A leaving replica had the only copy of some links, and would not lend them in a new epoch](leaver-with-the-only-copy-lends-nothing-in-a-new-epoch.md)
 
 ## Older and copied disks
 
@@ -205,6 +206,7 @@ Each file records one bug: who found it, how it showed, its cause, its fix and i
 - [A hold with a misspelled tag spares nothing](hold-with-a-misspelled-tag-spares-nothing.md)
 - [A hold on a range of names missed a renaming](a-hold-on-a-range-of-names-misses-a-renaming.md)
 - [A cut dropped links that were tagged while it ran, if a hold misspelled their tag](a-misspelled-hold-and-a-later-tagging-lose-links.md)
+- [A small build on a large cluster waits for round trips (open)](small-build-on-a-large-cluster-waits-for-round-trips.md)
 
 ## Late changes
 
