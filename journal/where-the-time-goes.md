@@ -66,7 +66,7 @@ It sent 200 requests a second and served as many, in 1,600 packets. With the tun
 - We took the ends of eras for the main obstacle to the goal. They set the p99 of a plain scan, but the catching up of a cut costs thirty times as much. The [earlier run](sixty-four-machines.md) had missed that, because its scan ended before that step.
 - We expected slower processors to make the tails. In every step with a tail, the last machine was the active controller, whose processor was ordinary.
 
-## After the first work on speed, at `6942a383`
+## After the first work on speed, at `6942a383` and `1194c287`
 
 These ran on a second set of machines, which was worse and grew worse still: hosts stole 8 to 12% of a mean machine's time, and up to 58% of single ones. So they cannot be compared with the table above.
 
@@ -89,13 +89,13 @@ The store had 2.6 to 3.2 billion links, and about a billion entities at the cut.
 
 | Run | Took | Limit | Half | 90% | Last | Computing, % | Network | Stolen | Disk | Waiting | Why the last were last |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
-| **Scan at 900,000/s,** send to answer, ms | | 37 | 960 | | p99 2,319 | 30 | 13 | 12 | 1 | 44 | Three quarters of the slowest questions began in one second, when homes were moved. |
+| **Scan at 900,000/s,** send to answer, ms | | 37 | 960 | | p99 2,319 | 30 | 13 | 12 | 1 | 44 | Three quarters of the slowest questions began in one second, and waited for one long round. We did not find its cause. |
 | … its acknowledgement | | 20 | 152 | | p99 963 | | | | | | The slowest waited 915 ms in a leader's queue. |
 | … an analyst's question | | 17 | 771 | | p99 1,571 | | | | | | 254 ms for the round before, and 437 for its own. |
 | **30,000/s,** a question, ms | | 17 | 107 | | p99 316 | 15 | 10 | 8 | 0 | 67 | One gap of a second. |
-| **A weekly cut** beside that scan, s | 502 | about 100 | | | | | | | | | |
+| **A weekly cut** beside that scan, s | 502 | about 90 | | | | | | | | | |
 | … reading | 74 | | 43 | 72 | 74 | 49 | 14 | 11 | 0 | 25 | See below. |
-| … settling | 152 | | 128 | 144 | 150 | 41 | 17 | 12 | 1 | 29 | A machine was destroyed 62 s into it. |
+| … settling | 152 | | 128 | 144 | 150 | 41 | 17 | 12 | 1 | 29 | A machine was destroyed a minute into it. |
 | … joining | 43 | | 40 | 41 | 42 | 34 | 17 | 12 | 1 | 37 | A dozen steps, in each of which all wait for all. |
 | … writing | 83 | | 68 | 81 | 82 | 42 | 17 | 12 | 1 | 28 | See below. |
 | … copying | 52 | | | | | 31 | 23 | 15 | 0 | 31 | Not measured. |
@@ -104,7 +104,7 @@ The store had 2.6 to 3.2 billion links, and about a billion entities at the cut.
 | … while the base was copied | | 37 | **14,800** | | **p99 31,700** | | | | | | Not traced. All nodes copy at once, at full speed. |
 | **A machine destroyed:** no fresh answer, s | 10.2 | 0.1 | | | | | | | | | The replay of 6.4 million links took 6.4 s. A node had been taken for silent 19 s earlier, which cost 6.1 s. |
 
-The builds' threads ran for about 36 s on the mean node, from which the cut's limit is counted as before. The cut's tails cannot be read off this time: the measure now finds nodes that had almost no tasks, because they are spared.
+The builds' threads ran for about 33 s on the mean node, from which the cut's limit is counted as before. The cut's tails cannot be read off this time: the measure now finds nodes that had almost no tasks, because they are spared.
 The build's thread had only 8 to 16% of a core while a quarter of it was idle. No answer was wrong, and no node had more than 1,304 MiB resident.
 
 ### What we learned
@@ -113,7 +113,7 @@ The build's thread had only 8 to 16% of a core while a quarter of it was idle. N
 - **The hosts' pauses explain about 80 ms of a round.** A program with real-time priority slept for 5 ms at a time on every machine. At a random moment the worst of 64 was 9 ms late on average, and 67 at p99. Without the eight worst machines that was 3.5 and 18.
 - **It is not lost packets.** One segment in 10,000 was sent again, nearly always needlessly, and a node had 14 timeouts in half an hour.
 - **The network's thread waits for its core twice as long as it runs:** 150 to 170 ms a second against 80, although its priority is raised. The tunnel is in another scheduling group, and HTTP's thread has a higher priority.
-- **Every remedy that moves a home costs more than it saves, so far.** Each is a replay of 1.5 to 2.5 s, and those are the p99 of the plain scan.
+- **Every remedy that moves a home costs more than it saves, so far.** Each is a replay of 1.5 to 2.5 s, and in the runs that had one, that was the p99.
 - **We blamed the pacing of a build's bytes for a cut of 464 s,** at `e6f54565`, and [took it out](cuts-beside-a-scan.md). The next cut took 502 s without it, for more than twice the entities, and its copying stopped fresh answers. The paced copying had run after its scan had ended. So pacing may well be needed for that step alone.
 - **A cold cluster can [replay again and again](bugs/a-cold-cluster-replays-again-and-again.md),** in both versions.
 
