@@ -1,0 +1,114 @@
+# Version 0.4 against 0.3.1, on one machine
+
+- **Decision:** None. This page compares whole versions.
+- **Stands:** yes.
+- **Evidence:** Before and after, in three alternating runs on a virtual AMD EPYC machine of 32 cores that ran nothing else. Its host had other tenants.
+- **Repeat it:** An outside generator and checker made the figures of `Burst`, `Desk`, `Scan` and `Pairs`. `bin/bench` has similar workloads, and made the others with the commands below.
+
+**Through a cut and a crash, the slowest answers come about a quarter sooner. A link costs no less CPU, and every target here is missed.** `Pairs`, `reach` and paths between any two entities are slower than in 0.3.1.
+
+Version 0.3.1 is `e6416afd`. Nodes started cold, with their trained cache, one pinned core and 2 GB each. Cells list the runs in order, and 0.3.1 ran first in each pair.
+*p99* is the slowest 1% of the times from when a batch was due to a fresh answer about one of its links. No checked answer was wrong.
+Nodes talked over loopback, where a message costs far less than [between real machines](sixty-four-machines.md). So these runs say little about what fewer messages gain there.
+
+## Fresh answers, at `6942a383`
+
+`Burst` is a scan with a weekly cut at its middle. A node crashes a second later, and stays away for 15 s. Sixteen nodes took 90 million links at 900,000 a second, and the generator had the other 16 cores.
+Sixty analysts asked `connected`, `group` and `summary`. The waits leave out the first 30 s. Each run checked 19,000 to 22,000 answers, and all had the same seed.
+
+| | 0.3.1 | Now | Target |
+|---|---|---|---|
+| p99, s | 4.24, 3.86, 3.04 | **3.10, 2.96, 2.71** | 1 |
+| Median, s | 0.47, 0.39, 0.45 | 0.44, 0.44, 0.42 | |
+| Worst, s | 5.5, 5.0, 3.7 | 3.8, 3.9, 3.4 | |
+| Longest time without a fresh answer, s | 4.23, 3.05, 2.46 | 2.43, 2.69, 2.47 | |
+| An acknowledgement's p99, s | 2.5, 2.1, 1.7 | 2.7, 1.5, 1.7 | |
+| Longest time without one, s | 2.5, 1.3, 1.1 | 1.1, 1.1, 1.7 | |
+| A question's p99, s | 2.0, 2.8, 2.0 | 0.9, 1.1, 1.3 | |
+| Stale answers | 28, 7, 1 | 3, 1, 9 | |
+| Refusals | 44, 9, 7 | 2, 6, 3 | |
+| The cut, s | 62, 57, 59 | 61, 58, 63 | |
+| The repair after the crash, s | 21, 9, 11 | 18, 19, 22 | |
+| CPU, µs a link | 15.8, 14.5, 15.0 | 16.1, 15.1, 16.2 | |
+| Disk at the end, all copies, bytes a link | 144, 153, 162 | 186, 217, 188 | |
+| Peak memory of a node, MiB | 1,028, 1,042, 1,044 | 1,076, 1,089, 1,076 | |
+| The cores' wait for the host, s in all | 1.4, 0.7, 1.3 | 3.7, 0.9, 2.8 | |
+
+The p99 is lower in each pair, by 11 to 27%, but the best run of 0.3.1 beats the worst new one. Questions gain most clearly: their p99 is about halved.
+
+**CPU is 2 to 8% higher in each pair, and the disk holds 16 to 42% more at the end.** Without a cut or a crash, `Scan` takes the same disk in both versions (below).
+So the extra bytes may be files that still wait to be deleted. That is a guess: the folders were not looked at.
+
+## Cost, at `300c0a43`
+
+Two clusters ran side by side, each with its generator on its own 16 cores. One took `Desk`, `Scan`, `Pairs` and `Chains` in turn. The other ran the two commands below, and then `Sprawl`. The seed was 7, except for the questions about links.
+
+The cores waited for the host for **56.6,** 0.5 and 2.4 s in the runs of 0.3.1, and for 7.2, 1.8 and 1.2 s in the new ones. That favours the new version in the first pair, which is the only one that it clearly wins.
+
+### Eight nodes at full speed
+
+There were no cuts or faults, and 60 analysts asked all five kinds of question about groups. CPU is summed over all nodes. It includes the cold start and the closing questions, and leaves out what the index had not yet done.
+The streams lasted only 9 to 35 s, so these are not the figures of warm nodes, which the targets are for.
+
+| Links sent | Version | 1,000 links/s | CPU, µs a link | p99, s | Disk, bytes a link |
+|---|---|---|---|---|---|
+| `Desk`, 40 million; target 2.5 µs | 0.3.1 | 1,133, 1,630, 1,384 | 7.7, 5.5, 6.4 | 7.5, 4.3, 5.9 | 61, 61, 61 |
+| | Now | 1,280, 1,276, 1,375 | **6.8, 6.9, 6.4** | 5.5, 4.6, 5.1 | 62, 61, 61 |
+| `Scan`, 24 million; target 6.5 µs | 0.3.1 | 888, 1,003, 846 | 9.7, 9.0, 10.4 | 6.0, 4.8, 7.1 | 180, 188, 176 |
+| | Now | 923, 831, 847 | **9.5, 11.1, 10.3** | 5.6, 6.0, 6.3 | 180, 187, 182 |
+| `Pairs`, 6 million; target no slower | 0.3.1 | 548, 637, 662 | 27.2, 24.0, 21.7 | 7.7, 6.9, 6.8 | 315, 313, 315 |
+| | Now | **559, 534, 461** | 28.7, 28.3, 31.6 | 7.1, 8.4, 8.9 | 329, 337, 322 |
+
+The medians of `Desk` and `Scan` are 8 and 5% slower, which is within the spread of 0.3.1. **`Pairs` is 16% slower at the median, and every new run took more CPU than any old one.** It was not profiled.
+
+### Until the index rests
+
+The new harness drove both versions, with the `office` workload.
+
+```sh
+bin/bench --nodes 8 --pin 16 --launcher CHECKOUT/bin/ringstream --rate 900k --warm-up 25 --duration 15 --seed 7 --until-rest
+```
+
+| | 0.3.1 | Now |
+|---|---|---|
+| 1,000 links/s; more than 900 drains the cold start's backlog | 1,035, 908, 903 | 901, 902, 914 |
+| CPU, µs a link | 7.5, 6.4, 6.9 | 7.4, 8.1, 7.6 |
+| The same, until the index rests | 8.2, 6.6, 7.4 | **8.0, 8.8, 8.1** |
+| The index's thread | 0.86, 0.71, 0.77 | 0.58, 0.61, 0.61 |
+| p99, s | 2.32, 0.42, 0.52 | 0.60, **1.59, 1.34** |
+| Disk, bytes a link | 65, 65, 65 | 67, 67, 67 |
+
+The index's thread is a fifth cheaper, but the whole is 11% dearer at the median. In the two quiet pairs the p99 is also worse. Only 15 s were measured, so one pause decides it.
+
+### Questions about links
+
+Three nodes took 4 million links, and then 29,000 a second while one analyst asked. This benchmark does not check answers. Each kind was asked only 44 to 66 times a run, and `connected` about 500 times.
+
+```sh
+bin/bench index --nodes 3 --pin 16 --launcher CHECKOUT/bin/ringstream --links 4M --seconds 18
+```
+
+| ms | 0.3.1, median | Now | 0.3.1, worst | Now |
+|---|---|---|---|---|
+| `connected` | 16, 15, 14 | 9, 9, 9 | 87, 52, 50 | 39, 71, 43 |
+| Links | 18, 13, 14 | 16, 13, 16 | 38, 43, 32 | 58, 44, 58 |
+| Neighbours | 21, 19, 14 | 20, 17, 18 | 199, 88, 100 | 92, 130, 105 |
+| Search | 29, 28, 25 | 29, 27, 32 | 55, 57, 52 | 62, 80, 79 |
+| A path between near entities | 23, 20, 16 | 20, 17, 19 | 101, 122, 78 | **410, 223, 702** |
+| A path between any two | 15, 17, 19 | **32, 36, 46** | 797, 562, 643 | 666, 874, 820 |
+| `reach` | 86, 58, 52 | **90, 115, 98** | 554, 332, 373 | 518, 455, 521 |
+
+The index's thread took 490, 413 and 472 ns a link in 0.3.1, and now 331, 429 and 413.
+
+**`reach` is still slower, 1.7 times at the median,** after [the correction to the merges](index-speed.md#wrong-guesses). The number of runs does not explain it: the cluster had 72 before the questions began, against 108 to 126.
+The newest links, which wait to be indexed and must be scanned, are one suspect. That was not tested. Under half of the pairs asked about were connected, so the median of paths between any two is a weak figure.
+
+## What failed
+
+I allowed 190 s for each run of the second benchmark, which was too little. **`Sprawl` (12 million links) and `Chains` (5 million) came last, and finished in neither version.** So nothing here shows that they are no slower.
+
+## Next
+
+- Profile `Pairs`, `reach` and paths in both versions, and find what takes back the index's gain.
+- List the folders after `Burst`, to explain the extra disk.
+- Run `Sprawl` and `Chains` by themselves, and `Desk` and `Scan` for long enough to warm up.
