@@ -1,6 +1,7 @@
 package io.ringstream.harness.recorder;
 
 import io.ringstream.api.Job;
+import io.ringstream.api.Revision;
 import io.ringstream.harness.history.Exchange;
 import io.ringstream.harness.history.History.HoldChange;
 import io.ringstream.harness.history.History.Ordering;
@@ -127,7 +128,12 @@ final class Operators implements AutoCloseable {
     Reply known = wire.untilFinal(Request.get(KNOWN_TAGS)).getLast().reply();
     var all = new KnownTags(Tag.texts(-1));
     if (known.isSuccess() && !known.as(KnownTags.class).tags().containsAll(all.tags())) {
-      wire.untilFinal(wire.atItsRevision(Request.put(KNOWN_TAGS, Map.of("tags", all.tags()))));
+      Request change = Request.put(KNOWN_TAGS, Map.of("tags", all.tags()));
+      Reply revision = wire.untilFinal(change.forRevision()).getLast().reply();
+      // During an upgrade, this request may reach an older node than the first did.
+      if (revision.status() != 404) {
+        wire.untilFinal(change.at(revision.as(Revision.class)));
+      }
     }
   }
 
