@@ -139,3 +139,5 @@ Reading the held lookups, the caches' marks, the changes of the metadata, the re
 
 Not tried: relayed batches and gathered questions, which need more traffic than four cores give; large rounds on the grid; network faults, power cuts, or a cut that drops links on 16 nodes or more; a gatherer's loss together with the controller's.
 The two large runs were on `a6eee98e`, and the others on `17ab5425` or `6942a383`, except the one with narrow lines.
+
+`bin/try-upgrade` from 0.3.1 passed afterwards, at `fdf7da27` with one fix to the trial: it had asked a node of 0.3.1 for the known tags. The fix of the retried removal of a policy has landed too.
