@@ -249,3 +249,4 @@ result was measured alone, *tests* if failures were reproduced, *simulated* if t
 | [Homes cache the records that they read, and every replica still merges](names-at-homes.md) | Yes | Rivals, in a model |
 | [Reading only what a predicate can match](pushdown.md) | Yes | Before and after |
 | [A cut that drops nothing builds nothing](empty-cuts.md) | Yes | Before and after |
+| [What rounds that can be done again still need](redoing-rounds.md) | Not built | Reasoned |
