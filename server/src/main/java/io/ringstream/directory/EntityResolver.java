@@ -35,19 +35,27 @@ public final class EntityResolver {
     this.generation = generation;
   }
 
-  /** Resolves entity lookups through the first {@code retired} stages. */
-  public CompletableFuture<List<EntityLookup>> resolve(List<EntityLookup> entities, int retired) {
+  /**
+   * Resolves entity lookups through the first {@code retired} stages, and asks the avoided nodes
+   * last.
+   */
+  public CompletableFuture<List<EntityLookup>> resolve(
+      List<EntityLookup> entities, int retired, List<Integer> avoided) {
     int[] all = IntStream.range(0, entities.size()).toArray();
-    return follow(new ArrayList<>(entities), all, retired, false);
+    return follow(directory.avoiding(avoided), new ArrayList<>(entities), all, retired, false);
   }
 
   private CompletableFuture<List<EntityLookup>> follow(
-      List<EntityLookup> entities, int[] open, int retired, boolean areSets) {
+      LabelLookupClient client,
+      List<EntityLookup> entities,
+      int[] open,
+      int retired,
+      boolean areSets) {
     if (open.length == 0) {
       return completedFuture(entities);
     }
     List<Label> labels = IntStream.of(open).mapToObj(i -> entities.get(i).label()).toList();
-    return directory
+    return client
         .lookUp(generation, Label.flatten(labels), StageLookupRange.newestBefore(retired))
         .thenCompose(
             found -> {
@@ -63,7 +71,7 @@ public final class EntityResolver {
                   stillOpen.add(open[i]);
                 }
               }
-              return follow(entities, stillOpen.build().toArray(), retired, true);
+              return follow(client, entities, stillOpen.build().toArray(), retired, true);
             });
   }
 

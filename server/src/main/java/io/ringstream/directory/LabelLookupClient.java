@@ -26,13 +26,26 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Looks labels up in the directory. It runs on its endpoint's loop. */
-public record LabelLookupClient(LoopRpc endpoint, MetadataCache metadataCache, boolean live) {
+/**
+ * Looks labels up in the directory. It runs on its endpoint's loop.
+ *
+ * @param avoided these nodes are asked last
+ */
+public record LabelLookupClient(
+    LoopRpc endpoint, MetadataCache metadataCache, boolean live, List<Integer> avoided) {
   private static final long LIVE_TIMEOUT_MILLIS = 700;
   private static final long REBUILD_TIMEOUT_MILLIS = 10_000;
 
   /** A request gets time for every label to need a read from a cold disk. */
   private static final int LABELS_PER_MILLI = 4;
+
+  public LabelLookupClient(LoopRpc endpoint, MetadataCache metadataCache, boolean live) {
+    this(endpoint, metadataCache, live, List.of());
+  }
+
+  public LabelLookupClient avoiding(List<Integer> nodes) {
+    return new LabelLookupClient(endpoint, metadataCache, live, nodes);
+  }
 
   /**
    * Asks one replica of each partition, and the next if that one fails or is late.
@@ -72,7 +85,8 @@ public record LabelLookupClient(LoopRpc endpoint, MetadataCache metadataCache, b
         .slowLast(generation.directory().replicas(partition))
         .stream()
         .sorted(
-            Comparator.comparing((Integer node) -> homes != null && node != homes.node(partition))
+            Comparator.<Integer, Boolean>comparing(avoided::contains)
+                .thenComparing(node -> homes != null && node != homes.node(partition))
                 .thenComparing(metadataCache.readiness().bestFirst()))
         .toList();
   }

@@ -10,7 +10,7 @@ import java.util.Arrays;
  *
  * <pre>
  * claim = fingerprint (16 bytes) | the state that other windows see if this one wins, u8
- * state = a depth, u8 | era, varint | set
+ * state = a depth and the flag PROVISIONAL, u8 | era, varint | set
  *         or WON, PENDING or PENDING_LEAF, u8 | the name's entry, counted from the era's first, varint
  * bind  = entry i32 | address i64 | depth and flags, u8 | set, unless it has the flag SAME_SET
  * set   = label (16 bytes) | the size of the piece with that label, or 0 if a sealed stage has the set, varint
@@ -35,6 +35,9 @@ final class ClaimCodec {
   static final int GROWN = 0x20;
 
   static final int SAME_SET = 0x40;
+
+  /** The record is of the attempt under way, which may yet be abandoned. */
+  static final int PROVISIONAL = 0x40;
 
   private ClaimCodec() {}
 

@@ -3,6 +3,7 @@ package io.ringstream.home;
 import io.ringstream.forest.FingerprintCache;
 import io.ringstream.metadata.RingEpochId;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node that feeds windows remembers of one generation, so that a frequent name or set needs
@@ -40,6 +41,9 @@ final class FeederCache implements AutoCloseable {
   /** The eras that this node saw retired during {@link #ringEpoch}. */
   private int retired;
 
+  /** The latest attempt of that ring epoch for which this node has fed a window. */
+  private long attempt;
+
   private boolean closed;
 
   FeederCache(long bytes) {
@@ -56,6 +60,7 @@ final class FeederCache implements AutoCloseable {
     if (newestEpoch > ringEpoch) {
       lapsedMarks.set(Math.min(retired + markOffset, lastMark + 1), lastMark + 1);
       markOffset = lastMark + 1 - newestRetired;
+      attempt = 0;
     }
     ringEpoch = newestEpoch;
     retired = newestRetired;
@@ -76,6 +81,12 @@ final class FeederCache implements AutoCloseable {
   /** A window of another ring epoch must neither read nor write the cache. */
   boolean isOf(RingEpochId id) {
     return !closed && id.ringEpoch() == ringEpoch;
+  }
+
+  /** Notes an attempt of this ring epoch, and returns whether no later one is known. */
+  boolean enter(@Nullable Attempt next) {
+    attempt = Math.max(attempt, next == null ? 0 : next.number());
+    return next == null || next.number() == attempt;
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which window brought each name of this node's partitions, during one ring epoch. The
@@ -27,6 +28,9 @@ final class Home {
   private final NameRuns runs;
   private final List<Waiter> waiters = new ArrayList<>();
   private int erasOnDisk;
+
+  /** The latest attempt that it has heard of. */
+  private long attempt;
 
   /** The era and the watermark of the last claim. */
   private int claimedEra;
@@ -50,6 +54,25 @@ final class Home {
 
   int erasOnDisk() {
     return erasOnDisk;
+  }
+
+  /**
+   * Call this before anything that is done for an attempt. If that is a later one, the home first
+   * keeps or drops the names of its last. Returns false if the attempt is over.
+   */
+  boolean enter(@Nullable Attempt next) {
+    if (next == null || next.number() <= attempt) {
+      return next == null || next.number() == attempt;
+    }
+    if (attempt > next.kept()) {
+      memtable.dropProvisional();
+      unbound = 0;
+      failWaiters("that attempt was abandoned");
+    }
+    checkState(unbound == 0, "attempt %s ended with %s unbound names", attempt, unbound);
+    attempt = next.number();
+    memtable.beginAttempt();
+    return true;
   }
 
   /** If it declines, it has reserved nothing. */
@@ -168,9 +191,13 @@ final class Home {
 
   /** It leaves the memtable for the caller to close. */
   void close() {
-    waiters.forEach(
-        waiter ->
-            waiter.reply.completeExceptionally(RpcException.unknown("the ring epoch has ended")));
+    failWaiters("the ring epoch has ended");
+  }
+
+  private void failWaiters(String why) {
+    List<Waiter> failed = List.copyOf(waiters);
+    waiters.clear();
+    failed.forEach(waiter -> waiter.reply.completeExceptionally(RpcException.unknown(why)));
   }
 
   private void endRoundIfBound() {

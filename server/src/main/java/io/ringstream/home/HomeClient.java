@@ -9,6 +9,7 @@ import io.ringstream.platform.loop.LoopRpc;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Looks names up at their homes, in memory and on disk. It runs on its endpoint's loop. */
 public record HomeClient(LoopRpc endpoint) {
@@ -26,7 +27,7 @@ public record HomeClient(LoopRpc endpoint) {
    */
   public CompletableFuture<NameLookupResults> lookUpNames(
       ForestGeneration generation, long[] fingerprints, int fromEra) {
-    return lookUpNames(generation, fingerprints, fromEra, Long.MAX_VALUE, 0);
+    return lookUpNames(generation, fingerprints, fromEra, Long.MAX_VALUE, 0, null);
   }
 
   /**
@@ -34,7 +35,12 @@ public record HomeClient(LoopRpc endpoint) {
    * LookUpAtHome}.
    */
   public CompletableFuture<NameLookupResults> lookUpNames(
-      ForestGeneration generation, long[] fingerprints, int fromEra, long watermark, long heldFor) {
+      ForestGeneration generation,
+      long[] fingerprints,
+      int fromEra,
+      long watermark,
+      long heldFor,
+      @Nullable Attempt attempt) {
     var router = new HomeRouter(requireNonNull(generation.ring().homes()));
     var found = new NameLookupResults(fingerprints.length / 2);
     int[][] byHome =
@@ -44,7 +50,8 @@ public record HomeClient(LoopRpc endpoint) {
       int[] places = byHome[home];
       if (places.length > 0) {
         long[] some = HomeRouter.select(fingerprints, places);
-        var request = new LookUpAtHome(generation.ringEpochId(), some, fromEra, watermark, heldFor);
+        var request =
+            new LookUpAtHome(generation.ringEpochId(), some, fromEra, watermark, heldFor, attempt);
         replies.add(
             endpoint
                 .call(router.node(home), request, TIMEOUT_MILLIS + places.length / NAMES_PER_MILLI)

@@ -7,6 +7,7 @@ import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.codec.Since;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
+import io.ringstream.platform.rpc.RpcRequest.Done;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,12 @@ public final class HomeMessages {
   private HomeMessages() {}
 
   /** Asks for the records of a window's names, and reserves those that are new for that window. */
-  public record ClaimNames(RingEpochId ringEpoch, int era, long watermark, byte[] claims)
+  public record ClaimNames(
+      RingEpochId ringEpoch,
+      int era,
+      long watermark,
+      byte[] claims,
+      @Since(FeatureLevels.THIRD) @Nullable Attempt attempt)
       implements RpcRequest<NameStates> {
     @Override
     public boolean resumable() {
@@ -46,7 +52,8 @@ public final class HomeMessages {
       int[] awaited,
       long[] sets,
       int retired,
-      @Since(FeatureLevels.THIRD) byte @Nullable [] growths)
+      @Since(FeatureLevels.THIRD) byte @Nullable [] growths,
+      @Since(FeatureLevels.THIRD) @Nullable Attempt attempt)
       implements RpcRequest<NameStates> {
     @Override
     public boolean resumable() {
@@ -101,7 +108,12 @@ public final class HomeMessages {
   }
 
   /** The claims of a round are its step 0. Binds and lookups of sets follow. */
-  public record RoundStep(RingEpochId ringEpoch, long round, int number, boolean isCommon) {}
+  public record RoundStep(
+      RingEpochId ringEpoch,
+      long round,
+      int number,
+      boolean isCommon,
+      @Since(FeatureLevels.THIRD) @Nullable Attempt attempt) {}
 
   /**
    * Asks a relay to pass letters on to the homes of its column, together with those of the other
@@ -234,19 +246,33 @@ public final class HomeMessages {
    *
    * @param fromEra names of earlier eras may be left out
    * @param heldFor if a name is missing, the reply waits until this round has ended; 0 for none
+   * @param attempt the latest, if the head asks. A name that is found may be of that or a later
+   *     one.
    */
   public record LookUpAtHome(
       RingEpochId ringEpoch,
       long[] fingerprints,
       int fromEra,
       long watermark,
-      @Since(FeatureLevels.THIRD) long heldFor)
+      @Since(FeatureLevels.THIRD) long heldFor,
+      @Since(FeatureLevels.THIRD) @Nullable Attempt attempt)
       implements RpcRequest<NameRecords> {
     @Override
     public boolean bulk() {
       return fingerprints.length * Long.BYTES > BULK_BYTES;
     }
   }
+
+  /** Has a home drop what an abandoned attempt left there, and refuse its letters from now on. */
+  public record EnterAttempt(RingEpochId ringEpoch, Attempt attempt) implements RpcRequest<Done> {
+    @Override
+    public boolean resumable() {
+      return true;
+    }
+  }
+
+  /** Any node replies, once the loop that serves its letters has got to it. */
+  public record CallRoll() implements RpcRequest<Done> {}
 
   /** The encoded {@link io.ringstream.forest.NameLookupResults}. */
   public record NameRecords(byte[] records) {}

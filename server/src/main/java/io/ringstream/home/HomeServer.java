@@ -10,10 +10,12 @@ import io.ringstream.forest.LabelLookupResults;
 import io.ringstream.forest.NameLookupResults;
 import io.ringstream.forest.StageLookupRange;
 import io.ringstream.home.HomeMessages.BindNames;
+import io.ringstream.home.HomeMessages.CallRoll;
 import io.ringstream.home.HomeMessages.CarriedReplies;
 import io.ringstream.home.HomeMessages.CarryLetters;
 import io.ringstream.home.HomeMessages.ClaimNames;
 import io.ringstream.home.HomeMessages.DeliverLetters;
+import io.ringstream.home.HomeMessages.EnterAttempt;
 import io.ringstream.home.HomeMessages.Leg;
 import io.ringstream.home.HomeMessages.Letter;
 import io.ringstream.home.HomeMessages.LetterReplies;
@@ -35,6 +37,7 @@ import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.platform.rpc.RpcRequest.Done;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -46,6 +49,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the homes that the metadata assigns to this node, writes their eras to disk, and serves
@@ -107,17 +111,24 @@ public final class HomeServer {
     endpoint.serve(
         LookUpAtHome.class,
         ask -> withHome(ask.ringEpoch(), AWAIT_TRIES, home -> lookUp(home, ask)));
+    endpoint.serve(
+        EnterAttempt.class,
+        ask ->
+            inAttempt(
+                ask.ringEpoch(), ask.attempt(), AWAIT_TRIES, _ -> completedFuture(Done.DONE)));
+    endpoint.answer(CallRoll.class, _ -> Done.DONE);
     metadataCache.watch(endpoint.loop(), this::arrange);
   }
 
   private CompletableFuture<CarriedReplies> carry(CarryLetters request) {
     Leg leg = request.leg();
-    List<Letter> letters = LetterCodec.decodeLetters(leg.step().ringEpoch(), request.letters());
+    List<Letter> letters = LetterCodec.decodeLetters(leg.step(), request.letters());
     return (leg.to() == Stop.HOME ? deliver(leg, letters) : relay.relay(leg, letters))
         .thenApply(replies -> new CarriedReplies(LetterCodec.encode(replies)));
   }
 
   private CompletableFuture<NameRecords> lookUp(Home home, LookUpAtHome ask) {
+    home.enter(ask.attempt());
     NameLookupResults found = home.find(ask);
     if (found.foundCount() == ask.fingerprints().length / 2
         || home.rounds.hasEnded(ask.heldFor())) {
@@ -139,8 +150,9 @@ public final class HomeServer {
     return deliver(letters)
         .thenCompose(
             replies ->
-                withHome(
+                inAttempt(
                     leg.step().ringEpoch(),
+                    leg.step().attempt(),
                     AWAIT_TRIES,
                     home -> {
                       home.claimed(leg.step().round(), leg.count(), leg.expected());
@@ -160,12 +172,17 @@ public final class HomeServer {
   }
 
   private CompletableFuture<NameStates> claim(ClaimNames request) {
-    return withHome(request.ringEpoch(), AWAIT_TRIES, home -> completedFuture(home.claim(request)));
+    return inAttempt(
+        request.ringEpoch(),
+        request.attempt(),
+        AWAIT_TRIES,
+        home -> completedFuture(home.claim(request)));
   }
 
   private CompletableFuture<NameStates> bind(BindNames request) {
-    return withHome(
+    return inAttempt(
         request.ringEpoch(),
+        request.attempt(),
         0,
         home -> {
           CompletableFuture<byte[]> awaited = home.bind(request);
@@ -212,6 +229,20 @@ public final class HomeServer {
     } catch (RpcException behind) {
       return Optional.empty();
     }
+  }
+
+  private <R> CompletableFuture<R> inAttempt(
+      RingEpochId ringEpoch,
+      @Nullable Attempt attempt,
+      int tries,
+      Function<Home, CompletableFuture<R>> request) {
+    return withHome(
+        ringEpoch,
+        tries,
+        home ->
+            home.enter(attempt)
+                ? request.apply(home)
+                : CompletableFuture.failedFuture(RpcException.declined("that attempt is over")));
   }
 
   private <R> CompletableFuture<R> withHome(

@@ -7,8 +7,8 @@ import io.ringstream.home.HomeMessages.ClaimNames;
 import io.ringstream.home.HomeMessages.Letter;
 import io.ringstream.home.HomeMessages.LetterReplies;
 import io.ringstream.home.HomeMessages.NameStates;
+import io.ringstream.home.HomeMessages.RoundStep;
 import io.ringstream.home.HomeMessages.TakenGrowths;
-import io.ringstream.metadata.RingEpochId;
 import io.ringstream.model.Varints;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -56,7 +56,7 @@ final class LetterCodec {
     return ClaimCodec.written(out);
   }
 
-  static List<Letter> decodeLetters(RingEpochId ringEpoch, byte[] bytes) {
+  static List<Letter> decodeLetters(RoundStep step, byte[] bytes) {
     var letters = new ArrayList<Letter>();
     for (var in = ByteBuffer.wrap(bytes); in.hasRemaining(); ) {
       int home = getInt(in);
@@ -65,9 +65,10 @@ final class LetterCodec {
           new Letter(
               home,
               kind == CLAIM
-                  ? new ClaimNames(ringEpoch, getInt(in), in.getLong(), getBytes(in))
+                  ? new ClaimNames(
+                      step.ringEpoch(), getInt(in), in.getLong(), getBytes(in), step.attempt())
                   : null,
-              kind == BIND ? getBind(ringEpoch, in) : null));
+              kind == BIND ? getBind(step, in) : null));
     }
     return letters;
   }
@@ -120,7 +121,7 @@ final class LetterCodec {
     putBytes(out, bind.growths());
   }
 
-  private static BindNames getBind(RingEpochId ringEpoch, ByteBuffer in) {
+  private static BindNames getBind(RoundStep step, ByteBuffer in) {
     int era = getInt(in);
     int retired = getInt(in);
     byte[] binds = getBytes(in);
@@ -132,7 +133,8 @@ final class LetterCodec {
     for (int i = 0; i < sets.length; i++) {
       sets[i] = in.getLong();
     }
-    return new BindNames(ringEpoch, era, binds, awaited, sets, retired, getBytesOrNull(in));
+    return new BindNames(
+        step.ringEpoch(), era, binds, awaited, sets, retired, getBytesOrNull(in), step.attempt());
   }
 
   private static @Nullable TakenGrowths getTaken(ByteBuffer in) {

@@ -20,8 +20,8 @@ import java.util.TreeMap;
 /**
  * The names that the latest eras brought to a home, outside the heap. Entries are numbered in the
  * order of their arrival, and lie in a circular buffer. An entry is first reserved, then bound, and
- * never changes again. An era that is on disk stays until its room is needed, because other nodes
- * soon ask for a new name too.
+ * never changes again, unless its attempt is abandoned. An era that is on disk stays until its room
+ * is needed, because other nodes soon ask for a new name too.
  *
  * <pre>
  * bucket = its newest entry (40 bits) | a filter, in which each of its names sets two bits (24)
@@ -65,6 +65,9 @@ final class Memtable implements AutoCloseable {
   private int firstEra;
   private int releasedEras;
   private long next = 1;
+
+  /** The first entry of the attempt under way, if that can be abandoned. */
+  private long firstProvisional = Long.MAX_VALUE;
 
   /** The latest entry to lie at the start of the buffer. */
   private long lapStart = 1;
@@ -159,6 +162,26 @@ final class Memtable implements AutoCloseable {
     return found;
   }
 
+  /** Keeps all entries so far. Those that follow are provisional. */
+  void beginAttempt() {
+    firstProvisional = next;
+  }
+
+  /** Removes the provisional entries. A bucket's filter keeps their bits, which does no harm. */
+  void dropProvisional() {
+    checkState(
+        firstProvisional >= eraStarts[eraStarts.length - 1],
+        "an era has ended with names of an abandoned attempt");
+    while (next > firstProvisional) {
+      long at = offsetOf(--next);
+      long bucketAt = bucketOf(word(at + LOW));
+      long previous = next - bytes.get(JAVA_INT_UNALIGNED, at + BACK);
+      put(bucketAt, previous << FILTER_BITS | (word(bucketAt) & ((1 << FILTER_BITS) - 1)));
+    }
+    lapStart -= lapStart > next ? capacity : 0;
+    firstEntries.values().removeIf(first -> first >= next);
+  }
+
   /** The names that are reserved from now on are absent at all earlier watermarks. */
   void advanceTo(long watermark) {
     firstEntries.putIfAbsent(watermark, next);
@@ -220,7 +243,8 @@ final class Memtable implements AutoCloseable {
     long at = offsetOf(entry);
     long state = word(at + STATE);
     if (ClaimCodec.isDepth((byte) state)) {
-      ClaimCodec.putState(out, (byte) state, eraOf(entry));
+      int flag = entry >= firstProvisional ? ClaimCodec.PROVISIONAL : 0;
+      ClaimCodec.putState(out, (byte) state | flag, eraOf(entry));
       ClaimCodec.putSet(out, word(at + SET_HIGH), word(at + SET_LOW), state >>> SIZE_SHIFT);
     } else {
       ClaimCodec.putState(out, (byte) state, (int) (entry - eraStarts[eraStarts.length - 1]));

@@ -126,9 +126,10 @@ final class WindowClaims {
     }
   }
 
-  /** Returns the name's number for the cache. */
+  /** Returns the name's number for the cache, which must not outlast a provisional record. */
   private long accept(int name, ByteBuffer in) {
-    byte state = in.get();
+    byte flagged = in.get();
+    byte state = (byte) (flagged & ~ClaimCodec.PROVISIONAL);
     int eraOrEntry = (int) Varints.get(in);
     window.states[name] = state;
     if (!ClaimCodec.isDepth(state)) {
@@ -141,7 +142,9 @@ final class WindowClaims {
     long size = Varints.get(in);
     window.setOf[name] = window.sets.add(setHigh, setLow, size);
     int mark = marks.markOf(eraOrEntry);
-    return FeederCache.fits(mark, size) ? FeederCache.pack(mark, size, state) : UNCACHED;
+    return state == flagged && FeederCache.fits(mark, size)
+        ? FeederCache.pack(mark, size, state)
+        : UNCACHED;
   }
 
   /** Appends the names that the cache lacks to {@code missed}, and returns their new count. */

@@ -52,8 +52,10 @@ public final class WindowFeeder {
    *
    * @param watermark the first at which a question may see the round's links
    * @param retired sets are resolved through this many stages
+   * @param attempt null below feature level 3
    */
-  public record Context(RingEpochId ringEpoch, int era, long watermark, int retired) {}
+  public record Context(
+      RingEpochId ringEpoch, int era, long watermark, int retired, @Nullable Attempt attempt) {}
 
   public WindowFeeder(LoopRpc endpoint, MetadataCache metadataCache, long cacheBytes) {
     this.endpoint = endpoint;
@@ -87,6 +89,9 @@ public final class WindowFeeder {
                     new ViewMemory(metadataCache.metadata())
                         .labelCacheBytes(generation, cacheBytes)));
     cache.follow(generation.ringEpoch(), generation.directory().retired());
+    if (!cache.enter(context.attempt())) {
+      throw RpcException.declined("that attempt is over");
+    }
     var exchange = new Exchange(context, generation, cache, contracted, route);
     exchange.claim();
     return exchange.outcome;
@@ -164,7 +169,9 @@ public final class WindowFeeder {
 
     private Letter claimAt(int home) {
       byte[] names = claims.claims(home);
-      var request = new ClaimNames(context.ringEpoch(), context.era(), context.watermark(), names);
+      var request =
+          new ClaimNames(
+              context.ringEpoch(), context.era(), context.watermark(), names, context.attempt());
       return new Letter(router.node(home), names.length == 0 ? null : request, null);
     }
 
@@ -219,7 +226,8 @@ public final class WindowFeeder {
               claims.entriesOf(pending),
               sets,
               context.retired(),
-              growths);
+              growths,
+              context.attempt());
       return new Letter(
           router.node(home),
           null,
@@ -238,7 +246,7 @@ public final class WindowFeeder {
       }
     }
 
-    /** A lookup changes nothing, so it is repeated until it succeeds or the ring epoch ends. */
+    /** A lookup changes nothing, so it is repeated until it succeeds or the attempt is over. */
     private void resolve() {
       long[] labels = window.sets.nextLookup(window.neededSets());
       if (labels.length == 0 || stages.isEmpty()) {
@@ -248,7 +256,9 @@ public final class WindowFeeder {
       endpoint
           .loop()
           .when(
-              directory.lookUp(context.ringEpoch().generation(), labels, stages),
+              directory
+                  .avoiding(Attempt.outOf(context.attempt()))
+                  .lookUp(context.ringEpoch().generation(), labels, stages),
               found ->
                   goOn(
                       () -> {
@@ -299,7 +309,12 @@ public final class WindowFeeder {
             relay.send(
                 grid,
                 route,
-                new RoundStep(context.ringEpoch(), route.round(), step, step < route.commonSteps()),
+                new RoundStep(
+                    context.ringEpoch(),
+                    route.round(),
+                    step,
+                    step < route.commonSteps(),
+                    context.attempt()),
                 letters);
       }
       Consumer<LetterReplies> accept =
@@ -329,7 +344,7 @@ public final class WindowFeeder {
     }
 
     private void goOn(Runnable step) {
-      if (!cache.isOf(context.ringEpoch())) {
+      if (!cache.isOf(context.ringEpoch()) || !cache.enter(context.attempt())) {
         outcome.complete(WindowOutcome.failedAt(RpcException.NOBODY));
       } else if (!outcome.isDone()) {
         step.run();

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What became of a window.
  *
- * @param failed some of its names may stay reserved for good, so the ring epoch must end
+ * @param failed some of its names may stay reserved, so the attempt must be abandoned
  * @param bundle for the ring; empty if the window changes nothing
  * @param blocks the most that its bundles add to the builder
  * @param requests how many it sent to homes

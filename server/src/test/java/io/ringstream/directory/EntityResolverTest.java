@@ -52,7 +52,7 @@ class EntityResolverTest {
 
   /** Resolves label 0, and checks that it ends at the root. */
   private List<Long> labelsLookedUp(int retired) {
-    var resolved = resolver.resolve(List.of(EntityLookup.of(new Label(0, 0))), retired);
+    var resolved = resolver.resolve(List.of(EntityLookup.of(new Label(0, 0))), retired, List.of());
     var labels = new ArrayList<Long>();
     while (!resolved.isDone()) {
       long label = ByteBuffer.wrap(peers.waiting(LookUp.class).getFirst().labels()).getLong();

@@ -39,7 +39,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class HomeRelayTest {
   private static final int NODES = 64;
   private static final int VICTIM = 27;
-  private static final RoundStep STEP = new RoundStep(new RingEpochId(1, 1), 0, 0, true);
+  private static final RoundStep STEP = new RoundStep(new RingEpochId(1, 1), 0, 0, true, null);
 
   private final ManualEventLoop loop = new ManualEventLoop();
   private final List<Node> nodes = IntStream.range(0, NODES).mapToObj(Node::new).toList();
@@ -189,7 +189,7 @@ class HomeRelayTest {
 
   private static Letter letter(int window, int home) {
     byte[] claims = {(byte) window, (byte) home};
-    return new Letter(home, new ClaimNames(STEP.ringEpoch(), 0, 0, claims), null);
+    return new Letter(home, new ClaimNames(STEP.ringEpoch(), 0, 0, claims, null), null);
   }
 
   private final class Node implements Rpc {
@@ -216,7 +216,7 @@ class HomeRelayTest {
           switch (request) {
             case RelayLetters letters -> nodes.get(node).relay.relay(letters);
             case CarryLetters(Leg leg, byte[] packed) -> {
-              List<Letter> letters = LetterCodec.decodeLetters(STEP.ringEpoch(), packed);
+              List<Letter> letters = LetterCodec.decodeLetters(STEP, packed);
               yield (leg.to() == Stop.HOME
                       ? echo(node, letters)
                       : nodes.get(node).relay.relay(leg, letters))

@@ -64,13 +64,15 @@ class HomeTest {
   private void claim(int era, long watermark, long name) {
     var claim = ByteBuffer.allocate(ClaimCodec.CLAIM_BYTES);
     claim.putLong(name).putLong(name).put(ClaimCodec.PENDING);
-    home.claim(new ClaimNames(EPOCH, era, watermark, claim.array()));
+    home.claim(new ClaimNames(EPOCH, era, watermark, claim.array(), null));
   }
 
   private void bind(int era, int entry) {
     var bind = ByteBuffer.allocate(Integer.BYTES + Long.BYTES + 1);
     bind.putInt(entry).putLong(0).put((byte) ClaimCodec.SAME_SET);
-    assertThat(home.bind(new BindNames(EPOCH, era, bind.array(), new int[0], new long[0], 0, null)))
+    assertThat(
+            home.bind(
+                new BindNames(EPOCH, era, bind.array(), new int[0], new long[0], 0, null, null)))
         .isDone();
   }
 }

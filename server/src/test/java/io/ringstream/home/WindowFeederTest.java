@@ -185,7 +185,7 @@ class WindowFeederTest {
     ForestGeneration generation = metadataCache.metadata().forests().serving();
     int retired = generation.directory().retired();
     return feeder.feed(
-        new WindowFeeder.Context(generation.ringEpochId(), retired, watermark, retired),
+        new WindowFeeder.Context(generation.ringEpochId(), retired, watermark, retired, null),
         bundler.bundle(),
         null);
   }
@@ -215,7 +215,7 @@ class WindowFeederTest {
 
   private NameLookupResults find(String name, long watermark) {
     long[] fingerprint = Label.flatten(List.of(fingerprints.of(name)));
-    return home.find(new LookUpAtHome(new RingEpochId(1, 1), fingerprint, 0, watermark, 0));
+    return home.find(new LookUpAtHome(new RingEpochId(1, 1), fingerprint, 0, watermark, 0, null));
   }
 
   private NameRecord record(String name) {

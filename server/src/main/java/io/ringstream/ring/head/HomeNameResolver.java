@@ -3,6 +3,7 @@ package io.ringstream.ring.head;
 import io.ringstream.directory.EntityResolver;
 import io.ringstream.directory.LabelLookupClient;
 import io.ringstream.forest.EntityLookup;
+import io.ringstream.home.Attempt;
 import io.ringstream.home.HomeClient;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.RingEpochId;
@@ -49,7 +50,8 @@ public record HomeNameResolver(HomeClient homes, ForestGeneration generation, En
                         it ->
                             it.resolve(
                                 ask.names(),
-                                new Look(ask.retired(), ask.watermark(), ask.heldFor())))
+                                new Look(
+                                    ask.retired(), ask.watermark(), ask.heldFor(), ask.attempt())))
                     .thenApply(ResolvedNames::new));
   }
 
@@ -83,7 +85,8 @@ public record HomeNameResolver(HomeClient homes, ForestGeneration generation, En
   public CompletableFuture<List<EntityLookup>> resolve(List<EntityLookup> names, Look look) {
     List<Label> labels = names.stream().map(EntityLookup::label).toList();
     return homes
-        .lookUpNames(generation, Label.flatten(labels), 0, look.watermark(), look.heldFor())
+        .lookUpNames(
+            generation, Label.flatten(labels), 0, look.watermark(), look.heldFor(), look.attempt())
         .thenCompose(
             records -> {
               int[] found = IntStream.range(0, names.size()).filter(records::isFound).toArray();
@@ -92,7 +95,7 @@ public record HomeNameResolver(HomeClient homes, ForestGeneration generation, En
                       .mapToObj(
                           i -> EntityLookup.ofFirstSet(records.record(i, labels.get(i)).set()))
                       .toList();
-              return sets.resolve(firstSets, look.retired())
+              return sets.resolve(firstSets, look.retired(), Attempt.outOf(look.attempt()))
                   .thenApply(roots -> replaced(names, found, roots));
             });
   }

@@ -267,7 +267,9 @@ public final class PendingQueries {
     Supplier<CompletableFuture<List<EntityLookup>>> secondLook =
         () ->
             resolver.resolveMissing(
-                question.ask.entityLookups(), known, new Look(retired, watermark, 0));
+                question.ask.entityLookups(),
+                known,
+                new Look(retired, watermark, 0, planner.attempt()));
     Lookup held = question.isHeld() ? question.underway : null;
     return (held != null && held.moment().covers(watermark)
             ? held.entityLookups().exceptionallyCompose(_ -> secondLook.get())
@@ -332,8 +334,8 @@ public final class PendingQueries {
     var moment = new Moment(heldFor == null ? planner.watermark() : heldFor.watermark(), heldFor);
     Look look =
         heldFor == null
-            ? new Look(retired, Long.MAX_VALUE, 0)
-            : new Look(retired, heldFor.watermark(), heldFor.number());
+            ? new Look(retired, Long.MAX_VALUE, 0, planner.attempt())
+            : new Look(retired, heldFor.watermark(), heldFor.number(), planner.attempt());
     var lookup = new CompletableFuture<List<EntityLookup>>();
     int end = 0;
     for (Question question : asking) {

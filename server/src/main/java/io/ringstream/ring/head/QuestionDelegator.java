@@ -75,7 +75,12 @@ final class QuestionDelegator implements NameResolver {
 
     var request =
         new ResolveNames(
-            ringEpoch, List.copyOf(names), look.retired(), look.watermark(), look.heldFor());
+            ringEpoch,
+            List.copyOf(names),
+            look.retired(),
+            look.watermark(),
+            look.heldFor(),
+            look.attempt());
     return endpoint.peers().call(nodes.get(turn), request, TIMEOUT_MILLIS + names.size());
   }
 }

@@ -139,7 +139,7 @@ final class Round {
             shared.retired(),
             range.mayGoOn() ? (int) (2 * (range.to() - range.from())) : Integer.MAX_VALUE,
             policy.readsLive(answersQuestions, goal.positions()[shard] - range.from()));
-    return new FeedWindow(read, shared.era(), shared.watermark(), route);
+    return new FeedWindow(read, shared.era(), shared.watermark(), route, shared.attempt());
   }
 
   /** Returns the rest of the range, if the window stopped short. That is then a window too. */

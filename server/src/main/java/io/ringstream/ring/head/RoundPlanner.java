@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
 import io.ringstream.forest.ForestTotals;
+import io.ringstream.home.Attempt;
 import io.ringstream.home.WindowFeeder;
 import io.ringstream.metadata.HomeAssignment;
 import io.ringstream.metadata.JobMatchCounts;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides how a ring is fed during one ring epoch. It has no clock and sends nothing: {@link
@@ -58,12 +60,20 @@ final class RoundPlanner {
   /** The last point whose bundles have all been taken. */
   private RingCheckpoint taken;
 
+  /** The latest that has begun. */
+  private @Nullable Attempt attempt;
+
   private long rounds;
   private int era;
   private int lastRequestedStage;
   private final Deque<byte[]> bundles = new ArrayDeque<>();
   private int heldRetired = IDLE;
   private long heldBytes;
+
+  /** Says who takes part in an attempt. It returns null below feature level 3. */
+  interface Attempts {
+    @Nullable Attempt plan(long number, long kept);
+  }
 
   private sealed interface State {}
 
@@ -124,6 +134,10 @@ final class RoundPlanner {
     catchUp.noteSaved(LongStream.of(newest.positions()).sum());
   }
 
+  @Nullable Attempt attempt() {
+    return attempt;
+  }
+
   Wait waitsFor() {
     return wait;
   }
@@ -178,7 +192,8 @@ final class RoundPlanner {
    * @param freeBytes how many more the ring can take
    * @param retired how many stages the directory has
    */
-  Optional<Round> nextRound(long nowMillis, long freeBytes, boolean answersQuestions, int retired) {
+  Optional<Round> nextRound(
+      long nowMillis, long freeBytes, boolean answersQuestions, int retired, Attempts attempts) {
     eraFill.retireBefore(retired);
     if (!(state instanceof BetweenRounds(WatermarkResponse target))) {
       return Optional.empty();
@@ -188,7 +203,8 @@ final class RoundPlanner {
     if (wait != Wait.NONE || nowMillis < pace.nextStartMillis()) {
       return Optional.empty();
     }
-    var shared = new WindowFeeder.Context(ringEpoch, era, target.watermark(), retired);
+    attempt = attempts.plan(rounds + 1, rounds);
+    var shared = new WindowFeeder.Context(ringEpoch, era, target.watermark(), retired, attempt);
     long maxLinks = policy.givesWay() && !answersQuestions ? catchUp.beginRound() : Long.MAX_VALUE;
     List<Range> ranges = rangesTowards(target.positions(), maxLinks);
     var round =

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.ringstream.controller.protocol.ControllerMessages.AddStage;
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
+import io.ringstream.home.Attempt;
 import io.ringstream.home.GridRoute;
 import io.ringstream.home.HomeGrid;
 import io.ringstream.home.RoundRouter;
@@ -131,11 +132,17 @@ final class RoundRunner {
     long now = context.loop().nowMillis();
     log.waited(now - lastPullMillis, planner.waitsFor());
     lastPullMillis = now;
-    planner.nextRound(now, freeBytes, answersQuestions, retired).ifPresent(this::start);
+    planner.nextRound(now, freeBytes, answersQuestions, retired, this::plan).ifPresent(this::start);
   }
 
   void close() {
     closed = true;
+  }
+
+  private @Nullable Attempt plan(long number, long kept) {
+    return context.metadataCache().metadata().featureLevel() < FeatureLevels.THIRD
+        ? null
+        : new Attempt(number, kept, List.of());
   }
 
   private void start(Round round) {

@@ -8,6 +8,7 @@ import io.ringstream.forest.GroupSizeHistogram;
 import io.ringstream.forest.StageSetPage;
 import io.ringstream.forest.StageSetScanner;
 import io.ringstream.forest.StageStats;
+import io.ringstream.home.Attempt;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.codec.Since;
@@ -122,7 +123,8 @@ public final class RingMessages {
       @EntityLookupCodec List<EntityLookup> names,
       int retired,
       long watermark,
-      @Since(FeatureLevels.THIRD) long heldFor)
+      @Since(FeatureLevels.THIRD) long heldFor,
+      @Since(FeatureLevels.THIRD) @Nullable Attempt attempt)
       implements RpcRequest<ResolvedNames> {}
 
   public record ResolvedNames(@EntityLookupCodec List<EntityLookup> names) {}

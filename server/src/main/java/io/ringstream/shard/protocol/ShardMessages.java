@@ -2,6 +2,7 @@ package io.ringstream.shard.protocol;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.ringstream.api.Link;
+import io.ringstream.home.Attempt;
 import io.ringstream.home.GridRoute;
 import io.ringstream.home.WindowOutcome;
 import io.ringstream.metadata.JobMatchCounts;
@@ -131,7 +132,12 @@ public final class ShardMessages {
    * Asks any replica to take the next links of {@code read} to their homes. If it declines, it has
    * claimed no name.
    */
-  public record FeedWindow(Feed read, int era, long watermark, @Nullable GridRoute route)
+  public record FeedWindow(
+      Feed read,
+      int era,
+      long watermark,
+      @Nullable GridRoute route,
+      @Since(FeatureLevels.THIRD) @Nullable Attempt attempt)
       implements RpcRequest<WindowResponse> {
     /**
      * With a costly predicate, one chunk can take minutes. A connection that falls silent fails

@@ -24,7 +24,11 @@ record WindowFeedService(
     Feed read = request.read();
     var round =
         new WindowFeeder.Context(
-            read.ringEpoch(), request.era(), request.watermark(), read.retired());
+            read.ringEpoch(),
+            request.era(),
+            request.watermark(),
+            read.retired(),
+            request.attempt());
     return (read.live() ? workers : scan)
         .submit(() -> completedFuture(reader.apply(read)))
         .thenCompose(

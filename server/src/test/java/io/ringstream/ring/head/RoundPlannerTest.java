@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.ringstream.controller.protocol.ControllerMessages.Role;
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
+import io.ringstream.home.Attempt;
 import io.ringstream.home.WindowOutcome;
 import io.ringstream.metadata.HomeAssignment;
 import io.ringstream.metadata.JobMatchCounts;
@@ -22,6 +23,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RoundPlannerTest {
+  private static final RoundPlanner.Attempts ATTEMPTS =
+      (number, kept) -> new Attempt(number, kept, List.of());
   private static final long ROOM = Long.MAX_VALUE;
   private static final int MANY_STAGES = Integer.MAX_VALUE;
 
@@ -185,11 +188,11 @@ class RoundPlannerTest {
   @Test
   void roundsAreThreeMillisecondsApartForEachRequestOfANode() {
     planner.aimAt(target(1, 10, 0));
-    end(planner.nextRound(0, ROOM, true, 0).orElseThrow().ranges().getFirst(), 0, 0);
+    end(planner.nextRound(0, ROOM, true, 0, ATTEMPTS).orElseThrow().ranges().getFirst(), 0, 0);
     planner.aimAt(target(2, 20, 0));
 
-    assertThat(planner.nextRound(5, ROOM, true, 0)).isEmpty();
-    assertThat(planner.nextRound(6, ROOM, true, 0)).isPresent();
+    assertThat(planner.nextRound(5, ROOM, true, 0, ATTEMPTS)).isEmpty();
+    assertThat(planner.nextRound(6, ROOM, true, 0, ATTEMPTS)).isPresent();
   }
 
   @Test
@@ -273,7 +276,7 @@ class RoundPlannerTest {
   private static Feed firstRead(ReadPolicy policy, boolean answersQuestions, long links) {
     RoundPlanner fresh = planner(policy);
     fresh.aimAt(target(1, links, 0));
-    Round round = fresh.nextRound(0, ROOM, answersQuestions, 0).orElseThrow();
+    Round round = fresh.nextRound(0, ROOM, answersQuestions, 0, ATTEMPTS).orElseThrow();
     return round.request(round.ranges().getFirst(), null).read();
   }
 
@@ -289,7 +292,7 @@ class RoundPlannerTest {
   /** It comes late enough for any pace. */
   private Optional<Round> next(long freeBytes, int retired) {
     now += 1_000;
-    return planner.nextRound(now, freeBytes, true, retired);
+    return planner.nextRound(now, freeBytes, true, retired, ATTEMPTS);
   }
 
   /** Its first window brings all the names and bytes. */
