@@ -1,5 +1,8 @@
 package io.ringstream;
 
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
@@ -10,6 +13,7 @@ import com.tngtech.archunit.lang.syntax.elements.ClassesShouldConjunction;
 import io.ringstream.metadata.DirectoryAssignment;
 import io.ringstream.metadata.RingAssignment;
 import io.ringstream.metadata.RingCheckpoint;
+import io.ringstream.platform.codec.Since;
 import java.time.Clock;
 import java.time.Instant;
 import java.util.concurrent.Executors;
@@ -32,9 +36,14 @@ class ImportsTest {
   void linksAndTheForestKnowNoSocketThreadOrClock() {
     noWorldIn("..model", "..forest..")
         .orShould()
-        .dependOnClassesThat()
-        .resideInAnyPackage(
-            "..platform.rpc", "..platform.loop", "..platform.codec", "java.util.concurrent..")
+        .dependOnClassesThat(
+            resideInAnyPackage(
+                    "..platform.rpc",
+                    "..platform.loop",
+                    "..platform.codec",
+                    "java.util.concurrent..")
+                // It only marks a field.
+                .and(not(equivalentTo(Since.class))))
         .check(PRODUCT);
   }
 

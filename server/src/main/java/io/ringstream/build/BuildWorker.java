@@ -54,6 +54,7 @@ public final class BuildWorker {
   private final GenerationLinks.Reader links;
   private final BaseReceiver directory;
   private final DiskLedger ledger;
+  private final ForestFolders folders;
   private final OutputStore store;
   private final BuildMemory memory;
   private final SharedScan scan;
@@ -85,7 +86,8 @@ public final class BuildWorker {
     this.scan = new SharedScan(loops.build());
     this.directory = directory;
     this.ledger = ledger;
-    this.store = new OutputStore(new ForestFolders(data).build());
+    this.folders = new ForestFolders(data);
+    this.store = new OutputStore(folders.build());
     endpoint.answer(ListOutputs.class, this::list);
     endpoint.serve(RunTask.class, this::run);
     endpoint.serve(HandOverBase.class, this::handOver);
@@ -138,7 +140,7 @@ public final class BuildWorker {
     if (isShortOfRoom(id.generation())) {
       store.deleteConsumed(id.generation(), request.spec(), request.step());
     }
-    var output = new OutputWriter(id, store.begin(id), ledger);
+    var output = new OutputWriter(id, store.begin(id), folders, ledger);
     return new TaskAttempt(
         request,
         endpoint.loop(),

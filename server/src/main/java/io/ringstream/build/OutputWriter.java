@@ -5,11 +5,14 @@ import io.ringstream.controller.protocol.BuildMessages.LinksRead;
 import io.ringstream.controller.protocol.BuildMessages.SentBlocks;
 import io.ringstream.controller.protocol.BuildMessages.TaskId;
 import io.ringstream.controller.protocol.BuildMessages.TaskResult;
+import io.ringstream.directory.ForestFolders;
 import io.ringstream.forest.bulk.Channel;
 import io.ringstream.forest.bulk.TaskOutput;
 import io.ringstream.forest.bulk.TaskSummary;
 import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.forest.file.PagedFile;
 import io.ringstream.forest.file.PagedFileWriter;
+import io.ringstream.metadata.ForestBase;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.platform.disk.DiskLedger;
@@ -30,6 +33,7 @@ final class OutputWriter implements TaskOutput, AutoCloseable {
 
   private final TaskId id;
   private final Path folder;
+  private final ForestFolders folders;
   private final DiskLedger ledger;
   private final Map<Channel, ShuffleFile.Writer> shuffleFiles = new EnumMap<>(Channel.class);
   private final List<PagedFileWriter> baseFiles = new ArrayList<>();
@@ -39,7 +43,8 @@ final class OutputWriter implements TaskOutput, AutoCloseable {
   private long reservedFromBytes;
   private long renewAtBytes;
 
-  OutputWriter(TaskId id, Path folder, DiskLedger ledger) {
+  OutputWriter(TaskId id, Path folder, ForestFolders folders, DiskLedger ledger) {
+    this.folders = folders;
     this.id = id;
     this.folder = folder;
     this.ledger = ledger;
@@ -69,6 +74,12 @@ final class OutputWriter implements TaskOutput, AutoCloseable {
         new PagedFileWriter(
             folder.resolve(file.name()), file, "build", PagedFileWriter.Durability.SYNCED));
     return baseFiles.getLast();
+  }
+
+  @Override
+  public PagedFile openEarlier(long generation, ForestFileId.Kind kind) {
+    ForestFileId file = ForestFileId.ofStage(generation, id.task(), kind, ForestBase.STAGE);
+    return new PagedFile(folders.forest().resolve(file.path()), file);
   }
 
   /** Reserves the room for the next slice of work, unless the disk has none. */

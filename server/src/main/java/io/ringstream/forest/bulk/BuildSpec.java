@@ -1,7 +1,10 @@
 package io.ringstream.forest.bulk;
 
 import io.ringstream.forest.DirectoryPartitioner;
+import io.ringstream.forest.pairs.TableSource;
+import io.ringstream.platform.codec.Since;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What all tasks of one build must agree on.
@@ -9,8 +12,10 @@ import java.util.List;
  * @param positions for each shard, a position after all the links that the build is given
  * @param memoryBytes what one task may use outside the heap. On the heap it uses at most 40 MB, and
  *     less with a smaller budget.
+ * @param table null unless the build keeps a table of pairs
  */
-public record BuildSpec(List<Long> positions, int partitions, long memoryBytes) {
+public record BuildSpec(
+    List<Long> positions, int partitions, long memoryBytes, @Since(3) @Nullable TableSource table) {
   private static final int MAX_CACHE_ENTRIES = 1 << 15;
 
   /** One task takes about as long over that many as the barriers of another round would. */
@@ -18,6 +23,11 @@ public record BuildSpec(List<Long> positions, int partitions, long memoryBytes) 
 
   /** With fewer, a round costs each of them more than it spares the one task. */
   private static final int MIN_PARTITIONS_FOR_A_ROUND_TO_PAY = 3;
+
+  /** A build that keeps no table. */
+  public BuildSpec(List<Long> positions, int partitions, long memoryBytes) {
+    this(positions, partitions, memoryBytes, null);
+  }
 
   public int shards() {
     return positions.size();
@@ -27,8 +37,8 @@ public record BuildSpec(List<Long> positions, int partitions, long memoryBytes) 
     return new DirectoryPartitioner(partitions);
   }
 
-  long eighthsOfMemory(int eighths) {
-    return memoryBytes / 8 * eighths;
+  long eighthsOfMemory(double eighths) {
+    return (long) (eighths * Math.floorDiv(memoryBytes, 8));
   }
 
   int weightsPerBatch() {

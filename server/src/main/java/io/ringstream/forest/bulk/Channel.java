@@ -48,7 +48,19 @@ public enum Channel {
   CORE_ROWS(3),
 
   /** the group's size as a key | its label, as a vertex | the name's link | its tree link */
-  MEMBERS(5);
+  MEMBERS(5),
+
+  /**
+   * vertex | the other end's vertex | link | hour. From a destination's home on, the hour's high
+   * half says how many pairs the source has.
+   */
+  PAIRS(6),
+
+  /** vertex | the other end's vertex, which is an anchor | link | hour */
+  ENTRIES(6),
+
+  /** vertex. It has become an anchor. */
+  ANCHORS(2);
 
   final int width;
 

@@ -6,9 +6,9 @@ import java.util.BitSet;
 /**
  * The first step, at a shard. It drops the links that it knows to close a cycle. Any other is sent
  * as a <i>sighting</i> to the home of one end, by preference one that is new to the shard, and
- * <i>pins</i> the other end. The output does not depend on how the links are divided into chunks.
+ * <i>pins</i> the other end.
  */
-public final class ContractTask implements AutoCloseable {
+public final class ContractTask implements LinkTask {
   private static final int MAX_STRANGENESS = 4096;
 
   private final TaskContext context;
@@ -32,7 +32,7 @@ public final class ContractTask implements AutoCloseable {
     pins = context.newSender(Channel.PINS);
   }
 
-  /** Adds those rows. */
+  @Override
   public void add(HashedChunk chunk, BitSet rows) {
     chunk.hashNamesOf(rows);
     for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
@@ -46,6 +46,7 @@ public final class ContractTask implements AutoCloseable {
     }
   }
 
+  @Override
   public TaskSummary finish() {
     links.drain(filter.cache, this::addLink);
     context.flush();

@@ -13,6 +13,7 @@ public final class HashedChunk {
   final int[] src;
   final int[] dst;
   final long[] positions;
+  final long[] timeMillis;
 
   private final StringDictionary names;
   private final NameHasher hasher;
@@ -24,6 +25,7 @@ public final class HashedChunk {
     this.src = chunk.src();
     this.dst = chunk.dst();
     this.positions = positions;
+    this.timeMillis = chunk.timeMillis();
     this.names = chunk.names();
     this.hasher = hasher;
     this.fingerprints = new long[2 * names.size()];

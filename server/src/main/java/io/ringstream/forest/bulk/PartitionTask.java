@@ -51,8 +51,13 @@ abstract class PartitionTask implements BuildTask {
   }
 
   /** Sorts the channel by vertex, in that many eighths of the task's memory. */
-  final RecordSorter collectSorted(Channel channel, int eighths) {
-    RecordSorter sorter = context.newVertexSorter(channel, eighths);
+  final RecordSorter collectSorted(Channel channel, double eighths) {
+    return collectSorted(channel, 2, eighths);
+  }
+
+  /** The same by that many first words. */
+  final RecordSorter collectSorted(Channel channel, int keyWords, double eighths) {
+    RecordSorter sorter = context.newVertexSorter(channel, keyWords, eighths);
     collect(channel, sorter::add);
     sorters = ObjectArrays.concat(sorters, sorter);
     return sorter;
@@ -80,6 +85,11 @@ abstract class PartitionTask implements BuildTask {
   /** For an advance that took long. */
   final void endSlice() {
     advancesLeft = 0;
+  }
+
+  /** For an advance that did the work of that many records. */
+  final void spend(int records) {
+    advancesLeft -= records;
   }
 
   @Override

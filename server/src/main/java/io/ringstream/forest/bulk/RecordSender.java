@@ -28,6 +28,13 @@ final class RecordSender {
     bytes = ByteBuffer.allocate(blockLongs * Long.BYTES).order(BYTE_ORDER);
   }
 
+  void send(int task, long a, long b) {
+    int at = reserve(task);
+    long[] block = blocks[task];
+    block[at] = a;
+    block[at + 1] = b;
+  }
+
   void send(int task, long a, long b, long c) {
     int at = reserve(task);
     long[] block = blocks[task];

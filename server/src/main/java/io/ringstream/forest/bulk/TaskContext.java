@@ -1,9 +1,13 @@
 package io.ringstream.forest.bulk;
 
+import static java.util.Objects.requireNonNull;
+
 import io.ringstream.forest.DirectoryPartitioner;
 import io.ringstream.forest.OffHeapMemory;
 import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.forest.file.PagedFile;
 import io.ringstream.forest.file.PagedFileWriter;
+import io.ringstream.forest.pairs.TableSource;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -42,7 +46,7 @@ final class TaskContext {
   }
 
   /** It takes that many eighths of the task's memory. */
-  RecordSorter newSorter(int width, RecordSorter.Keys keys, int eighths) {
+  RecordSorter newSorter(int width, RecordSorter.Keys keys, double eighths) {
     var sorter =
         new RecordSorter(width, keys, spec.eighthsOfMemory(eighths), output::newScratchFile);
     closers.add(sorter::close);
@@ -50,9 +54,10 @@ final class TaskContext {
   }
 
   /** For records that begin with a vertex of this partition. */
-  RecordSorter newVertexSorter(Channel channel, int eighths) {
+  RecordSorter newVertexSorter(Channel channel, int keyWords, double eighths) {
     var keys =
-        new RecordSorter.Keys(2, partitioner.firstLow(task), partitioner.firstLow(task + 1) - 1);
+        new RecordSorter.Keys(
+            keyWords, partitioner.firstLow(task), partitioner.firstLow(task + 1) - 1);
     return newSorter(channel.width, keys, eighths);
   }
 
@@ -64,6 +69,18 @@ final class TaskContext {
 
   PagedFileWriter newBaseFile(ForestFileId.Kind kind) {
     PagedFileWriter file = output.newBaseFile(kind);
+    closers.add(file::close);
+    return file;
+  }
+
+  /** The build must keep a table of pairs. */
+  TableSource tableSource() {
+    return requireNonNull(spec.table());
+  }
+
+  /** A file of the earlier table. */
+  PagedFile openEarlier(ForestFileId.Kind kind) {
+    PagedFile file = output.openEarlier(tableSource().generation(), kind);
     closers.add(file::close);
     return file;
   }

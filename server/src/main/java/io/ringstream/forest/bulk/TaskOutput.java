@@ -1,6 +1,7 @@
 package io.ringstream.forest.bulk;
 
 import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.forest.file.PagedFile;
 import io.ringstream.forest.file.PagedFileWriter;
 import java.nio.ByteBuffer;
 
@@ -17,6 +18,13 @@ public interface TaskOutput {
 
   /** The task commits and closes the file. */
   PagedFileWriter newBaseFile(ForestFileId.Kind kind);
+
+  /**
+   * Opens this partition's file in the base of an earlier generation. The task closes it.
+   *
+   * @throws io.ringstream.forest.file.CorruptPageException if it is missing or damaged
+   */
+  PagedFile openEarlier(long generation, ForestFileId.Kind kind);
 
   /** A file that only its task uses. It need not be synced, and the task checksums its contents. */
   interface ScratchFile extends AutoCloseable {

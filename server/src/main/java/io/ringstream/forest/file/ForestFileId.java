@@ -38,7 +38,11 @@ public record ForestFileId(long generation, int partition, Kind kind, int from, 
     /** The paths of a base; see {@link io.ringstream.forest.base.TreeFile}. */
     TREE,
     /** The members of a base's groups; see {@link io.ringstream.forest.base.GroupFile}. */
-    GROUPS
+    GROUPS,
+    /** A base's table of pairs; see {@link io.ringstream.forest.pairs.PairFile}. */
+    PAIRS,
+    /** That table's anchors; see {@link io.ringstream.forest.pairs.AnchorFile}. */
+    ANCHORS
   }
 
   /** The file that the host of a sealed stage writes for one partition. */

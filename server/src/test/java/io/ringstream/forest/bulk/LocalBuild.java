@@ -8,6 +8,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.ringstream.forest.ForestTotals;
 import io.ringstream.forest.file.ForestFileId;
+import io.ringstream.forest.file.PagedFile;
 import io.ringstream.forest.file.PagedFileWriter;
 import io.ringstream.platform.disk.FileIo;
 import java.io.IOException;
@@ -132,6 +133,12 @@ public final class LocalBuild {
       ForestFileId id = fileId(sender, kind);
       return new PagedFileWriter(
           folder.resolve(id.exportName()), id, "test", PagedFileWriter.Durability.TRANSIENT);
+    }
+
+    @Override
+    public PagedFile openEarlier(long generation, ForestFileId.Kind kind) {
+      ForestFileId id = fileId(sender, kind);
+      return new PagedFile(folder.resolveSibling("" + generation).resolve(id.exportName()), id);
     }
 
     @Override
