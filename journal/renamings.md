@@ -86,9 +86,28 @@ The third miss had another cause, and is one more rule in `NameRenaming`: a watc
 **What the test found.** A watch gained only the first of two sites. An address that the watch has at some site is not sought at others, and the name that it had just gained counted as such.
 Tokens had the same fault, if they were created one after the other. Now only the names that were set count.
 
-**What stays.** Holds, mutes and views are not checked against a realm that only a request states. For such a site, the status warns only if every sensor has or states one. Refusing the request would stop its sender.
+**A later watch.** A watch on `ann@corp` did not gain a realm that a sender had stated before. Gaining it always would alert on the other domain's Ann. So it follows the rule for sites: it gains the realm unless the table gives `corp` to another.
+Two tests had asserted the miss with an empty table, where there is no other Ann. They now give `corp` to a realm first.
+
+**What stays.** Mutes and views are not checked against a realm that only a request states.
 
 **A weak test.** The first test on real processes looked for the new names anywhere in the alerts. With the fix taken out, two were still there: one as a neighbour, and one because the realm had taken the short name.
+
+## The check at the cut
+
+Each fix so far had guarded one more way of renaming, and testers then found the next. Four ways cannot be refused at all: a first logon, a request's site or realm, a title, and a token's creation. A hold missed the names of each, with at most a warning.
+
+| Option | Verdict |
+|---|---|
+| Refuse the batch until the hold is mended | It stops a sensor at once, and some shippers give up. An outsider's logon could do that. |
+| Let the hold gain names, as a watch does | It works for whole names only. Prefixes, patterns and lengths would still need a refusal. |
+| **Refuse the cut** (`HoldGuard`) | Chosen. Only a cut deletes, so one check covers every way and every order. A renaming is in the metadata before its links are saved, and so before any cut has them in its scope. |
+
+The price is that aging stops until somebody mends the hold. The status says so as soon as the renaming is noted, and not only at the next cut.
+Other renamings are refused meanwhile, since `realm remove` would otherwise lift the refusal and leave the links unprotected.
+
+**Open:** the check goes by the settings, and not by the stored links. A revocation cannot be refused, and a restore brings neither the spellings nor, by default, the tokens. Either can so lift the refusal.
+A mark on the hold that only a new text clears, and that backups keep, would end that.
 
 ## What it costs
 

@@ -93,6 +93,25 @@ class FollowedNamesIT {
     assertThat(run(restored, "hold list")).contains("early").doesNotContain("late");
   }
 
+  @Test
+  void aCutIsRefusedUntilAHoldHasTheNameThatARequestGave() {
+    LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(1));
+    run(cluster, "hold set db --where dst=='host:10.0.0.7'");
+    Request logons =
+        Request.links("src_user,dst_host\nann,10.0.0.7\nbob,10.0.0.8\n")
+            .with("format", "csv")
+            .with("columns", "src=src_user,dst=dst_host")
+            .with("site", "oslo");
+    assertThat(cluster.client().send(logons).isSuccess()).isTrue();
+
+    assertThat(command(cluster, "cut --where true --yes").output())
+        .contains("No cut is accepted", "host:10.0.0.7 becomes host:oslo/10.0.0.7");
+    run(cluster, "hold set db --where dst=='host:10.0.0.7'||dst=='host:oslo/10.0.0.7'");
+    run(cluster, "cut --where true --yes");
+
+    assertThat(run(cluster, "search account:")).contains("account:ann").doesNotContain("bob");
+  }
+
   private static Command command(LocalCluster cluster, String words) {
     return Script.run((Object[]) (words + " --dir " + cluster.dir()).split(" "));
   }

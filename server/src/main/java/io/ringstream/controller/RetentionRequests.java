@@ -11,6 +11,7 @@ import io.ringstream.controller.protocol.ControllerMessages.Policies;
 import io.ringstream.controller.protocol.ControllerMessages.RemovePolicy;
 import io.ringstream.controller.protocol.ControllerMessages.SetHold;
 import io.ringstream.controller.protocol.ControllerMessages.SetPolicy;
+import io.ringstream.controller.rename.HoldGuard;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.service.Author;
 import io.ringstream.service.Precondition;
@@ -35,12 +36,15 @@ final class RetentionRequests {
   }
 
   private static CompletableFuture<HoldList> setHold(ActiveController active, SetHold set) {
+    HoldGuard guard = active.watches().renamings().holds();
     Consumer<NextControllerState> change =
         next -> {
-          active.watches().renamings().requireNewNames(next.metadata(), set);
+          guard.requireNewNames(next.metadata(), set);
           HoldUpdater.set(next, set);
         };
-    return active.watches().prepareHold(set).thenCompose(_ -> holds(active, set.author(), change));
+    return guard
+        .prepare(active.rounds().state().metadata(), set)
+        .thenCompose(_ -> holds(active, set.author(), change));
   }
 
   private static CompletableFuture<Policies> setPolicy(ActiveController active, SetPolicy set) {

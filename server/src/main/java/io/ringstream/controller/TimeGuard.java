@@ -137,7 +137,7 @@ final class TimeGuard {
       requireVouchedFor(pendingState, request, trust);
     }
     if ((usesNow || request.decision() != null)
-        && isNew(pendingState, request)
+        && JobScheduler.isNew(pendingState.metadata(), request)
         && !request
             .clockJumps()
             .equals(jumpsAt(pendingState.metadata(), before, spec.atMillis(), false))) {
@@ -151,19 +151,12 @@ final class TimeGuard {
     Long sentMillis = request.author().sentMillis();
     if (sentMillis != null) {
       requireSameTime(spec.atMillis(), sentMillis);
-    } else if (!trust.isChecked() && isNew(pendingState, request)) {
+    } else if (!trust.isChecked() && JobScheduler.isNew(pendingState.metadata(), request)) {
       throw new Refusal(
           Code.CONFLICT,
           "This cut or a hold uses now, and nobody has confirmed the cluster's time, %s, since its first start, a long stop, an upgrade or a jump of its clocks. Nothing was changed. Send your own time in the header Ringstream-Sent, in milliseconds since 1970, or run this on a machine whose clock is right: ringstream clock confirm"
               .formatted(spelled(spec.atMillis())));
     }
-  }
-
-  /** A repeated order keeps the {@code now} of the first. */
-  private static boolean isNew(NextControllerState pendingState, SubmitJob request) {
-    JobSpec spec = request.spec();
-    return JobScheduler.find(pendingState.metadata(), spec.kind(), spec.id(), request.earlier())
-        .isEmpty();
   }
 
   /**

@@ -9,7 +9,6 @@ import io.ringstream.api.Identity;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Token;
 import io.ringstream.api.Watch;
-import io.ringstream.controller.protocol.ControllerMessages.SetHold;
 import io.ringstream.controller.protocol.WatchMessages;
 import io.ringstream.controller.protocol.WatchMessages.Definition;
 import io.ringstream.controller.protocol.WatchMessages.DeleteWatch;
@@ -213,10 +212,6 @@ final class WatchCoordinator implements WatchLog {
   /** See {@link RenamingGuard#prepare}. */
   CompletableFuture<?> prepareRenaming(UnaryOperator<ClusterMetadata> change) {
     return renamings.prepare(rounds.state(), change);
-  }
-
-  CompletableFuture<?> prepareHold(SetHold hold) {
-    return renamings.prepareHold(rounds.state().metadata(), hold);
   }
 
   /** By the clock that dates the setting of a watch. */

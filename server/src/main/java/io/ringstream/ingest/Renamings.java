@@ -42,27 +42,26 @@ public final class Renamings implements Renaming.Source {
   }
 
   @Override
-  public Renaming inLogs(ClusterMetadata metadata) {
-    return inForce(metadata, List.of(), Long.MAX_VALUE, Set.of());
+  public Renaming since(ClusterMetadata metadata, long millis) {
+    return since(metadata, millis, completes(metadata));
   }
 
   @Override
-  public Renaming since(ClusterMetadata metadata, long millis) {
+  public Renaming forHolds(ClusterMetadata metadata, long millis) {
+    return since(metadata, millis, false);
+  }
+
+  private Renaming since(ClusterMetadata metadata, long sinceMillis, boolean prefixesAddresses) {
     List<Spellings.Use> uses = Spellings.in(metadata).uses();
     var titles = EnumSet.noneOf(NameKind.class);
-    if (completes(metadata)) {
+    if (prefixesAddresses) {
       titles.add(NameKind.ADDRESS);
     }
     used(uses, Kind.TITLE, Long.MIN_VALUE).forEach(it -> titles.add(NameKind.valueOf(it.value())));
-    return inForce(metadata, uses, millis, titles);
-  }
-
-  private Renaming inForce(
-      ClusterMetadata metadata, List<Spellings.Use> uses, long sinceMillis, Set<NameKind> titles) {
     Map<String, StoredRealm> table = metadata.naming().realms();
     Map<String, List<String>> realms = realmNames(metadata, Map.of());
-    used(uses, Kind.REALM, sinceMillis)
-        .forEach(it -> add(realms, Realm.firstLabel(it.value()), nameIn(table, it.value())));
+    meaningsOfShortNames(metadata, uses, sinceMillis)
+        .forEach(realm -> add(realms, Realm.firstLabel(realm), nameIn(table, realm)));
     List<String> sites = sitesOfBareAddresses(metadata, uses, sinceMillis);
     return new NameRenaming(
         this,
@@ -74,6 +73,26 @@ public final class Renamings implements Renaming.Source {
         true,
         completes(metadata),
         titles);
+  }
+
+  /**
+   * The realms that senders state. A short name that the table gives to another realm is that
+   * realm's own, so there only the senders that have moved since count.
+   */
+  private static Stream<String> meaningsOfShortNames(
+      ClusterMetadata metadata, List<Spellings.Use> uses, long sinceMillis) {
+    Set<String> taken =
+        metadata.naming().realms().values().stream()
+            .map(it -> it.realm().name())
+            .collect(Collectors.toSet());
+    Stream<String> stated =
+        Stream.concat(
+            metadata.access().tokens().tokens().stream().map(it -> it.stated(SenderFact.REALM)),
+            used(uses, Kind.REALM, Long.MIN_VALUE).map(Spelling::value));
+    return Stream.concat(
+            stated.filter(realm -> !taken.contains(Realm.firstLabel(realm))),
+            used(uses, Kind.REALM, sinceMillis).map(Spelling::value))
+        .distinct();
   }
 
   /** While a sensor has no site, an address without one is a name in its own right. */

@@ -16,14 +16,14 @@ public interface Renaming {
     /** What that metadata makes of names as logs have them. */
     Renaming inForce(ClusterMetadata metadata);
 
-    /** The same, without the names that only some tables give. */
-    Renaming inLogs(ClusterMetadata metadata);
-
     /**
      * What is in force, and what the {@link Spellings} first used since that time make of names.
      * Their senders have moved, as a token does that gets another site or realm.
      */
     Renaming since(ClusterMetadata metadata, long millis);
+
+    /** As {@link #since}, but an address gets a prefix only once some table has given it one. */
+    Renaming forHolds(ClusterMetadata metadata, long millis);
 
     /** What one change of the assets, a site, a realm or the level makes of the names before it. */
     Renaming between(ClusterMetadata before, ClusterMetadata after);

@@ -255,6 +255,7 @@ class RenamingGuardTest extends WatchCoordinatorFixture {
 
   @Test
   void watchFollowsTheRealmThatATokenStatesAndTakesBack() {
+    change(it -> it.withRealms(table(it).set("corp.one.example", "corp").realms()));
     put("short", lists("account:ann@corp"));
     rename(statedRealm("corp.two.example"));
     put("whole", lists("account:ann@corp.two.example"));
@@ -323,6 +324,7 @@ class RenamingGuardTest extends WatchCoordinatorFixture {
         () ->
             watches
                 .renamings()
+                .holds()
                 .requireNewNames(rounds.state().metadata(), new SetHold("h", keep, 1, ANALYST, 0));
 
     if (isRefused) {
@@ -335,7 +337,8 @@ class RenamingGuardTest extends WatchCoordinatorFixture {
   @Test
   void holdThatCannotBeFollowedIsRefusedOnceNamesAreReplaced() {
     var hold = new SetHold("h", "(src + dst).contains('10.0.0.7')", 1, ANALYST, 0);
-    Runnable check = () -> watches.renamings().requireNewNames(rounds.state().metadata(), hold);
+    Runnable check =
+        () -> watches.renamings().holds().requireNewNames(rounds.state().metadata(), hold);
     check.run();
 
     rename(assets(DB1));
@@ -373,6 +376,7 @@ class RenamingGuardTest extends WatchCoordinatorFixture {
 
   @Test
   void siteOrRealmOfARequestIsFollowedByTheWatchesFromBeforeIt() {
+    change(it -> it.withRealms(table(it).set("corp.one.example", "corp").realms()));
     put("w", lists("host:10.0.0.7", "account:ann@corp"));
     long setMillis = rounds.state().watches().watches().get("w").setAtMillis();
     use(new Spelling("other", Spelling.Kind.SITE, "rome"), setMillis - 1);
@@ -390,6 +394,62 @@ class RenamingGuardTest extends WatchCoordinatorFixture {
   }
 
   @Test
+  void newWatchGainsTheRealmsThatSendersStatedForAShortNameWhichNoRealmHas() {
+    rename(statedRealm("corp.one.example"));
+    use(new Spelling("other", Spelling.Kind.REALM, "corp.two.example"), 0);
+    change(it -> it.withRealms(table(it).set("corp.two.example", "two").realms()));
+    put("w", lists("account:ann@corp"));
+
+    assertThat(names("w")).contains("account:ann@corp.one.example", "account:ann@two");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SITE, oslo, host:10.0.0.7, host:oslo/10.0.0.7",
+    "REALM, corp.two.example, account:ann@corp, account:ann@corp.two.example",
+    "TITLE, ADDRESS, 10.0.0.7, host:10.0.0.7",
+    "TITLE, ACCOUNT, ann, account:ann"
+  })
+  void noCutIsAcceptedWhileAHoldMissesTheNameThatARequestGave(
+      Spelling.Kind kind, String value, String name, String next) {
+    hold("src == '%s'".formatted(name));
+    requireCutAccepted();
+
+    use(new Spelling("other", kind, value), 1);
+    assertThatThrownBy(this::requireCutAccepted)
+        .hasMessageContaining("the hold h (%s becomes %s)", name, next);
+    var edit = new SetHold("h", "src in ['%s', 'host:x']".formatted(name), 1, ANALYST, 2);
+    assertThatThrownBy(
+            () -> watches.renamings().holds().requireNewNames(rounds.state().metadata(), edit))
+        .hasMessageContaining(next);
+
+    hold("src in ['%s', '%s']".formatted(name, next));
+    requireCutAccepted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "src == 'account:ann@corp.example'",
+        "src.endsWith('@corp.example')",
+        "size(src) == 24",
+        "(src + dst).contains('ann@corp.example')"
+      })
+  void noCutIsAcceptedWhileAHoldMayMissTheShortNameOfARealmsFirstLogon(String keep) {
+    hold(keep);
+    requireCutAccepted();
+
+    change(it -> it.withRealms(table(it).reserve(1, List.of("corp.example")).realms()));
+
+    assertThatThrownBy(this::requireCutAccepted).hasMessageContaining("No cut is accepted");
+    watches.warnings();
+    await(watches.renamings().holds().prepareCut(rounds.state().metadata()));
+    assertThat(watches.warnings()).anyMatch(it -> it.contains("No cut is accepted"));
+    assertThatThrownBy(() -> rename(it -> it.withRealms(table(it).remove("corp.example").realms())))
+        .hasMessageContaining("Nothing was changed");
+  }
+
+  @Test
   void statusSaysWhoseRequestsStateTooManySites() {
     for (int site = 0; site <= Spellings.MAX_USES_OF_A_SENDER; site++) {
       use(new Spelling("zeek", Spelling.Kind.SITE, "s" + site), 0);
@@ -398,6 +458,14 @@ class RenamingGuardTest extends WatchCoordinatorFixture {
     assertThat(Spellings.in(rounds.state().metadata()).uses())
         .hasSize(Spellings.MAX_USES_OF_A_SENDER);
     assertThat(watches.warnings()).anyMatch(it -> it.contains("in the requests of zeek"));
+  }
+
+  private void hold(String keep) {
+    change(it -> it.withHolds(Map.of("h", new StoredHold(keep, 1, "root", 0, List.of()))));
+  }
+
+  private void requireCutAccepted() {
+    watches.renamings().holds().requireNoneMisses(rounds.state().metadata());
   }
 
   private void use(Spelling spelling, long millis) {

@@ -128,6 +128,12 @@ public final class JobScheduler {
         Code.NOT_FOUND, "There is no " + kind.name().toLowerCase(Locale.ROOT) + " " + id + ".");
   }
 
+  /** A repeated order keeps the scope and the {@code now} of the first. */
+  public static boolean isNew(ClusterMetadata metadata, ControllerMessages.SubmitJob request) {
+    JobSpec spec = request.spec();
+    return find(metadata, spec.kind(), spec.id(), request.earlier()).isEmpty();
+  }
+
   public void place(NextControllerState pendingState, ControllerMessages.SubmitJob request) {
     JobSpec spec = request.spec();
     JobRecord known =

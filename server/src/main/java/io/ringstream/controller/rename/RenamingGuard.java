@@ -3,8 +3,6 @@ package io.ringstream.controller.rename;
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Restore;
-import io.ringstream.api.Token;
-import io.ringstream.controller.protocol.ControllerMessages.SetHold;
 import io.ringstream.controller.state.AuditEntryBuilder;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.NextControllerState;
@@ -12,7 +10,6 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.IngestFile;
 import io.ringstream.metadata.Renaming;
 import io.ringstream.metadata.Spellings;
-import io.ringstream.metadata.StoredHold;
 import io.ringstream.metadata.StoredRestore;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.loop.EventLoop;
@@ -51,14 +48,12 @@ public final class RenamingGuard {
   private static final String REMEDY =
       "Set each again with both the old and the new names. For a mute, order another with the new ones. In a predicate, write a name such as account:root@* as startsWith('account:root@')";
 
-  private static final String UNTRACEABLE_REMEDY =
-      "Set it again so that it compares names only with fixed texts, or tag its links and hold the tag";
-
   private final Renaming.Source source;
   private final BiPredicate<WatchState, String> fits;
   private final EventLoop loop;
   private final EventLoop background;
   private final MissedNames missed = new MissedNames();
+  private final HoldGuard holds;
   private final long firstCheckMillis;
 
   /** By watch, its revision at its last check against {@link #inForce}. */
@@ -86,6 +81,7 @@ public final class RenamingGuard {
     this.fits = fits;
     this.loop = loop;
     this.background = background;
+    this.holds = new HoldGuard(source, this::inBackground);
     this.firstCheckMillis = loop.nowMillis() + FIRST_CHECK_MILLIS;
     this.seen = metadata;
     this.watchRevision = watches.revision();
@@ -93,6 +89,10 @@ public final class RenamingGuard {
 
   public Renaming.Source source() {
     return source;
+  }
+
+  public HoldGuard holds() {
+    return holds;
   }
 
   /** What the predicates would miss once the upgrade is finalized, and how to mend them. */
@@ -117,51 +117,8 @@ public final class RenamingGuard {
     return ids.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            "New links would get other names, and nobody can tell whether a hold keeps those if it tests a name's length, or joins or compares it with other fields, as these do: %s. %s."
-                .formatted(listed(ids), UNTRACEABLE_REMEDY));
-  }
-
-  /** Like {@link #prepare}, for {@link #requireNewNames}. */
-  public CompletableFuture<?> prepareHold(ClusterMetadata metadata, SetHold hold) {
-    StandingPredicate predicate = StandingPredicate.of(hold);
-    return predicate.readsNames() && !isRestored(metadata, hold)
-        ? inBackground(() -> missed.by(List.of(predicate), source.inLogs(metadata)))
-        : CompletableFuture.completedFuture(true);
-  }
-
-  /** Refuses a new or changed hold that singles out a name which logs no longer give. */
-  public void requireNewNames(ClusterMetadata metadata, SetHold hold) {
-    StandingPredicate predicate = StandingPredicate.of(hold);
-    StoredHold known = metadata.retention().holds().get(hold.id());
-    if (!predicate.readsNames()
-        || isRestored(metadata, hold)
-        || (known != null && known.keep().equals(hold.keep()))) {
-      return;
-    }
-    // The finalize's completing of local accounts is left out, or no cluster would take such a
-    // hold.
-    if (!source.inLogs(metadata.withFeatureLevel(FeatureLevels.SECOND)).isEmpty()
-        && !predicate.isTraceable()) {
-      throw new Refusal(
-          Code.CONFLICT,
-          "Nothing was changed. Assets, sites or realms give new links other names, and nobody can tell whether a hold keeps those if it tests a name's length, or joins or compares it with other fields. %s."
-              .formatted(UNTRACEABLE_REMEDY));
-    }
-    List<String> misses = missed.by(List.of(predicate), source.inLogs(metadata));
-    if (!misses.isEmpty()) {
-      throw new Refusal(
-          Code.CONFLICT,
-          "Nothing was changed, because new links have names that %s would miss. Write both names, as in [src, dst].exists(e, e in ['OLD', 'NEW']), and a name such as account:root@* as e.startsWith('account:root@'). Or tag the stored links, and hold the tag."
-              .formatted(misses.getFirst()));
-    }
-  }
-
-  /** A backup's holds come back whatever they miss, and the status then warns. */
-  private static boolean isRestored(ClusterMetadata metadata, SetHold hold) {
-    StoredRestore restore = metadata.restore();
-    return restore != null
-        && restore.progress().step() != Restore.Step.FINISHED
-        && hold.author().role() == Token.Role.ADMIN;
+            "New links would get other names, and %s, as these do: %s. %s."
+                .formatted(HoldGuard.UNTRACEABLE, listed(ids), HoldGuard.UNTRACEABLE_REMEDY));
   }
 
   /**
@@ -186,6 +143,7 @@ public final class RenamingGuard {
     return inBackground(
         () -> {
           missed.by(predicates, renaming);
+          holds.problem(state.metadata());
           for (StoredWatch watch : state.watches().watches().values()) {
             missed.by(watch.lists(), renaming);
             missed.by(watch.lists(), source.since(next, watch.setAtMillis()));
@@ -230,6 +188,8 @@ public final class RenamingGuard {
     if (untraceable.isPresent()) {
       throw new Refusal(Code.CONFLICT, "Nothing was changed. " + untraceable.get());
     }
+    // Undoing a renaming would hide that a hold misses the links which were saved under it.
+    holds.requireNoneMisses(metadata, "Nothing was changed. Mend the holds first. ");
     var missing = new ArrayList<>(missed.by(StandingPredicate.in(metadata), renaming));
     var records = new ArrayList<WatchLogRecord.Followed>();
     WatchState state = pendingState.watches();
@@ -305,6 +265,7 @@ public final class RenamingGuard {
           "New links have names that these miss: %s. Add those names. A watch gets them by itself if it has room, and no upgrade is under way."
               .formatted(listed(List.copyOf(deaf.values()))));
     }
+    holds.warning(metadata).ifPresent(warnings::add);
     List<String> senders = Spellings.in(metadata).sendersWithoutRoom();
     if (!senders.isEmpty()) {
       warnings.add(
@@ -384,7 +345,7 @@ public final class RenamingGuard {
     return "the watch " + watch.id() + StandingPredicate.shown(lacking);
   }
 
-  private static String listed(List<String> all) {
+  static String listed(List<String> all) {
     return String.join("; ", all.subList(0, Math.min(MAX_NAMED, all.size())))
         + (all.size() > MAX_NAMED ? "; and " + (all.size() - MAX_NAMED) + " more" : "");
   }

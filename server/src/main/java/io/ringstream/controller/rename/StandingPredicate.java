@@ -3,7 +3,6 @@ package io.ringstream.controller.rename;
 import io.ringstream.api.Job;
 import io.ringstream.api.Policy;
 import io.ringstream.api.Refusal;
-import io.ringstream.controller.protocol.ControllerMessages.SetHold;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.JobRecord;
 import io.ringstream.metadata.Renaming;
@@ -36,7 +35,7 @@ record StandingPredicate(String kind, String id, String text, long setMillis) {
     metadata
         .retention()
         .holds()
-        .forEach((id, it) -> all.add(new StandingPredicate(HOLD, id, it.keep(), it.sinceMillis())));
+        .forEach((id, it) -> all.add(ofHold(id, it.keep(), it.sinceMillis())));
     metadata
         .retention()
         .policies()
@@ -62,14 +61,18 @@ record StandingPredicate(String kind, String id, String text, long setMillis) {
     return all;
   }
 
-  static StandingPredicate of(SetHold hold) {
-    return new StandingPredicate(HOLD, hold.id(), hold.keep(), hold.atMillis());
+  static List<StandingPredicate> holdsIn(ClusterMetadata metadata) {
+    return in(metadata).stream().filter(it -> it.kind().equals(HOLD)).toList();
+  }
+
+  static StandingPredicate ofHold(String id, String keep, long setMillis) {
+    return new StandingPredicate(HOLD, id, keep, setMillis);
   }
 
   /** The ids of the holds of which no example can show whether they survive a renaming. */
   static List<String> untraceableHolds(ClusterMetadata metadata) {
-    return in(metadata).stream()
-        .filter(it -> it.kind().equals(HOLD) && !it.isTraceable())
+    return holdsIn(metadata).stream()
+        .filter(it -> !it.isTraceable())
         .map(StandingPredicate::id)
         .toList();
   }
