@@ -106,8 +106,8 @@ Each fix so far had guarded one more way of renaming, and testers then found the
 The price is that aging stops until somebody mends the hold. The status says so as soon as the renaming is noted, and not only at the next cut.
 Other renamings are refused meanwhile, since `realm remove` would otherwise lift the refusal and leave the links unprotected.
 
-**Open:** the check goes by the settings, and not by the stored links. A revocation cannot be refused, and a restore brings neither the spellings nor, by default, the tokens. Either can so lift the refusal.
-A mark on the hold that only a new text clears, and that backups keep, would end that.
+The check goes by the settings, and not by the stored links. A revocation cannot be refused, and a restore brings neither the spellings nor, by default, the tokens. Either would lift the refusal, so both leave a hold that keeps everything.
+A mark on the hold itself would have needed new fields in the metadata, the backup and the restore.
 
 ## What it costs
 

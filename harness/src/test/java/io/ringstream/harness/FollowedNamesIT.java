@@ -112,6 +112,24 @@ class FollowedNamesIT {
     assertThat(run(cluster, "search account:")).contains("account:ann").doesNotContain("bob");
   }
 
+  @Test
+  void neitherARevocationNorARestoreLetsACutDropWhatAHoldMisses(@TempDir Path dir) {
+    LocalCluster cluster = clusters.start(ClusterSpec.ofNodes(1));
+    run(cluster, "hold set db --where dst=='host:10.0.0.7'");
+    run(cluster, "token create zeek --role sensor --site oslo");
+    cluster.client().save(line("account:ann", "host:oslo/10.0.0.7"));
+    run(cluster, "backup --to " + dir.resolve("backup"));
+    run(cluster, "token revoke zeek");
+    LocalCluster restored = clusters.start(ClusterSpec.ofNodes(1));
+    run(restored, "restore --from " + dir.resolve("backup"));
+
+    for (LocalCluster each : List.of(cluster, restored)) {
+      run(each, "cut --where true --yes");
+      assertThat(run(each, "search account:")).contains("account:ann");
+      assertThat(run(each, "hold list")).contains("until-holds-are-mended");
+    }
+  }
+
   private static Command command(LocalCluster cluster, String words) {
     return Script.run((Object[]) (words + " --dir " + cluster.dir()).split(" "));
   }

@@ -39,6 +39,7 @@ import io.ringstream.controller.protocol.ControllerMessages.ReadRevision;
 import io.ringstream.controller.protocol.ControllerMessages.ReadUsage;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.protocol.WatchMessages.Watches;
+import io.ringstream.controller.rename.HoldCheck;
 import io.ringstream.directory.DirectoryServer;
 import io.ringstream.home.HomeServer;
 import io.ringstream.ingest.BatchRouter;
@@ -449,6 +450,7 @@ public final class Node implements ClusterApi {
             controller,
             dispatch,
             service,
+            new HoldCheck(new Renamings()),
             clock));
   }
 

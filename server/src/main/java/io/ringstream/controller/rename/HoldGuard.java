@@ -1,19 +1,14 @@
 package io.ringstream.controller.rename;
 
-import static io.ringstream.controller.rename.RenamingGuard.listed;
-
 import io.ringstream.api.Code;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Restore;
 import io.ringstream.api.Token;
 import io.ringstream.controller.protocol.ControllerMessages.SetHold;
+import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.metadata.ClusterMetadata;
-import io.ringstream.metadata.Renaming;
 import io.ringstream.metadata.StoredHold;
 import io.ringstream.metadata.StoredRestore;
-import io.ringstream.platform.codec.FeatureLevels;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,23 +20,15 @@ import java.util.function.Function;
  * before its links are saved. So the check of a cut sees every renaming within that cut's scope.
  */
 public final class HoldGuard {
-  static final String UNTRACEABLE =
-      "nobody can tell whether a hold keeps those if it tests a name's length, or joins or compares it with other fields";
-  static final String UNTRACEABLE_REMEDY =
-      "Set it again so that it compares names only with fixed texts, or tag its links and hold the tag";
-
   private static final String NO_CUT = "No cut is accepted until the holds are mended. ";
-  private static final String REMEDY =
-      "Write both names, as in [src, dst].exists(e, e in ['OLD', 'NEW']), and a name such as account:root@* as e.startsWith('account:root@'). Or tag the stored links, and hold the tag.";
 
-  private final Renaming.Source source;
+  private final HoldCheck check;
   private final Function<Runnable, CompletableFuture<?>> inBackground;
-  private final MissedNames missed = new MissedNames();
   private List<Object> warnedAbout = List.of();
   private volatile Optional<String> lastProblem = Optional.empty();
 
-  HoldGuard(Renaming.Source source, Function<Runnable, CompletableFuture<?>> inBackground) {
-    this.source = source;
+  HoldGuard(HoldCheck check, Function<Runnable, CompletableFuture<?>> inBackground) {
+    this.check = check;
     this.inBackground = inBackground;
   }
 
@@ -58,11 +45,11 @@ public final class HoldGuard {
   private CompletableFuture<?> prepare(ClusterMetadata metadata, List<StandingPredicate> holds) {
     return holds.isEmpty()
         ? CompletableFuture.completedFuture(true)
-        : inBackground.apply(() -> problem(metadata, holds));
+        : inBackground.apply(() -> check.problem(metadata, holds));
   }
 
   public void requireNewNames(ClusterMetadata metadata, SetHold hold) {
-    refuse("Nothing was changed. ", problem(metadata, toCheck(metadata, hold)));
+    refuse("Nothing was changed. ", check.problem(metadata, toCheck(metadata, hold)));
   }
 
   public void requireNoneMisses(ClusterMetadata metadata) {
@@ -70,7 +57,7 @@ public final class HoldGuard {
   }
 
   void requireNoneMisses(ClusterMetadata metadata, String outcome) {
-    refuse(outcome, problem(metadata));
+    refuse(outcome, check.problem(metadata));
   }
 
   /** What the last check found. It starts another if the holds or the names may have changed. */
@@ -85,13 +72,18 @@ public final class HoldGuard {
       return Optional.empty();
     } else if (!inputs.equals(warnedAbout)) {
       warnedAbout = inputs;
-      inBackground.apply(() -> lastProblem = problem(metadata));
+      var _ = inBackground.apply(() -> lastProblem = check.problem(metadata));
     }
     return lastProblem.map(problem -> NO_CUT + problem);
   }
 
-  Optional<String> problem(ClusterMetadata metadata) {
-    return problem(metadata, StandingPredicate.holdsIn(metadata));
+  /** Call it after a revocation, which cannot be refused, and takes a token's site with it. */
+  public void keepProtecting(
+      ClusterMetadata before, NextControllerState pendingState, long nowMillis) {
+    ClusterMetadata after = pendingState.metadata();
+    if (check.problem(before).isPresent() && check.problem(after).isEmpty()) {
+      pendingState.reviseUrgently(after.withHolds(HoldCheck.withStandIn(after, nowMillis)));
+    }
   }
 
   private static void refuse(String outcome, Optional<String> problem) {
@@ -118,33 +110,5 @@ public final class HoldGuard {
     return restore != null
         && restore.progress().step() != Restore.Step.FINISHED
         && hold.author().role() == Token.Role.ADMIN;
-  }
-
-  private Optional<String> problem(ClusterMetadata metadata, List<StandingPredicate> holds) {
-    if (holds.isEmpty()) {
-      return Optional.empty();
-    }
-    // The completing of local accounts is left out, or no cluster would take an untraceable hold.
-    ClusterMetadata uncompleted = metadata.withFeatureLevel(FeatureLevels.SECOND);
-    var untraceable = new ArrayList<String>();
-    var byRenaming = new LinkedHashMap<Renaming, List<StandingPredicate>>();
-    for (StandingPredicate hold : holds) {
-      if (!hold.isTraceable() && !source.forHolds(uncompleted, hold.setMillis()).isEmpty()) {
-        untraceable.add(hold.id());
-      }
-      byRenaming
-          .computeIfAbsent(source.forHolds(metadata, hold.setMillis()), _ -> new ArrayList<>())
-          .add(hold);
-    }
-    if (!untraceable.isEmpty()) {
-      return Optional.of(
-          "Assets, sites, realms or tables' titles give links other names, and %s, as these do: %s. %s."
-              .formatted(UNTRACEABLE, listed(untraceable), UNTRACEABLE_REMEDY));
-    }
-    var misses = new ArrayList<String>();
-    byRenaming.forEach((renaming, some) -> misses.addAll(missed.by(some, renaming)));
-    return misses.isEmpty()
-        ? Optional.empty()
-        : Optional.of("Links get names that these miss: %s. %s".formatted(listed(misses), REMEDY));
   }
 }

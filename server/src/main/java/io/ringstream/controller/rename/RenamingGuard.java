@@ -53,6 +53,7 @@ public final class RenamingGuard {
   private final EventLoop loop;
   private final EventLoop background;
   private final MissedNames missed = new MissedNames();
+  private final HoldCheck holdCheck;
   private final HoldGuard holds;
   private final long firstCheckMillis;
 
@@ -81,7 +82,8 @@ public final class RenamingGuard {
     this.fits = fits;
     this.loop = loop;
     this.background = background;
-    this.holds = new HoldGuard(source, this::inBackground);
+    this.holdCheck = new HoldCheck(source);
+    this.holds = new HoldGuard(holdCheck, this::inBackground);
     this.firstCheckMillis = loop.nowMillis() + FIRST_CHECK_MILLIS;
     this.seen = metadata;
     this.watchRevision = watches.revision();
@@ -118,7 +120,7 @@ public final class RenamingGuard {
         ? Optional.empty()
         : Optional.of(
             "New links would get other names, and %s, as these do: %s. %s."
-                .formatted(HoldGuard.UNTRACEABLE, listed(ids), HoldGuard.UNTRACEABLE_REMEDY));
+                .formatted(HoldCheck.UNTRACEABLE, listed(ids), HoldCheck.UNTRACEABLE_REMEDY));
   }
 
   /**
@@ -143,7 +145,7 @@ public final class RenamingGuard {
     return inBackground(
         () -> {
           missed.by(predicates, renaming);
-          holds.problem(state.metadata());
+          holdCheck.problem(state.metadata());
           for (StoredWatch watch : state.watches().watches().values()) {
             missed.by(watch.lists(), renaming);
             missed.by(watch.lists(), source.since(next, watch.setAtMillis()));
