@@ -134,7 +134,8 @@ final class OutputStore {
     List<BuildStep.Input> inputs = step.inputs(spec);
     deleteBlocks(
         generation,
-        sent -> sent.step() < step.number() && !inputs.contains(sent) && !step.isReadLater(sent));
+        sent ->
+            sent.step() < step.number() && !inputs.contains(sent) && !step.isReadLater(spec, sent));
   }
 
   void deleteBlocks(long generation, Predicate<BuildStep.Input> isUnwanted) {

@@ -86,8 +86,9 @@ final class BuildEstimate {
     BuildStep step = plan.step();
     double ofStep = plan.results(step.number()).size() / (double) plan.tasksOf(step);
     return switch (step.kind()) {
-      case CONTRACT -> 0;
-      case SETTLE -> between(0, JOINING, ofStep);
+      case CONTRACT, ORIENT -> 0;
+      case SETTLE -> plan.spec().table() == null ? between(0, JOINING, ofStep) : JOINING;
+      case WEIGH -> between(0, JOINING, ofStep);
       case OFFER, CHOOSE, HOOK, RENAME, CORE ->
           between(JOINING, LABELLING, 1 - Math.pow(LEFT_BY_A_STEP, step.number() + ofStep));
       case LABEL -> LABELLING;
@@ -99,7 +100,7 @@ final class BuildEstimate {
   private JobStep jobStep() {
     return switch (plan.step().kind()) {
       case CONTRACT -> JobStep.READING;
-      case SETTLE -> JobStep.SETTLING;
+      case ORIENT, WEIGH, SETTLE -> JobStep.SETTLING;
       case OFFER, CHOOSE, HOOK, RENAME, CORE, LABEL -> JobStep.JOINING;
       case SCATTER, WRITE -> plan.base().isPresent() ? JobStep.COPYING : JobStep.WRITING;
     };

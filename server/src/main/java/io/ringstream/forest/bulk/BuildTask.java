@@ -21,6 +21,8 @@ public interface BuildTask extends AutoCloseable {
     var context = new TaskContext(spec, task, output);
     return switch (step.kind()) {
       case CONTRACT -> throw new IllegalArgumentException("the first step reads links");
+      case ORIENT -> new OrientTask(context, step.number());
+      case WEIGH -> new WeighTask(context);
       case SETTLE -> new SettleTask(context);
       case OFFER -> new OfferTask(context, step.round());
       case CHOOSE -> new ChooseTask(context, step.round());

@@ -4,8 +4,8 @@ import io.ringstream.forest.base.GroupFile;
 import java.util.Arrays;
 
 /**
- * Sorts a partition's members by group, in five eighths of the task's memory. Most members are
- * leaves of large groups. Those are gathered into <i>packs</i>, which take a fifth of the room.
+ * Sorts a partition's members by group. Most members are leaves of large groups. Those are gathered
+ * into <i>packs</i>, which take a fifth of the room.
  *
  * <pre>
  * pack = the key of {@link Channel#MEMBERS} (3 words) | number of leaves | their links
@@ -30,11 +30,12 @@ final class MemberSorter {
   private long innerMembers;
   private boolean isReading;
 
-  MemberSorter(TaskContext context) {
+  /** It takes that many eighths of the task's memory. */
+  MemberSorter(TaskContext context, int eighths) {
     var keys =
         new RecordSorter.Keys(KEY_WORDS, NameTask.sizeKey(MAX_GROUP_SIZE), NameTask.sizeKey(1));
-    singles = context.newSorter(single.length, keys, 3);
-    packs = context.newSorter(PACK_WORDS, keys, 2);
+    singles = context.newSorter(single.length, keys, 0.6 * eighths);
+    packs = context.newSorter(PACK_WORDS, keys, 0.4 * eighths);
     minPackedSize = (long) LEAVES_PER_PACK * context.spec.partitions();
     openPacks = new long[Math.ceilDiv(context.spec.cacheEntries(), 2)][0];
   }

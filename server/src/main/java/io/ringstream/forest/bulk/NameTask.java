@@ -1,17 +1,28 @@
 package io.ringstream.forest.bulk;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import org.jspecify.annotations.Nullable;
+
 /**
  * Goes through a partition's names in order, each with its group and its hook. The members of a
  * small group are listed together, at the home of its label. Those of a large one stay at their own
  * homes, since no one partition could hold them.
+ *
+ * <p>The names are streamed in. With a table of pairs only the anchors are, and the satellites come
+ * between them from a second pass over the table.
  */
 abstract class NameTask extends PartitionTask {
   private static final int MAX_SMALL_GROUP = 1024;
 
   /** If the current name has a hook, it is the current record. */
-  final RecordSorter hooks = collectSorted(Channel.HOOKS, 1);
+  final RecordSorter hooks;
 
-  private final Replies labels = collectReplies(Channel.LABELS, context.spec.weightsPerBatch());
+  final @Nullable TableRows table;
+
+  private final @Nullable SatelliteLabels satelliteLabels;
+  private final Replies labels =
+      new Replies(context, Channel.LABELS, context.spec.weightsPerBatch());
   private final int maxSmallGroup =
       Math.clamp(context.spec.memoryBytes() / 1024, 2, MAX_SMALL_GROUP);
 
@@ -26,8 +37,44 @@ abstract class NameTask extends PartitionTask {
   long groupHigh;
   long groupSize;
 
-  NameTask(TaskContext context) {
+  /** It takes three eighths of the task's memory, or six with a table. */
+  NameTask(TaskContext context, boolean writesTable) {
     super(context);
+    if (context.spec.table() == null) {
+      hooks = collectSorted(Channel.HOOKS, 1);
+      table = null;
+      satelliteLabels = null;
+      collect(Channel.LABELS, labels::add);
+    } else {
+      hooks = collectSorted(Channel.HOOKS, 0.5);
+      table = new TableRows(this, 1, writesTable);
+      var others = new SatelliteLabels(context, table);
+      satelliteLabels = others;
+      collect(Channel.LABELS, (block, length) -> labels.add(block, others.takeOwn(block, length)));
+    }
+  }
+
+  abstract void takeName();
+
+  /** Like {@link #advance}, once all names have been taken. */
+  boolean advanceAfterNames() {
+    return false;
+  }
+
+  @Override
+  final boolean advance() {
+    if (satelliteLabels != null && takeSatellites(satelliteLabels)) {
+      return true;
+    }
+    if (!hasStreamed()) {
+      return advanceAfterNames();
+    }
+    readName();
+    takeName();
+    if (hasHook) {
+      hooks.advance();
+    }
+    return true;
   }
 
   @Override
@@ -35,11 +82,41 @@ abstract class NameTask extends PartitionTask {
     labels.prefetch(records, from + 3, to, Channel.NAMES.width);
   }
 
-  /** Moves to the next name, which must have been streamed in. */
-  final void readName() {
-    if (hasHook) {
-      hooks.advance();
+  /** Returns false if no satellite is left before the streamed name. */
+  private boolean takeSatellites(SatelliteLabels groups) {
+    SatelliteReader satellites = groups.satellites;
+    for (; satellites.hasSatellite(); satellites.advance()) {
+      low = satellites.low();
+      high = satellites.high();
+      if (hasStreamed() && !isBeforeStreamed()) {
+        return false;
+      }
+      nameLink = satellites.link() | LinkEnd.LEAF;
+      treeLink = nameLink;
+      isLeaf = true;
+      hasHook = false;
+      int anchor = groups.anchor();
+      groupLow = groups.get(anchor, SatelliteLabels.GROUP_LOW);
+      groupHigh = groups.get(anchor, SatelliteLabels.GROUP_HIGH);
+      groupSize = groups.get(anchor, SatelliteLabels.GROUP_SIZE);
+      takeName();
     }
+    if (satellites.hasEnded()) {
+      return false;
+    }
+    spend(satellites.readSome());
+    return true;
+  }
+
+  private boolean isBeforeStreamed() {
+    if (low != streamed(0)) {
+      return Long.compareUnsigned(low, streamed(0)) < 0;
+    }
+    checkState(high != streamed(1), "the table has a pair with a name that is no anchor");
+    return Long.compareUnsigned(high, streamed(1)) < 0;
+  }
+
+  private void readName() {
     low = streamed(0);
     high = streamed(1);
     nameLink = streamed(2);

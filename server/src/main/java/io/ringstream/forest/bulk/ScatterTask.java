@@ -5,18 +5,13 @@ final class ScatterTask extends NameTask {
   private final RecordSender members = context.newSender(Channel.MEMBERS);
 
   ScatterTask(TaskContext context) {
-    super(context);
+    super(context, false);
   }
 
   @Override
-  boolean advance() {
-    if (!hasStreamed()) {
-      return false;
-    }
-    readName();
+  void takeName() {
     if (memberPartition() != context.task) {
       members.send(memberPartition(), sizeKey(groupSize), groupLow, groupHigh, nameLink, treeLink);
     }
-    return true;
   }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a partition's files: first its names and hooks, and then its members and groups. */
 final class WriteTask extends NameTask {
-  private final MemberSorter members = new MemberSorter(context);
+  private final MemberSorter members = new MemberSorter(context, table == null ? 5 : 2);
   private final AddressPacking packing =
       AddressPacking.of(context.spec.shards(), Collections.max(context.spec.positions()));
   private final long expectedNames;
@@ -27,21 +27,18 @@ final class WriteTask extends NameTask {
   private GroupFile.@Nullable Writer groups;
 
   WriteTask(TaskContext context, long entities) {
-    super(context);
+    super(context, true);
     expectedNames = entities / context.spec.partitions();
     collect(Channel.MEMBERS, this::addMembers);
     collect(Channel.CORE_ROWS, this::writeCoreRows);
   }
 
   @Override
-  boolean advance() {
-    if (hasStreamed()) {
-      writeName();
-    } else if (!members.prepare()) {
-      endSlice();
-    } else {
+  boolean advanceAfterNames() {
+    if (members.prepare()) {
       return members.writeNext(groups());
     }
+    endSlice();
     return true;
   }
 
@@ -50,6 +47,9 @@ final class WriteTask extends NameTask {
     names().commit();
     tree().commit();
     groups().commit();
+    if (table != null) {
+      table.commit();
+    }
     long[] counts = Arrays.copyOf(groupsBySize, GroupSizeHistogram.bucket(largest) + 1);
     return new TaskSummary(nameCount, 0, 0, 0, largest, Longs.asList(counts));
   }
@@ -60,12 +60,15 @@ final class WriteTask extends NameTask {
     }
   }
 
-  private void writeName() {
-    readName();
+  @Override
+  void takeName() {
     nameCount++;
     names().add(high, low, 0, address(nameLink), isLeaf ? 1 : 0, groupHigh, groupLow, groupSize);
     if (hasHook) {
       tree().addHook(low, high, address(treeLink), (int) hooks.get(3), hooks.get(4), hooks.get(5));
+    }
+    if (table != null && !isLeaf) {
+      table.keepAnchor(low, high);
     }
     if (memberPartition() == context.task) {
       members.add(sizeKey(groupSize), groupLow, groupHigh, nameLink, treeLink);

@@ -29,13 +29,13 @@ public final class LocalBuild {
 
   private final BuildSpec spec;
   private final Path folder;
-  private final ObjIntConsumer<ContractTask> linksOfShard;
+  private final ObjIntConsumer<LinkTask> linksOfShard;
   private final List<TaskSummary> summaries = new ArrayList<>();
   private int scratchFiles;
 
   record Address(BuildStep.Input input, int task) {}
 
-  public LocalBuild(BuildSpec spec, Path folder, ObjIntConsumer<ContractTask> linksOfShard) {
+  public LocalBuild(BuildSpec spec, Path folder, ObjIntConsumer<LinkTask> linksOfShard) {
     this.spec = spec;
     this.folder = folder;
     this.linksOfShard = linksOfShard;
@@ -49,6 +49,10 @@ public final class LocalBuild {
     do {
       runStep();
     } while (advance());
+    return totals();
+  }
+
+  ForestTotals totals() {
     return TaskSummary.totals(summaries);
   }
 
@@ -63,13 +67,14 @@ public final class LocalBuild {
     if (step.isLast()) {
       return false;
     }
-    blocks.keySet().removeIf(address -> !step.isReadLater(address.input));
+    blocks.keySet().removeIf(address -> !step.isReadLater(spec, address.input));
     step = step.next(spec, summaries);
     return true;
   }
 
   private TaskSummary contract(int shard) {
-    try (var task = new ContractTask(spec, ShardPart.of(spec, 0, shard), new Output(shard))) {
+    var part = ShardPart.of(spec, 0, shard);
+    try (var task = LinkTask.create(spec, part, part.length(), new Output(shard))) {
       linksOfShard.accept(task, shard);
       return task.finish();
     }

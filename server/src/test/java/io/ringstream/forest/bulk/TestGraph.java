@@ -8,6 +8,7 @@ import io.ringstream.model.ChunkBuilder;
 import io.ringstream.model.Label;
 import io.ringstream.model.LinkAddress;
 import io.ringstream.model.NameHasher;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -15,11 +16,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Links between numbered names, stored in shards. */
 final class TestGraph {
+  static final int HOURS = 8;
+
   final TreeMap<Long, Ends> links = new TreeMap<>();
 
   private final NameHasher hasher;
@@ -87,13 +91,26 @@ final class TestGraph {
     return LinkAddress.isDst(end) ? link.dst : link.src;
   }
 
-  void feed(ContractTask task, int shard, int linksPerChunk) {
-    var stored = links.subMap(LinkAddress.of(shard, 0), LinkAddress.of(shard + 1, 0));
+  /** Hours have nothing to do with the order of arrival. */
+  static int hourOf(long address) {
+    return Math.floorMod(LinkEnd.scramble(address), HOURS);
+  }
+
+  void feed(LinkTask task, int shard, int linksPerChunk) {
+    feed(task, shard, linksPerChunk, _ -> true);
+  }
+
+  void feed(LinkTask task, int shard, int linksPerChunk, Predicate<Long> isRead) {
+    List<Long> stored =
+        links.subMap(LinkAddress.of(shard, 0), LinkAddress.of(shard + 1, 0)).keySet().stream()
+            .filter(isRead)
+            .toList();
     var chunk = new ChunkBuilder();
-    for (List<Long> addresses : Lists.partition(List.copyOf(stored.keySet()), linksPerChunk)) {
+    for (List<Long> addresses : Lists.partition(stored, linksPerChunk)) {
       for (long address : addresses) {
         Ends ends = link(address);
-        chunk.add(new Link("n" + ends.src, "n" + ends.dst, Instant.EPOCH, "", List.of()));
+        Instant time = Instant.EPOCH.plus(Duration.ofHours(hourOf(address)));
+        chunk.add(new Link("n" + ends.src, "n" + ends.dst, time, "", List.of()));
       }
 
       long[] at = addresses.stream().mapToLong(LinkAddress::position).toArray();
