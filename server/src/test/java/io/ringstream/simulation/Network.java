@@ -8,7 +8,12 @@ import io.ringstream.controller.protocol.BuildMessages.RunTask;
 import io.ringstream.controller.protocol.ControllerMessages.PollWatermark;
 import io.ringstream.directory.DirectoryMessages.LookUp;
 import io.ringstream.directory.DirectoryMessages.ReadPages;
+import io.ringstream.home.Attempt;
 import io.ringstream.home.GridRoute;
+import io.ringstream.home.HomeMessages.BindNames;
+import io.ringstream.home.HomeMessages.CarryLetters;
+import io.ringstream.home.HomeMessages.ClaimNames;
+import io.ringstream.home.HomeMessages.EnterAttempt;
 import io.ringstream.home.HomeMessages.LookUpAtHome;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.rpc.RpcRequest;
@@ -40,6 +45,7 @@ final class Network {
   private final Map<Integer, Long> slownessMicros = new HashMap<>();
   private final Set<List<?>> buildStepsSeen = new HashSet<>();
   private final SetMultimap<List<?>, RingEpochId> ringEpochsByEra = HashMultimap.create();
+  private final SetMultimap<RingEpochId, Attempt> repeats = HashMultimap.create();
   private List<Integer> headAndLeader = List.of();
   private Listener listener = (_, _, _) -> {};
   private Meter meter = (_, _, _, _, _) -> {};
@@ -175,6 +181,26 @@ final class Network {
     }
   }
 
+  private void overhearAttempts(RpcRequest<?> request) {
+    switch (request) {
+      case EnterAttempt enter when repeats.put(enter.ringEpoch(), enter.attempt()) ->
+          world.happened(Event.ROUND_REPEATED, enter.attempt());
+      case ClaimNames claim -> overhearLetter(claim.ringEpoch(), claim.attempt());
+      case BindNames bind -> overhearLetter(bind.ringEpoch(), bind.attempt());
+      case CarryLetters carry ->
+          overhearLetter(carry.leg().step().ringEpoch(), carry.leg().step().attempt());
+      default -> {}
+    }
+  }
+
+  private void overhearLetter(RingEpochId ringEpoch, Attempt attempt) {
+    if (attempt != null
+        && repeats.get(ringEpoch).stream()
+            .anyMatch(it -> it.kept() < attempt.number() && attempt.number() < it.number())) {
+      world.happened(Event.LETTER_OF_ABANDONED_ATTEMPT, attempt);
+    }
+  }
+
   /** Counts what the nodes' own requests reveal. */
   void overhear(int from, int to, RpcRequest<?> request) {
     String name = request.getClass().getSimpleName();
@@ -224,9 +250,11 @@ final class Network {
     if (request instanceof FeedRow row) {
       overhearRow(row.windows().getFirst().route());
     }
+    overhearAttempts(request);
     listener.heard(from, to, request);
     switch (name) {
       case "HandOverBase" -> world.happened(Event.BASE_HANDED_OVER, to);
+      case "CallRoll" -> world.happened(Event.ROLL_CALLED, to);
       case "AddStage" -> world.happened(Event.SEAL, from);
       case "CopyHistory" -> world.happened(Event.HISTORY_COPIED, from);
       case "FetchRange" -> world.happened(Event.SEGMENT_BORROWED, from);

@@ -31,6 +31,7 @@ public enum Metric {
   ROUND_PHASE_SECONDS(
       "The time of the serving forest's rounds, if this node is its head, and of their phases.",
       "phase"),
+  ROUNDS_REPEATED_TOTAL("Rounds that this node's heads have begun again without a late node."),
   ROUNDS_HELD_UP_TOTAL("Those rounds, by the node for which they waited last.", "node"),
   ROUNDS_HELD_UP_SECONDS_TOTAL("How long they waited for that node alone.", "node"),
   INDEX_LAG_LINKS("Links in this node's replicas that are not indexed, which questions must scan."),

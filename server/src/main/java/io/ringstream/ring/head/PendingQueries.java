@@ -24,7 +24,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +44,7 @@ public final class PendingQueries {
   private final EventLoop loop;
   private final HomeQuestionResolver resolver;
   private final RoundPlanner planner;
+  private final RoundRunner runner;
   private final Runnable onResolved;
   private final List<Question> unread = new ArrayList<>();
 
@@ -53,6 +53,12 @@ public final class PendingQueries {
    * arrival.
    */
   private final Set<Question> waiting = new LinkedHashSet<>();
+
+  /** For each ring message's question that waits for a lookup, how to make that lookup again. */
+  private final Set<Runnable> secondLooks = new LinkedHashSet<>();
+
+  /** Lookups from before the last {@link #startOver} count for nothing. */
+  private long startsOver;
 
   /** Shared by token, in entities. */
   private final FairShareLimiter clients = new FairShareLimiter(MAX_ENTITY_LOOKUPS);
@@ -117,10 +123,15 @@ public final class PendingQueries {
   }
 
   PendingQueries(
-      EventLoop loop, HomeQuestionResolver resolver, RoundPlanner planner, Runnable onResolved) {
+      EventLoop loop,
+      HomeQuestionResolver resolver,
+      RoundPlanner planner,
+      RoundRunner runner,
+      Runnable onResolved) {
     this.loop = loop;
     this.resolver = resolver;
     this.planner = planner;
+    this.runner = runner;
     this.onResolved = onResolved;
   }
 
@@ -151,6 +162,21 @@ public final class PendingQueries {
   void resolve(int retired) {
     resolveInGroups(
         List.copyOf(waiting), retired, question -> question.isSmall() && question.resolved != null);
+  }
+
+  /**
+   * Makes every lookup again, after a node has been left out. It may have been waiting for that
+   * node, or have found a name of the attempt that was abandoned, whose set the ring will never
+   * have.
+   */
+  void startOver(int retired) {
+    startsOver++;
+    for (Question question : waiting) {
+      question.resolved = null;
+      question.underway = null;
+    }
+    resolveInGroups(List.copyOf(waiting), retired, Question::isSmall);
+    List.copyOf(secondLooks).forEach(Runnable::run);
   }
 
   /** The first stage that a waiting question still needs in the ring, or else {@code retired}. */
@@ -264,21 +290,42 @@ public final class PendingQueries {
     if (!lacksLook(question, watermark)) {
       return completedFuture(known);
     }
-    Supplier<CompletableFuture<List<EntityLookup>>> secondLook =
-        () ->
-            resolver.resolveMissing(
-                question.ask.entityLookups(),
-                known,
-                new Look(retired, watermark, 0, planner.attempt()));
+    var found = new CompletableFuture<List<EntityLookup>>();
+    Runnable secondLook =
+        () -> {
+          long asked = startsOver;
+          loop.when(
+              runner.watched(
+                  resolver.resolveMissing(
+                      question.ask.entityLookups(), known, runner.look(retired, watermark, 0))),
+              found::complete,
+              failure -> {
+                if (asked == startsOver) {
+                  found.completeExceptionally(failure);
+                }
+              });
+        };
+    secondLooks.add(secondLook);
+    found.whenComplete((_, _) -> secondLooks.remove(secondLook));
     Lookup held = question.isHeld() ? question.underway : null;
-    return (held != null && held.moment().covers(watermark)
-            ? held.entityLookups().exceptionallyCompose(_ -> secondLook.get())
-            : secondLook.get())
-        .exceptionally(
-            _ -> {
-              question.reply.completeExceptionally(RpcException.declined("a home is out of reach"));
-              return known;
-            });
+    if (held != null && held.moment().covers(watermark)) {
+      held.entityLookups()
+          .whenComplete(
+              (all, failure) -> {
+                if (failure == null) {
+                  found.complete(all);
+                } else if (!found.isDone()) {
+                  secondLook.run();
+                }
+              });
+    } else {
+      secondLook.run();
+    }
+    return found.exceptionally(
+        _ -> {
+          question.reply.completeExceptionally(RpcException.declined("a home is out of reach"));
+          return known;
+        });
   }
 
   /** Refuses the questions that have timed out. */
@@ -334,8 +381,9 @@ public final class PendingQueries {
     var moment = new Moment(heldFor == null ? planner.watermark() : heldFor.watermark(), heldFor);
     Look look =
         heldFor == null
-            ? new Look(retired, Long.MAX_VALUE, 0, planner.attempt())
-            : new Look(retired, heldFor.watermark(), heldFor.number(), planner.attempt());
+            ? runner.look(retired, Long.MAX_VALUE, 0)
+            : runner.look(retired, heldFor.watermark(), heldFor.number());
+    long asked = startsOver;
     var lookup = new CompletableFuture<List<EntityLookup>>();
     int end = 0;
     for (Question question : asking) {
@@ -345,9 +393,12 @@ public final class PendingQueries {
           new Lookup(lookup.thenApply(all -> all.subList(from, to)), retired, moment);
     }
     loop.when(
-        resolver.resolveMissing(entities, known, look),
+        runner.watched(resolver.resolveMissing(entities, known, look)),
         found -> {
           lookup.complete(found);
+          if (asked != startsOver) {
+            return;
+          }
           for (Question question : asking) {
             List<EntityLookup> own = requireNonNull(question.underway).entityLookups().resultNow();
             question.resolved = new Resolved(own, retired, moment);
@@ -356,7 +407,9 @@ public final class PendingQueries {
           onResolved.run();
         },
         failure -> {
-          asking.forEach(question -> question.underway = null);
+          if (asked == startsOver) {
+            asking.forEach(question -> question.underway = null);
+          }
           lookup.completeExceptionally(failure);
         });
   }

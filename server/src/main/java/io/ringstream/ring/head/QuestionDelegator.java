@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.ringstream.forest.EntityLookup;
+import io.ringstream.home.Attempt;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.loop.LoopRpc;
@@ -71,7 +72,11 @@ final class QuestionDelegator implements NameResolver {
   }
 
   private CompletableFuture<ResolvedNames> ask(Look look, List<EntityLookup> names) {
-    turn = (turn + 1) % nodes.size();
+    List<Integer> out = Attempt.outOf(look.attempt());
+    int tries = nodes.size();
+    do {
+      turn = (turn + 1) % nodes.size();
+    } while (out.contains(nodes.get(turn)) && --tries > 0);
 
     var request =
         new ResolveNames(

@@ -132,9 +132,10 @@ public final class RingHead {
             generation.base(),
             requireNonNull(generation.ring().homes()),
             ReadPolicy.of(GenerationPurpose.of(generation, metadata)));
-    this.runner = new RoundRunner(context, generation, planner, sender, this::proceed);
+    this.runner =
+        new RoundRunner(context, generation, planner, sender, this::proceed, this::lookAgain);
     var resolver = new HomeQuestionResolver(new HomeClient(context.endpoint()), generation, sets);
-    this.questions = new PendingQueries(context.loop(), resolver, planner, this::proceed);
+    this.questions = new PendingQueries(context.loop(), resolver, planner, runner, this::proceed);
     this.progress = new CheckpointTracker(generation.base());
     this.lastSent = generation.base();
     // The first ring message is empty, and comes back when the stage has opened.
@@ -209,6 +210,10 @@ public final class RingHead {
           .questions()
           .forEach(question -> question.reply.completeExceptionally(PendingQueries.notServing()));
     }
+  }
+
+  private void lookAgain() {
+    questions.startOver(retired);
   }
 
   private boolean knowsShardsOf(WatermarkResponse target) {

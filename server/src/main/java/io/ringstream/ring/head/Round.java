@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNullElse;
 
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
+import io.ringstream.home.Attempt;
 import io.ringstream.home.GridRoute;
 import io.ringstream.home.Straggler;
 import io.ringstream.home.WindowFeeder;
@@ -22,10 +23,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** The windows of one round, and the sum of those that have come back. */
+/** The windows of one attempt at a round, and the sum of those that have come back. */
 final class Round {
   private final long number;
   private final WindowFeeder.Context shared;
@@ -35,10 +37,13 @@ final class Round {
   private final List<Range> ranges;
   private final Set<Range> open;
   private final long beganMillis;
-  private final long fedBefore;
+  private final RingCheckpoint start;
   private final long[] ends;
   private final Map<Integer, Straggler> stragglers = new TreeMap<>();
   private final List<byte[]> bundles = new ArrayList<>();
+  private final List<Fed> fed = new ArrayList<>();
+  private final Set<Integer> feeders = new TreeSet<>();
+  private boolean awaitsHomes;
   private boolean followsPlan;
   private long links;
   private JobMatchCounts counts;
@@ -54,6 +59,9 @@ final class Round {
    *     positions
    */
   record Range(int shard, long from, long to, int turn, boolean mayGoOn) {}
+
+  /** A window that has come back, after reading so many positions. */
+  record Fed(long positions, long links, WindowOutcome outcome) {}
 
   Round(
       long number,
@@ -73,7 +81,8 @@ final class Round {
     this.ranges = ranges;
     this.open = new HashSet<>(ranges);
     this.beganMillis = nowMillis;
-    this.fedBefore = start.fed();
+    this.start = start;
+    this.awaitsHomes = shared.attempt() != null && shared.attempt().isRepeat();
     this.ends = start.positions().clone();
     this.links = start.links();
     this.counts = start.counts();
@@ -83,7 +92,37 @@ final class Round {
     }
   }
 
-  /** Rounds count from 1 in each ring epoch. */
+  /** The next attempt at the same windows. */
+  Round repeatedAs(Attempt next, long nowMillis) {
+    var again = new WindowFeeder.Context(shared.ringEpoch(), era(), watermark(), retired(), next);
+    return new Round(
+        next.number(), again, start, goal, ranges, policy, answersQuestions, nowMillis);
+  }
+
+  /** Null below feature level 3, at which it cannot be abandoned. */
+  @Nullable Attempt attempt() {
+    return shared.attempt();
+  }
+
+  /** Whether it is a repeat that some home has yet to enter. */
+  boolean awaitsHomes() {
+    return awaitsHomes;
+  }
+
+  void homesEntered() {
+    awaitsHomes = false;
+  }
+
+  /** The nodes that have been asked for its windows, or to hand them out. */
+  Set<Integer> feeders() {
+    return feeders;
+  }
+
+  List<Fed> fed() {
+    return fed;
+  }
+
+  /** Attempts count from 1 in each ring epoch. */
   long number() {
     return number;
   }
@@ -159,6 +198,7 @@ final class Round {
         requireNonNullElse(
             outcome.straggler(), new Straggler(outcome.lastHome(), outcome.lateMillis()));
     stragglers.merge(last.node(), last, Straggler::orLater);
+    fed.add(new Fed(reached - range.from(), reply.links(), outcome));
     links += reply.links();
     counts = counts.plus(reply.counts());
     newNames += outcome.newNames();
@@ -179,7 +219,7 @@ final class Round {
   }
 
   boolean isComplete() {
-    return open.isEmpty();
+    return open.isEmpty() && !awaitsHomes;
   }
 
   /** The number of retired stages through which its windows resolve their sets. */
@@ -197,7 +237,7 @@ final class Round {
 
   /** How many positions it covers. */
   long size() {
-    return LongStream.of(ends).sum() - fedBefore;
+    return LongStream.of(ends).sum() - start.fed();
   }
 
   long[] ends() {

@@ -1,6 +1,7 @@
 package io.ringstream.ring.head;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
 import io.ringstream.forest.ForestTotals;
@@ -31,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A <i>round</i> is one range of each shard, cut into windows that all run at once. The next
  * round begins only when every name of this one is bound, so between rounds the homes and the
  * bundles describe exactly the links before some positions. Only there does an era end or a
- * question enter the ring. The ring gets nothing of a round that has not ended.
+ * question enter the ring. The ring gets nothing of a round that has not ended, and nothing is
+ * counted before then. So a round can be abandoned and {@linkplain #repeat repeated}.
  */
 final class RoundPlanner {
   /** A large round passes the ring in parts, so that its stages work at the same time. */
@@ -60,10 +62,11 @@ final class RoundPlanner {
   /** The last point whose bundles have all been taken. */
   private RingCheckpoint taken;
 
-  /** The latest that has begun. */
-  private @Nullable Attempt attempt;
+  /** The latest attempt that has begun, and the latest that has ended. */
+  private long begun;
 
-  private long rounds;
+  private long kept;
+  private boolean homesKnowAttempts;
   private int era;
   private int lastRequestedStage;
   private final Deque<byte[]> bundles = new ArrayDeque<>();
@@ -134,8 +137,13 @@ final class RoundPlanner {
     catchUp.noteSaved(LongStream.of(newest.positions()).sum());
   }
 
-  @Nullable Attempt attempt() {
-    return attempt;
+  /** The latest attempt, as a lookup names it. Null if its letters did not. */
+  @Nullable Attempt attempt(Attempts attempts) {
+    return homesKnowAttempts ? attempts.plan(begun, kept) : null;
+  }
+
+  Optional<Round> roundUnderWay() {
+    return state instanceof Feeding feeding ? Optional.of(feeding.round()) : Optional.empty();
   }
 
   Wait waitsFor() {
@@ -153,9 +161,7 @@ final class RoundPlanner {
 
   /** The round under way, if it reaches the target and its homes will know when it has ended. */
   Optional<Round> awaitableRound() {
-    return state instanceof Feeding feeding
-        ? Optional.of(feeding.round()).filter(it -> it.followsPlan() && it.reachesWatermark())
-        : Optional.empty();
+    return roundUnderWay().filter(it -> it.followsPlan() && it.reachesWatermark());
   }
 
   /** The first stage that a round under way needs in the ring, or else {@code retired}. */
@@ -203,32 +209,62 @@ final class RoundPlanner {
     if (wait != Wait.NONE || nowMillis < pace.nextStartMillis()) {
       return Optional.empty();
     }
-    attempt = attempts.plan(rounds + 1, rounds);
+    Attempt attempt = attempts.plan(++begun, kept);
+    homesKnowAttempts = attempt != null;
     var shared = new WindowFeeder.Context(ringEpoch, era, target.watermark(), retired, attempt);
     long maxLinks = policy.givesWay() && !answersQuestions ? catchUp.beginRound() : Long.MAX_VALUE;
     List<Range> ranges = rangesTowards(target.positions(), maxLinks);
     var round =
-        new Round(++rounds, shared, reached, target, ranges, policy, answersQuestions, nowMillis);
+        new Round(begun, shared, reached, target, ranges, policy, answersQuestions, nowMillis);
     state = new Feeding(target, round);
     return Optional.of(round);
   }
 
+  /**
+   * Abandons the attempt under way, and begins the next. No era ends and no question enters the
+   * ring in between, since the homes may still have names of the abandoned one.
+   */
+  Round repeat(long nowMillis, Attempts attempts) {
+    Feeding abandoned = feeding();
+    checkState(homesKnowAttempts, "the homes could not undo that round");
+    Round round =
+        abandoned.round().repeatedAs(requireNonNull(attempts.plan(++begun, kept)), nowMillis);
+    state = new Feeding(abandoned.target(), round);
+    return round;
+  }
+
+  /** Notes that every home has entered the repeat under way. */
+  void homesEntered(long nowMillis) {
+    feeding().round().homesEntered();
+    endIfComplete(nowMillis);
+  }
+
   /** Returns the rest of the range, if the window stopped short. That must be fed too. */
   Optional<Range> windowEnded(Range range, WindowResponse reply, long nowMillis) {
-    if (!(state instanceof Feeding(WatermarkResponse target, Round round))) {
-      throw new IllegalStateException(range + " came back between rounds");
-    }
-    Optional<Range> rest = round.add(range, reply);
-    eraFill.add(policy.replayLinks(reply.reached() - range.from(), reply.links()), reply.outcome());
+    Optional<Range> rest = feeding().round().add(range, reply);
+    endIfComplete(nowMillis);
+    return rest;
+  }
+
+  private Feeding feeding() {
+    checkState(state instanceof Feeding, "a reply came back between rounds");
+    return (Feeding) state;
+  }
+
+  private void endIfComplete(long nowMillis) {
+    Round round = feeding().round();
     if (round.isComplete()) {
+      kept = round.number();
+      round
+          .fed()
+          .forEach(it -> eraFill.add(policy.replayLinks(it.positions(), it.links()), it.outcome()));
       bundles.addAll(round.bundles());
       heldRetired = bundles.isEmpty() ? IDLE : Math.min(heldRetired, round.retired());
       heldBytes += round.bundleBytes();
       pace.roundEnded(round, nowMillis);
       eraFill.addRound(nowMillis - round.beganMillis());
-      arriveAt(target, round.ends(), round.links(), round.counts());
+      arriveAt(feeding().target(), round.ends(), round.links(), round.counts());
     }
-    return rest;
   }
 
   /** Ends the present era without waiting for it to fill. */

@@ -7,6 +7,7 @@ import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
 import io.ringstream.home.Attempt;
 import io.ringstream.home.GridRoute;
 import io.ringstream.home.HomeGrid;
+import io.ringstream.home.HomeMessages.EnterAttempt;
 import io.ringstream.home.RoundRouter;
 import io.ringstream.home.RoundRouter.Way;
 import io.ringstream.home.Straggler;
@@ -16,6 +17,10 @@ import io.ringstream.metadata.HomeAssignment;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.metrics.Metric;
+import io.ringstream.platform.rpc.Futures;
+import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.platform.rpc.RpcRequest.Done;
+import io.ringstream.ring.head.NameResolver.Look;
 import io.ringstream.ring.head.Round.Range;
 import io.ringstream.ring.protocol.RingContext;
 import io.ringstream.ring.protocol.RingSender;
@@ -24,20 +29,28 @@ import io.ringstream.shard.protocol.ShardMessages.FeedWindow;
 import io.ringstream.shard.protocol.ShardMessages.RowResponse;
 import io.ringstream.shard.protocol.ShardMessages.WindowResponse;
 import io.ringstream.shard.read.RowFeedService;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Carries out the rounds of a {@link RoundPlanner}: it has replicas feed the windows, and reports
- * back. A window that may have claimed names is never fed again: if it fails, so does the ring
- * epoch.
+ * back. If a node fails or is late, it abandons the attempt and repeats the round without that
+ * node. Only if it cannot do without does the ring epoch end.
  */
-final class RoundRunner {
+final class RoundRunner implements Lookout.Head {
+  private static final Logger LOG = LoggerFactory.getLogger(RoundRunner.class);
   private static final long RETRY_MILLIS = 20;
   private static final int REFUSALS_BEFORE_AVOIDED = 6;
+  private static final long ENTER_TIMEOUT_MILLIS = 20_000;
 
   /**
    * While a home is out of reach and cannot move, this keeps ring epochs from following each other
@@ -58,6 +71,11 @@ final class RoundRunner {
   private final RoundPlanner planner;
   private final RingSender sender;
   private final Runnable onProgress;
+  private final Runnable onLeftOut;
+  private final List<Integer> homeNodes;
+  private final Patience patience = new Patience();
+  private final Absences absences;
+  private final Lookout lookout;
   private final long startMillis;
   private final SlowHomeDetector slowHomes = new SlowHomeDetector();
   private final @Nullable RoundRouter router;
@@ -67,11 +85,12 @@ final class RoundRunner {
   private List<Integer> avoided;
   private RoundLog log;
   private RoundTimes lastRound = RoundTimes.NONE;
+  private long firstAttemptMillis;
   private long lastNewNames;
   private long lastPullMillis;
   private boolean closed;
 
-  /** One attempt at a window, from the replica on that node. */
+  /** A request for a window, to the replica on that node. */
   private record Order(Round round, Range range, int refusals, int source) {
     FeedWindow request(@Nullable GridRoute route) {
       return round.request(range, route);
@@ -83,13 +102,18 @@ final class RoundRunner {
       ForestGeneration generation,
       RoundPlanner planner,
       RingSender sender,
-      Runnable onProgress) {
+      Runnable onProgress,
+      Runnable onLeftOut) {
     HomeAssignment homes = requireNonNull(generation.ring().homes());
     this.context = context;
     this.ringEpoch = generation.ringEpochId();
     this.planner = planner;
     this.sender = sender;
     this.onProgress = onProgress;
+    this.onLeftOut = onLeftOut;
+    this.homeNodes = homes.nodesByPartition().stream().distinct().toList();
+    this.absences = new Absences(context.endpoint(), this::returned);
+    this.lookout = new Lookout(context.endpoint(), patience, this);
     this.startMillis = context.loop().nowMillis();
     this.router = homes.usesGrid() ? new RoundRouter(new HomeGrid(homes)) : null;
     long linksPerHome =
@@ -132,22 +156,133 @@ final class RoundRunner {
     long now = context.loop().nowMillis();
     log.waited(now - lastPullMillis, planner.waitsFor());
     lastPullMillis = now;
-    planner.nextRound(now, freeBytes, answersQuestions, retired, this::plan).ifPresent(this::start);
+    planner
+        .nextRound(now, freeBytes, answersQuestions, retired, this::plan)
+        .ifPresent(
+            round -> {
+              firstAttemptMillis = now;
+              start(round);
+            });
+  }
+
+  /** How a question's lookup must be made now. See {@link Look}. */
+  Look look(int retired, long watermark, long heldFor) {
+    return new Look(retired, watermark, heldFor, planner.attempt(this::plan));
+  }
+
+  /** Looks for a late node if that lookup is overdue or fails. */
+  <T> CompletableFuture<T> watched(CompletableFuture<T> lookup) {
+    lookout.watch(lookup);
+    return lookup;
+  }
+
+  @Override
+  public Collection<Integer> awaitedNodes() {
+    return Stream.concat(
+            homesInService().stream(),
+            planner.roundUnderWay().stream().flatMap(it -> it.feeders().stream()))
+        .filter(node -> mayLeaveOut())
+        .toList();
+  }
+
+  @Override
+  public long attemptMillis() {
+    return planner
+        .roundUnderWay()
+        .map(it -> context.loop().nowMillis() - it.beganMillis())
+        .orElse(0L);
+  }
+
+  @Override
+  public void late(Set<Integer> nodes) {
+    doWithout(nodes);
   }
 
   void close() {
     closed = true;
+    absences.close();
   }
 
   private @Nullable Attempt plan(long number, long kept) {
     return context.metadataCache().metadata().featureLevel() < FeatureLevels.THIRD
         ? null
-        : new Attempt(number, kept, List.of());
+        : new Attempt(number, kept, absences.out());
+  }
+
+  private List<Integer> homesInService() {
+    return homeNodes;
+  }
+
+  private boolean canDoWithout(int node) {
+    return !homeNodes.contains(node);
+  }
+
+  private void returned(int node) {
+    LOG.debug("Generation {} uses node {} again", ringEpoch.generation(), node);
+  }
+
+  private boolean mayLeaveOut() {
+    return !closed && planner.attempt(this::plan) != null;
+  }
+
+  /** Leaves out those of the nodes that it can, and returns whether there was one. */
+  private boolean doWithout(Set<Integer> nodes) {
+    var left = new ArrayList<Integer>();
+    for (int node : nodes) {
+      if (mayLeaveOut() && !absences.isSilent(node) && canDoWithout(node)) {
+        absences.leaveOut(node);
+        left.add(node);
+      }
+    }
+    if (left.isEmpty()) {
+      return false;
+    }
+    LOG.info(
+        "Generation {} goes on without the nodes {}, which are late or gone",
+        ringEpoch.generation(),
+        left);
+    if (planner.roundUnderWay().isPresent()) {
+      context.counters().add(Metric.ROUNDS_REPEATED_TOTAL, 1);
+      patience.abandoned();
+      start(planner.repeat(context.loop().nowMillis(), this::plan));
+    }
+    onLeftOut.run();
+    return true;
+  }
+
+  private boolean isUnderWay(Round round) {
+    return !closed && planner.roundUnderWay().filter(round::equals).isPresent();
+  }
+
+  private void tellHomesOf(Round repeat) {
+    var request = new EnterAttempt(ringEpoch, requireNonNull(repeat.attempt()));
+    var replies = new ArrayList<CompletableFuture<Done>>();
+    for (int node : homesInService()) {
+      replies.add(context.endpoint().peers().call(node, request, ENTER_TIMEOUT_MILLIS));
+      context.loop().when(replies.getLast(), _ -> {}, _ -> fail(repeat, node));
+    }
+    context
+        .loop()
+        .when(
+            Futures.all(replies),
+            _ -> {
+              if (isUnderWay(repeat)) {
+                planner.homesEntered(context.loop().nowMillis());
+                goOnWith(repeat);
+              }
+            },
+            _ -> {});
   }
 
   private void start(Round round) {
+    lookout.watch(() -> isUnderWay(round));
+    if (round.awaitsHomes()) {
+      tellHomesOf(round);
+    }
     List<Order> orders = round.ranges().stream().map(range -> order(round, range, 0)).toList();
-    if (router != null && planner.pace().gainsFrom(router.grid(), round)) {
+    if (router != null
+        && planner.pace().gainsFrom(router.grid(), round)
+        && orders.stream().map(Order::source).noneMatch(absences::isSilent)) {
       feedByRows(router, round, orders);
     } else {
       orders.forEach(this::feedDirectly);
@@ -163,23 +298,34 @@ final class RoundRunner {
                 Comparator.comparing((Integer node) -> node != round.leaderOf(shard))
                     .thenComparing(context.metadataCache().readiness().bestFirstIn(shard)))
             .toList();
-    List<Integer> fit =
-        all.stream()
-            .filter(node -> !avoided.contains(node) || refusals >= REFUSALS_BEFORE_AVOIDED)
-            .toList();
-    List<Integer> replicas = fit.isEmpty() ? all : fit;
+    List<Integer> answering = preferring(all, node -> !absences.isSilent(node));
+    List<Integer> replicas =
+        preferring(answering, node -> !isUnfit(node) || refusals >= REFUSALS_BEFORE_AVOIDED);
     int source = replicas.get((range.turn() + refusals) % replicas.size());
     return new Order(round, range, refusals, source);
   }
 
-  private void feedUnlessClosed(Round round, Range range, int refusals) {
-    round.leavePlan();
-    if (!closed) {
+  private static List<Integer> preferring(List<Integer> nodes, Predicate<Integer> isFit) {
+    List<Integer> fit = nodes.stream().filter(isFit).toList();
+    return fit.isEmpty() ? nodes : fit;
+  }
+
+  private boolean isUnfit(int node) {
+    return avoided.contains(node) || absences.isOut(node);
+  }
+
+  private void feedApart(Round round, Range range, int refusals) {
+    if (isUnderWay(round)) {
+      round.leavePlan();
       feedDirectly(order(round, range, refusals));
     }
   }
 
   private void feedDirectly(Order order) {
+    if (absences.isSilent(order.source())) {
+      retry(order);
+      return;
+    }
     var request = new FeedRow(List.of(order.source()), List.of(order.request(null)));
     await(
         List.of(order),
@@ -204,7 +350,7 @@ final class RoundRunner {
             way,
             steps,
             orders.stream().map(Order::source).toList(),
-            node -> node == context.endpoint().self() || avoided.contains(node))) {
+            node -> node == context.endpoint().self() || isUnfit(node))) {
       List<Order> own =
           orders.stream().filter(it -> row.routes().containsKey(it.source())).toList();
       var request =
@@ -226,15 +372,18 @@ final class RoundRunner {
   }
 
   private void await(List<Order> orders, int node, CompletableFuture<RowResponse> response) {
+    Round round = orders.getFirst().round();
+    round.feeders().add(node);
+    orders.forEach(order -> round.feeders().add(order.source()));
     context
         .loop()
         .when(
             response,
             row -> {
               if (row.windows().isEmpty()) {
-                fail(row.suspect());
+                fail(round, row.suspect());
               }
-              for (int i = 0; i < row.windows().size(); i++) {
+              for (int i = 0; i < row.windows().size() && isUnderWay(round); i++) {
                 WindowResponse reply = row.windows().get(i).response();
                 if (reply == null) {
                   retry(orders.get(i));
@@ -247,7 +396,7 @@ final class RoundRunner {
               if (RowFeedService.isDeclined(failure)) {
                 orders.forEach(this::retry);
               } else {
-                fail(node);
+                fail(round, node);
               }
             });
   }
@@ -258,24 +407,31 @@ final class RoundRunner {
         .loop()
         .after(
             RETRY_MILLIS * Math.min(refusals, 10),
-            () -> feedUnlessClosed(declined.round(), declined.range(), refusals + 1));
+            () -> feedApart(declined.round(), declined.range(), refusals + 1));
   }
 
   private void accept(Order order, WindowResponse reply) {
-    long now = context.loop().nowMillis();
-    Round round = order.round();
-    WindowOutcome outcome = reply.outcome();
-    Optional<Range> rest = planner.windowEnded(order.range(), reply, now);
-    log.windowEnded(reply.reached() - order.range().from(), outcome);
-    sums.windowEnded(reply.links(), outcome);
-    slowHomes.windowEnded(outcome.lastHome(), outcome.lateMillis());
-    context.counters().add(Metric.LINKS_ENTERED_TOTAL, outcome.joins());
-    rest.ifPresent(range -> feedUnlessClosed(round, range, order.refusals()));
+    planner
+        .windowEnded(order.range(), reply, context.loop().nowMillis())
+        .ifPresent(rest -> feedApart(order.round(), rest, order.refusals()));
+    goOnWith(order.round());
+  }
+
+  private void goOnWith(Round round) {
     if (round.isComplete()) {
-      log = log.roundEnded(round.beganMillis(), now, round.era(), outcome.steps());
+      long now = context.loop().nowMillis();
+      for (Round.Fed window : round.fed()) {
+        log.windowEnded(window.positions(), window.outcome());
+        sums.windowEnded(window.links(), window.outcome());
+        slowHomes.windowEnded(window.outcome().lastHome(), window.outcome().lateMillis());
+        context.counters().add(Metric.LINKS_ENTERED_TOTAL, window.outcome().joins());
+      }
+      WindowOutcome outcome = round.fed().getLast().outcome();
+      patience.roundEnded(now - round.beganMillis());
+      log = log.roundEnded(firstAttemptMillis, now, round.era(), outcome.steps());
       lastRound =
           new RoundTimes(
-              round.beganMillis(),
+              firstAttemptMillis,
               now,
               outcome.steps(),
               round.stragglers().stream().reduce(Straggler.NONE, Straggler::orLater));
@@ -308,7 +464,11 @@ final class RoundRunner {
     }
   }
 
-  private void fail(int suspect) {
+  private void fail(Round round, int suspect) {
+    boolean mayRepeat = suspect != RpcException.NOBODY && !patience.isExhausted();
+    if (!isUnderWay(round) || (mayRepeat && doWithout(Set.of(suspect)))) {
+      return;
+    }
     long waitMillis = startMillis + MIN_EPOCH_MILLIS - context.loop().nowMillis();
     context.loop().after(Math.max(0, waitMillis), () -> sender.reportFailure(suspect));
   }
