@@ -74,11 +74,7 @@ final class RingRequests {
     RingReconciler ring = active.reconcilers().ring;
     return active
         .rounds()
-        .pendingRequest(
-            pendingState ->
-                ring.broken(
-                    pendingState, report.ringEpoch(), report.suspect(), report.slowSender()),
-            _ -> Done.DONE);
+        .pendingRequest(pendingState -> ring.broken(pendingState, report), _ -> Done.DONE);
   }
 
   /**

@@ -273,7 +273,15 @@ public final class DirectoryServer {
               .get(wanted.partition(), files -> files.provisional().has(key))) {
         return readProvisional(key, request);
       }
-      Path folder = folders.export(request.export(), wanted.from());
+      // A host that has been replaced may have sealed a stage that the ring then went on building.
+      Path folder =
+          metadataCache
+              .metadata()
+              .forests()
+              .generation(request.export())
+              .filter(it -> it.ring().has(wanted.from()) && wanted.from() < it.directory().sealed())
+              .map(it -> folders.export(it, wanted.from()))
+              .orElseThrow(() -> RpcException.declined("that stage is not sealed here"));
       return readExport(folder.resolve(wanted.exportName()), request);
     }
     LocalPartitions store = store(wanted.generation());

@@ -1,7 +1,7 @@
 package io.ringstream.directory;
 
 import io.ringstream.forest.file.ForestFileId;
-import io.ringstream.metadata.RingEpochId;
+import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.platform.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * forest/G/P/F-T.KIND             the replica of partition P of generation G: stages F to before T
  * forest/G/P/epoch-L.F-T.KIND     its provisional files, which ring epoch L wrote
  * stages/G-S.journal              the journal of stage S, while the stage is in the ring
- * stages/G-L-S.export/            the files that the host of stage S wrote in ring epoch L
+ * stages/G-L-S-T.export/          the files of stage S in ring epoch L, whose host began in term T
  * build/G/                        the outputs of the tasks that build the base of generation G
  * </pre>
  */
@@ -45,9 +45,12 @@ public record ForestFolders(Path data) {
     return stages().resolve(generation + "-" + stage + ".journal");
   }
 
-  public Path export(RingEpochId ringEpoch, int stage) {
+  /** The stage must be in the generation's ring. */
+  public Path export(ForestGeneration generation, int stage) {
+    long term = generation.ring().assignment(stage).term();
     return stages()
-        .resolve(ringEpoch.generation() + "-" + ringEpoch.ringEpoch() + "-" + stage + ".export");
+        .resolve(
+            generation.id() + "-" + generation.ringEpoch() + "-" + stage + "-" + term + ".export");
   }
 
   /** The id of a finished file in a partition's folder, whether or not it is provisional. */

@@ -6,7 +6,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 
 /** Zeroed memory outside the heap that doubles as it is appended to. */
-final class GrowingMemory implements ByteRange, AutoCloseable {
+public final class GrowingMemory implements ByteRange, AutoCloseable {
   private OffHeapMemory memory = new OffHeapMemory(0);
   private long size;
 
@@ -22,7 +22,7 @@ final class GrowingMemory implements ByteRange, AutoCloseable {
     return size - bytes;
   }
 
-  long append(ByteBuffer bytes) {
+  public long append(ByteBuffer bytes) {
     long offset = extend(bytes.remaining());
     MemorySegment.copy(MemorySegment.ofBuffer(bytes), 0, segment(), offset, bytes.remaining());
     return offset;

@@ -174,7 +174,7 @@ public record ForestGeneration(
         id,
         jobsThrough,
         ringEpoch + 1,
-        open,
+        open.restarted(),
         directory.withSealed(directory.retired()),
         start,
         floor,

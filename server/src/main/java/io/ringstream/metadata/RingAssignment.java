@@ -1,5 +1,7 @@
 package io.ringstream.metadata;
 
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
 import io.ringstream.platform.rpc.RpcException;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,17 +16,28 @@ import org.jspecify.annotations.Nullable;
  * @param firstStage the number of the first of {@code stages}; all before it have been retired
  * @param stages the stages that are in memory
  * @param homes null unless the generation has eras
+ * @param term grows whenever the head or a stage's host is replaced, or a message is lost, within
+ *     the ring epoch. It is a fencing token: messages of an older term are refused.
  */
 public record RingAssignment(
     StageAssignment head,
     int firstStage,
     List<StageAssignment> stages,
-    @Nullable HomeAssignment homes) {
+    @Nullable HomeAssignment homes,
+    @Since(FeatureLevels.THIRD) long term) {
   public static final RingAssignment NONE =
       new RingAssignment(new StageAssignment(RpcException.NOBODY, 0), 0, List.of());
 
   public RingAssignment(StageAssignment head, int firstStage, List<StageAssignment> stages) {
     this(head, firstStage, stages, null);
+  }
+
+  public RingAssignment(
+      StageAssignment head,
+      int firstStage,
+      List<StageAssignment> stages,
+      @Nullable HomeAssignment homes) {
+    this(head, firstStage, stages, homes, 0);
   }
 
   /** The number of the next stage to be opened. */
@@ -55,12 +68,22 @@ public record RingAssignment(
         || (homes != null && homes.nodesByPartition().contains(node));
   }
 
+  public RingAssignment inTerm(long next) {
+    return new RingAssignment(head, firstStage, stages, homes, next);
+  }
+
+  /** The same nodes at the start of a ring epoch. */
+  RingAssignment restarted() {
+    return new RingAssignment(
+        head.inTerm(0), firstStage, stages.stream().map(it -> it.inTerm(0)).toList(), homes);
+  }
+
   public RingAssignment withHead(StageAssignment assignment) {
-    return new RingAssignment(assignment, firstStage, stages, homes);
+    return new RingAssignment(assignment, firstStage, stages, homes, term);
   }
 
   public RingAssignment with(HomeAssignment assignment) {
-    return new RingAssignment(head, firstStage, stages, assignment);
+    return new RingAssignment(head, firstStage, stages, assignment, term);
   }
 
   /** Replaces a stage's assignment, or adds that of the next stage. */
@@ -71,7 +94,7 @@ public record RingAssignment(
     } else {
       all.set(stage - firstStage, assignment);
     }
-    return new RingAssignment(head, firstStage, List.copyOf(all), homes);
+    return new RingAssignment(head, firstStage, List.copyOf(all), homes, term);
   }
 
   /** Keeps only the stages from {@code from} to before {@code to}. */
@@ -80,6 +103,7 @@ public record RingAssignment(
         head,
         from,
         IntStream.range(from, to).filter(this::has).mapToObj(this::assignment).toList(),
-        homes);
+        homes,
+        term);
   }
 }

@@ -100,7 +100,7 @@ public record ViewMemory(ClusterMetadata metadata) {
     return sparesStages() ? 3 : 2;
   }
 
-  double mainStagesPerNode() {
+  public double mainStagesPerNode() {
     return MemoryBudget.STAGES_PER_NODE - (sparesStages() ? STAGES_FOR_SHARES * usedPart() : 0);
   }
 

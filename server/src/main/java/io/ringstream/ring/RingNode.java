@@ -20,7 +20,9 @@ import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.metrics.Counters;
 import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.platform.rpc.RpcRequest.Done;
+import io.ringstream.ring.head.HeadTakeover;
 import io.ringstream.ring.head.HomeNameResolver;
 import io.ringstream.ring.head.PendingQueries;
 import io.ringstream.ring.head.QuestionIntake;
@@ -34,6 +36,9 @@ import io.ringstream.ring.protocol.RingMessages.LookupRequest;
 import io.ringstream.ring.protocol.RingMessages.RingMessage;
 import io.ringstream.ring.protocol.RingMessages.RingResult;
 import io.ringstream.ring.protocol.RingMessages.WaitingForStage;
+import io.ringstream.ring.protocol.TakeoverMessages.DescribeStage;
+import io.ringstream.ring.protocol.TakeoverMessages.RefeedStage;
+import io.ringstream.ring.protocol.ToStage;
 import io.ringstream.ring.stage.HostedStage;
 import io.ringstream.ring.stage.StageRunner;
 import java.nio.file.Files;
@@ -47,7 +52,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +69,7 @@ public final class RingNode {
   private final Duration scrubEvery;
   private final Map<StageId, HostedStage> stages = new LinkedHashMap<>();
   private final Map<RingEpochId, RingHead> heads = new LinkedHashMap<>();
+  private final Map<RingEpochId, HeadTakeover> takeovers = new LinkedHashMap<>();
   private volatile List<NodeReport.JournalStatus> report = List.of();
 
   /** The generations that may have files here; null until the folder has been looked at. */
@@ -90,13 +98,23 @@ public final class RingNode {
     this.incarnation = incarnation;
     this.scrubEvery = config.scrubEvery();
     DurableFiles.createDirectories(folders.stages());
-    endpoint.serve(RingMessage.class, ringMessage -> receive(ringMessage, AWAIT_METADATA_TRIES));
+    serveAtStage(
+        RingMessage.class,
+        (runner, ringMessage) -> {
+          runner.receive(ringMessage);
+          return Done.DONE;
+        });
+    serveAtStage(
+        RefeedStage.class,
+        (runner, page) -> {
+          runner.refeed(page);
+          return Done.DONE;
+        });
+    serveAtStage(DescribeStage.class, (runner, _) -> runner.describe());
     endpoint.answer(
         RingResult.class,
         ringMessage -> tell(ringMessage.ringEpoch(), head -> head.returned(ringMessage)));
-    endpoint.answer(
-        WaitingForStage.class,
-        ringMessage -> tell(ringMessage.ringEpoch(), head -> head.waiting(ringMessage)));
+    endpoint.answer(WaitingForStage.class, _ -> Done.DONE);
     var intake =
         new QuestionIntake(
             context, () -> head(metadataCache.metadata().forests().serving().ringEpochId()));
@@ -145,15 +163,15 @@ public final class RingNode {
       for (int stage : generation.ring().stageNumbers().toArray()) {
         if (hosts(generation.ring().assignment(stage))) {
           var id = new StageId(generation.ringEpochId(), stage);
-          HostedStage known = stages.remove(id);
-          if (known != null) {
-            kept.put(id, known);
+          HostedStage known = stages.get(id);
+          if (known != null && known.assignment().equals(generation.ring().assignment(stage))) {
+            kept.put(id, requireNonNull(stages.remove(id)));
           } else {
             openings.add(
                 () -> stages.put(id, new HostedStage(context, generation, stage, scrubEvery)));
           }
           files.add(context.folders().journal(generation.id(), stage));
-          files.add(context.folders().export(generation.ringEpochId(), stage));
+          files.add(context.folders().export(generation, stage));
         }
       }
     }
@@ -164,7 +182,13 @@ public final class RingNode {
     arrangedVersion = metadata.version();
     // New stages come last, when the memory of the closed ones is free.
     openings.forEach(Runnable::run);
-    kept.values().forEach(stage -> stage.runner().forward());
+    stages.forEach(
+        (id, stage) ->
+            stage
+                .runner()
+                .update(
+                    metadata.forests().generation(id.ringEpoch()).orElseThrow().ring(),
+                    metadata.version()));
     arrangeHeads(metadata);
   }
 
@@ -195,18 +219,52 @@ public final class RingNode {
 
   private void arrangeHeads(ClusterMetadata metadata) {
     for (RingEpochId ringEpoch : List.copyOf(heads.keySet())) {
-      if (metadata.forests().generation(ringEpoch).isEmpty()) {
+      StageAssignment own = requireNonNull(heads.get(ringEpoch)).assignment();
+      if (metadata
+          .forests()
+          .generation(ringEpoch)
+          .filter(it -> it.ring().head().equals(own))
+          .isEmpty()) {
         requireNonNull(heads.remove(ringEpoch)).close();
       }
     }
-    for (ForestGeneration generation : metadata.forests().generations()) {
-      if (hosts(generation.ring().head())) {
-        heads
-            .computeIfAbsent(
-                generation.ringEpochId(), _ -> new RingHead(context, metadata, generation))
-            .update(metadata, generation);
+    for (RingEpochId ringEpoch : List.copyOf(takeovers.keySet())) {
+      long term = requireNonNull(takeovers.get(ringEpoch)).term();
+      if (metadata
+          .forests()
+          .generation(ringEpoch)
+          .filter(it -> it.ring().term() == term)
+          .isEmpty()) {
+        requireNonNull(takeovers.remove(ringEpoch)).close();
       }
     }
+    for (ForestGeneration generation : metadata.forests().generations()) {
+      RingEpochId ringEpoch = generation.ringEpochId();
+      if (!hosts(generation.ring().head())) {
+        continue;
+      }
+      if (heads.containsKey(ringEpoch) || generation.ring().head().term() == 0) {
+        heads
+            .computeIfAbsent(ringEpoch, _ -> new RingHead(context, metadata, generation, null))
+            .update(metadata, generation);
+      } else {
+        takeovers.computeIfAbsent(ringEpoch, _ -> takeOver(metadata, generation));
+      }
+    }
+  }
+
+  /** The head begins under the metadata in which it asked, and then takes the newest. */
+  private HeadTakeover takeOver(ClusterMetadata metadata, ForestGeneration generation) {
+    return new HeadTakeover(
+        context,
+        generation,
+        metadata.version(),
+        standing -> {
+          takeovers.remove(generation.ringEpochId());
+          heads.put(
+              generation.ringEpochId(), new RingHead(context, metadata, generation, standing));
+          arrange(context.metadataCache().metadata());
+        });
   }
 
   /**
@@ -218,17 +276,27 @@ public final class RingNode {
         && assignment.incarnation() == incarnation;
   }
 
-  /** A ring message can overtake the metadata that opens its stage. */
-  private CompletableFuture<Done> receive(RingMessage ringMessage, int tries) {
-    Optional<StageRunner> runner = runner(ringMessage.ringEpoch(), ringMessage.nextStage());
-    if (runner.isEmpty() && arrangedVersion < ringMessage.metadataVersion() && tries > 0) {
+  private <R, Q extends ToStage & RpcRequest<R>> void serveAtStage(
+      Class<Q> type, BiFunction<StageRunner, Q, R> handler) {
+    context
+        .endpoint()
+        .serve(
+            type,
+            request -> inItsTerm(request, AWAIT_METADATA_TRIES, it -> handler.apply(it, request)));
+  }
+
+  /** A request can overtake the metadata that opens its stage or begins its term. */
+  private <R> CompletableFuture<R> inItsTerm(
+      ToStage request, int tries, Function<StageRunner, R> handler) {
+    Optional<StageRunner> runner =
+        runner(request.ringEpoch(), request.nextStage()).filter(it -> it.term() == request.term());
+    if (runner.isEmpty() && arrangedVersion < request.metadataVersion() && tries > 0) {
       return context
           .loop()
           .pause(AWAIT_METADATA_MILLIS)
-          .thenCompose(_ -> receive(ringMessage, tries - 1));
+          .thenCompose(_ -> inItsTerm(request, tries - 1, handler));
     }
-    runner.orElseThrow(RingNode::notHere).receive(ringMessage);
-    return completedFuture(Done.DONE);
+    return completedFuture(handler.apply(runner.orElseThrow(RingNode::notHere)));
   }
 
   private Done tell(RingEpochId ringEpoch, Consumer<RingHead> heartbeatResponse) {

@@ -17,7 +17,9 @@ import io.ringstream.home.HomeMessages.EnterAttempt;
 import io.ringstream.home.HomeMessages.LookUpAtHome;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.rpc.RpcRequest;
+import io.ringstream.ring.protocol.RingMessages.RingMessage;
 import io.ringstream.ring.protocol.StageReadMessages.FindPath;
+import io.ringstream.ring.protocol.TakeoverMessages.RefeedStage;
 import io.ringstream.shard.index.IndexMessages.FetchIndexFile;
 import io.ringstream.shard.protocol.ShardMessages.FeedRow;
 import io.ringstream.shard.protocol.ShardMessages.FeedWindow;
@@ -201,6 +203,18 @@ final class Network {
     }
   }
 
+  private void overhearTakeover(RpcRequest<?> request) {
+    if (request instanceof RefeedStage page && page.isLast() && !page.inputs().isEmpty()) {
+      world.happened(Event.STAGE_TAKEN_OVER, page.nextStage());
+    }
+    if (request instanceof RingMessage first
+        && first.opens()
+        && first.allStats().isEmpty()
+        && first.term() > 0) {
+      world.happened(Event.NEW_TERM, first.term());
+    }
+  }
+
   /** Counts what the nodes' own requests reveal. */
   void overhear(int from, int to, RpcRequest<?> request) {
     String name = request.getClass().getSimpleName();
@@ -251,6 +265,7 @@ final class Network {
       overhearRow(row.windows().getFirst().route());
     }
     overhearAttempts(request);
+    overhearTakeover(request);
     listener.heard(from, to, request);
     switch (name) {
       case "HandOverBase" -> world.happened(Event.BASE_HANDED_OVER, to);

@@ -17,6 +17,7 @@ class SimulationTest {
         EnumSet.of(
             Event.SEAL,
             Event.NEW_RING_EPOCH,
+            Event.STAGE_TAKEN_OVER,
             Event.ROUND_THROUGH_HUBS,
             Event.ROUND_OVER_GRID,
             Event.HELD_LOOKUP,

@@ -289,9 +289,19 @@ public final class ControllerMessages {
    *
    * @param ends the checkpoints at the ends of the eras that have yet to retire, in their order
    * @param slowHome the node that holds up every round, or {@code NOBODY}
+   * @param settledTerm the last term whose takeover is complete
+   * @param firstLoggedStage the head can feed this stage and all later ones again
    */
-  public record EraReport(List<RingCheckpoint> ends, int slowHome) {
+  public record EraReport(
+      List<RingCheckpoint> ends,
+      int slowHome,
+      @Since(FeatureLevels.THIRD) long settledTerm,
+      @Since(FeatureLevels.THIRD) int firstLoggedStage) {
     public static final EraReport NONE = new EraReport(List.of(), RpcException.NOBODY);
+
+    public EraReport(List<RingCheckpoint> ends, int slowHome) {
+      this(ends, slowHome, 0, 0);
+    }
   }
 
   /**
@@ -329,8 +339,14 @@ public final class ControllerMessages {
    *
    * @param slowSender the sender, if the connection stood and the message was too slow, which may
    *     be the fault of either end; or else {@code NOBODY}
+   * @param termWillDo the homes are unharmed, so a new term can cure it
    */
-  public record ReportRingFailure(RingEpochId ringEpoch, int suspect, int slowSender)
+  public record ReportRingFailure(
+      RingEpochId ringEpoch,
+      int suspect,
+      int slowSender,
+      @Since(FeatureLevels.THIRD) long term,
+      @Since(FeatureLevels.THIRD) boolean termWillDo)
       implements RpcRequest<Done> {}
 
   /**

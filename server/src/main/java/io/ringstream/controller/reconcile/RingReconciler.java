@@ -3,6 +3,7 @@ package io.ringstream.controller.reconcile;
 import static java.util.function.Predicate.not;
 
 import io.ringstream.api.Refusal;
+import io.ringstream.controller.protocol.ControllerMessages.ReportRingFailure;
 import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
@@ -23,9 +24,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps each generation's ring running. There is a single remedy for every failure: a new ring
- * epoch, in which the stages in memory start again from the last checkpoint, and the shards feed
- * them from there.
+ * Keeps each generation's ring running. If it can, {@link RingTakeovers} replaces a lost head or
+ * stage. The last resort is a new ring epoch, in which the homes and the stages in memory start
+ * again from the last checkpoint, and the shards feed them from there.
  *
  * <p>It also opens each era's stage. {@link EraReconciler} retires and frees it.
  */
@@ -40,6 +41,7 @@ public final class RingReconciler {
   private final LongSupplier clock;
   private final EraReconciler eras;
   private final ReplayLog replays;
+  private final RingTakeovers takeovers;
   private long keepSlowHostsUntilMillis = Long.MIN_VALUE;
 
   public RingReconciler(
@@ -49,6 +51,7 @@ public final class RingReconciler {
       LongSupplier clock) {
     this.eras = new EraReconciler(liveness, ringProgress, directory, clock);
     this.replays = new ReplayLog(ringProgress, clock);
+    this.takeovers = new RingTakeovers(liveness, ringProgress, clock);
     this.clock = clock;
     this.liveness = liveness;
     this.directory = directory;
@@ -59,7 +62,7 @@ public final class RingReconciler {
       switch (generation.state()) {
         case DISCARDED -> {}
         case NEW, BUILDING_BASE, COPYING_BASE, AWAITING_RING -> prepare(pendingState, generation);
-        case HAS_RING -> keepRunning(pendingState, generation);
+        case HAS_RING -> keepRunning(pendingState, takeOver(pendingState, generation));
       }
     }
   }
@@ -72,10 +75,42 @@ public final class RingReconciler {
         .ifPresent(ready -> layOut(pendingState, ready, start, null));
   }
 
+  /** Returns the generation, in a new term if that takes the ring off a lost or slow node. */
+  private ForestGeneration takeOver(NextControllerState pendingState, ForestGeneration generation) {
+    ClusterMetadata metadata = pendingState.metadata();
+    Predicate<StageAssignment> isLost = isLost(metadata);
+    List<StageAssignment> lost = generation.ring().assignments().stream().filter(isLost).toList();
+    if (!lost.isEmpty()) {
+      lost.stream().filter(takeovers::isSilent).forEach(role -> liveness.suspect(role.host()));
+      takeovers.replace(pendingState, generation, isLost, "a node has left the ring");
+    } else if (clock.getAsLong() >= keepSlowHostsUntilMillis && takeovers.isSettled(generation)) {
+      takeOverFromSlowHosts(pendingState, generation);
+    }
+    return pendingState.metadata().forests().generation(generation.id()).orElseThrow();
+  }
+
+  private void takeOverFromSlowHosts(
+      NextControllerState pendingState, ForestGeneration generation) {
+    ClusterMetadata metadata = pendingState.metadata();
+    if (hasSlowHost(metadata, generation, _ -> true)) {
+      takeovers.handOver(
+          pendingState,
+          generation,
+          role -> hasSlowHost(metadata, generation, node -> node == role.host()),
+          "a node in the ring is slow or stopping");
+    }
+  }
+
+  private Predicate<StageAssignment> isLost(ClusterMetadata metadata) {
+    return role -> !isManned(metadata, role) || takeovers.isSilent(role);
+  }
+
   private void keepRunning(NextControllerState pendingState, ForestGeneration generation) {
     ClusterMetadata metadata = pendingState.metadata();
     replays.observe(generation);
     List<Integer> stopping = metadata.membership().stopping();
+    boolean mayLeaveSlowHosts =
+        clock.getAsLong() >= keepSlowHostsUntilMillis && !takeovers.isUnderway(generation);
     if (!generation.ring().assignments().stream()
         .allMatch(assignment -> isManned(metadata, assignment))) {
       layOut(
@@ -83,8 +118,7 @@ public final class RingReconciler {
           generation,
           pendingState.checkpoint(generation),
           "a node has left the ring");
-    } else if (clock.getAsLong() >= keepSlowHostsUntilMillis
-        && hasSlowHost(metadata, generation, not(stopping::contains))) {
+    } else if (mayLeaveSlowHosts && hasSlowHost(metadata, generation, not(stopping::contains))) {
       layOut(
           pendingState,
           generation,
@@ -100,7 +134,7 @@ public final class RingReconciler {
                       .filter(
                           _ ->
                               replayIsShort
-                                  && clock.getAsLong() >= keepSlowHostsUntilMillis
+                                  && mayLeaveSlowHosts
                                   && hasSlowHost(metadata, next, stopping::contains)))
           .ifPresent(why -> layOut(pendingState, next, pendingState.checkpoint(next), why));
     }
@@ -126,23 +160,33 @@ public final class RingReconciler {
     }
   }
 
-  public void broken(
-      NextControllerState pendingState, RingEpochId ringEpoch, int suspect, int slowSender) {
-    ForestGeneration generation =
-        pendingState.metadata().forests().generation(ringEpoch).orElse(null);
-    if (generation != null) {
-      liveness.suspect(suspect);
-      String why = "a ring message or a journal was lost at node " + suspect;
-      if (slowSender != RpcException.NOBODY) {
-        liveness.suspectSlowLink(slowSender, suspect);
-        why =
-            "a ring message took too long from node %d to node %d: check the bandwidth of both"
-                .formatted(slowSender, suspect);
-      }
-      if (!layOut(pendingState, generation, pendingState.checkpoint(generation), why)) {
-        throw Refusal.unavailable("too few nodes are up to hold the ring");
-      }
+  public void broken(NextControllerState pendingState, ReportRingFailure report) {
+    ClusterMetadata metadata = pendingState.metadata();
+    ForestGeneration generation = metadata.forests().generation(report.ringEpoch()).orElse(null);
+    if (generation == null || isOutdated(report, generation.ring())) {
+      return;
     }
+    int suspect = report.suspect();
+    liveness.suspect(suspect);
+    String why = "a ring message or a journal was lost at node " + suspect;
+    if (report.slowSender() != RpcException.NOBODY) {
+      liveness.suspectSlowLink(report.slowSender(), suspect);
+      why =
+          "a ring message took too long from node %d to node %d: check the bandwidth of both"
+              .formatted(report.slowSender(), suspect);
+    }
+    // A term would cure only one end of a narrow line, and either may be at fault.
+    boolean termWillDo = report.termWillDo() && report.slowSender() == RpcException.NOBODY;
+    Predicate<StageAssignment> isLost = isLost(metadata).or(role -> role.host() == suspect);
+    if (!(termWillDo && takeovers.replace(pendingState, generation, isLost, why))
+        && !layOut(pendingState, generation, pendingState.checkpoint(generation), why)) {
+      throw Refusal.unavailable("too few nodes are up to hold the ring");
+    }
+  }
+
+  /** A later term has cured the loss, or has replaced the head that failed. */
+  private static boolean isOutdated(ReportRingFailure report, RingAssignment ring) {
+    return report.term() < (report.termWillDo() ? ring.term() : ring.head().term());
   }
 
   /** Assigns the ring to nodes. Returns false, with nothing changed, if too few nodes are up. */

@@ -2,6 +2,7 @@ package io.ringstream.ring.head;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.controller.protocol.ControllerMessages.EraReport;
 import io.ringstream.controller.protocol.ControllerMessages.PollWatermark;
@@ -9,6 +10,7 @@ import io.ringstream.controller.protocol.ControllerMessages.Role;
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
 import io.ringstream.directory.EntityResolver;
 import io.ringstream.directory.LabelLookupClient;
+import io.ringstream.forest.EntityLookup;
 import io.ringstream.forest.ForestTotals;
 import io.ringstream.forest.GroupSizeHistogram;
 import io.ringstream.home.HomeClient;
@@ -17,19 +19,21 @@ import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.GenerationPurpose;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.RingEpochId;
+import io.ringstream.metadata.StageAssignment;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.loop.Beat;
 import io.ringstream.platform.rpc.Futures;
+import io.ringstream.ring.head.HeadTakeover.Standing;
+import io.ringstream.ring.head.MessagesUnderway.Message;
 import io.ringstream.ring.head.PendingQueries.Question;
 import io.ringstream.ring.protocol.RingContext;
 import io.ringstream.ring.protocol.RingMessages.LookupRequest;
 import io.ringstream.ring.protocol.RingMessages.LookupResponse;
 import io.ringstream.ring.protocol.RingMessages.ReadView;
-import io.ringstream.ring.protocol.RingMessages.RingMessage;
 import io.ringstream.ring.protocol.RingMessages.RingResult;
 import io.ringstream.ring.protocol.RingMessages.Shape;
-import io.ringstream.ring.protocol.RingMessages.WaitingForStage;
 import io.ringstream.ring.protocol.RingSender;
+import io.ringstream.ring.protocol.TakeoverMessages.ResumePoint;
 import io.ringstream.service.QuestionTimeline;
 import java.util.List;
 import java.util.TreeMap;
@@ -38,9 +42,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The start and end of a ring, for one ring epoch. It decides the total order in which all stages
- * see links and questions, and it alone knows which point in the stream each ring message stands
- * for.
+ * The start and end of a ring, until its ring epoch ends or another head takes over. It decides the
+ * total order in which all stages see links and questions, and it alone knows which point in the
+ * stream each ring message stands for.
  *
  * <p>Links and questions are first resolved in the directory, through some number of retired
  * stages. A ring message enters the ring at the lowest such number of anything that has yet to be
@@ -77,8 +81,15 @@ public final class RingHead {
   private final RoundPlanner planner;
   private final RoundRunner runner;
   private final PendingQueries questions;
-  private final CheckpointTracker progress;
-  private final TreeMap<Long, Underway> underway = new TreeMap<>();
+  private final StageLogs logs;
+  private final StageRefeeder refeeder;
+  private final MessagesUnderway underway;
+
+  /** Whether its messages have what a takeover needs. */
+  private final boolean preparesTakeovers;
+
+  /** Earlier heads may have answered up to here. */
+  private final long resumedAt;
 
   /**
    * The checkpoints at the ends of the eras that have yet to retire, by the number of the next era.
@@ -86,30 +97,34 @@ public final class RingHead {
   private final TreeMap<Integer, RingCheckpoint> eraEnds = new TreeMap<>();
 
   private ForestGeneration generation;
-  private long metadataVersion;
 
   /** Rounds and questions go through this many stages on disk. */
   private int retired;
 
   private @Nullable WatermarkResponse newest;
   private RingCheckpoint lastSent;
-  private long nextSequence;
-  private long underwayBytes;
+
+  /** The point of the last message that has completed the ring, or else that of the start. */
+  private RingCheckpoint progress;
+
+  private boolean hasProgress;
+
+  /** The last watermark that has completed the ring. */
+  private long stoodAt;
+
   private int reads;
   private boolean justRead;
   private boolean closed;
 
-  /**
-   * {@code point} has the totals of the stages that the ring message skipped, and no statistics.
-   */
-  private record Underway(
-      RingCheckpoint point, long bytes, int sealsBefore, List<Question> questions) {}
-
-  public RingHead(RingContext context, ClusterMetadata metadata, ForestGeneration generation) {
+  /** A head that takes over begins where the ring is {@code standing}, and not at the base. */
+  public RingHead(
+      RingContext context,
+      ClusterMetadata metadata,
+      ForestGeneration generation,
+      @Nullable Standing standing) {
     this.context = context;
     this.generation = generation;
     this.retired = generation.directory().retired();
-    this.metadataVersion = metadata.version();
     this.ringEpoch = generation.ringEpochId();
     this.mutes =
         generation.isOfView()
@@ -121,7 +136,18 @@ public final class RingHead {
         Math.min(
             MAX_WINDOW_BYTES,
             WINDOW_BYTES + metadata.placements().shards().size() * WINDOW_BYTES_A_SHARD);
-    this.sender = new RingSender(context, ringEpoch);
+    this.sender = new RingSender(context, generation);
+    RingCheckpoint start = standing == null ? generation.base() : standing.point();
+    this.preparesTakeovers = metadata.featureLevel() >= FeatureLevels.THIRD;
+    this.resumedAt = standing == null ? 0 : standing.resume().watermark();
+    this.logs =
+        new StageLogs(
+            preparesTakeovers && !generation.isOfView() ? start.endStage() : StageLogs.NONE);
+    this.refeeder =
+        new StageRefeeder(
+            context, sender, logs, generation, standing == null ? 0 : generation.ring().term());
+    this.underway =
+        new MessagesUnderway(sender, logs, generation, metadata.version(), this::completed);
     var sets =
         new EntityResolver(
             new LabelLookupClient(context.endpoint(), context.metadataCache(), true),
@@ -136,12 +162,20 @@ public final class RingHead {
         new RoundRunner(context, generation, planner, sender, this::proceed, this::lookAgain);
     var resolver = new HomeQuestionResolver(new HomeClient(context.endpoint()), generation, sets);
     this.questions = new PendingQueries(context.loop(), resolver, planner, runner, this::proceed);
-    this.progress = new CheckpointTracker(generation.base());
-    this.lastSent = generation.base();
+    this.progress = start;
+    this.stoodAt = start.watermark();
+    this.lastSent = start;
+    if (standing != null) {
+      standing.eraEnds().forEach(end -> eraEnds.put(end.firstStage(), end));
+    }
     // The first ring message is empty, and comes back when the stage has opened.
     send(List.of(), lastSent.firstStage());
     poll();
     tick();
+  }
+
+  public StageAssignment assignment() {
+    return generation.ring().head();
   }
 
   /** Takes a later metadata version of the same ring epoch. */
@@ -151,7 +185,9 @@ public final class RingHead {
     int storedBefore = generation.directory().retired();
     checkState(stored >= storedBefore, "a retired stage has come back");
     generation = next;
-    metadataVersion = metadata.version();
+    sender.enterTerm(next.ring().term());
+    refeeder.update(metadata, next);
+    underway.update(next, metadata.version());
     eraEnds.headMap(stored, true).clear();
     runner.update(next);
     if (!requireNonNull(next.ring().homes()).usesGrid() || next.ring().stages().size() > 2) {
@@ -180,24 +216,8 @@ public final class RingHead {
   }
 
   public void returned(RingResult ringMessage) {
-    Underway sent = closed ? null : underway.remove(ringMessage.sequence());
-    if (sent != null) {
-      underwayBytes -= sent.bytes();
-      RingCheckpoint point = sent.point().withStages(ringMessage.allStats());
-      progress.returned(ringMessage.sequence(), point);
-      if (sent.sealsBefore() > 0) {
-        eraEnds.put(sent.sealsBefore(), point.startingAt(sent.sealsBefore()).withStages(List.of()));
-      }
-      reply(sent.questions(), point, ringMessage);
-      proceed();
-    }
-  }
-
-  public void waiting(WaitingForStage report) {
-    Underway sent = underway.get(report.sequence());
-    if (sent != null) {
-      progress.passed(report.sequence(), sent.point().withStages(report.allStats()));
-    }
+    underway.returned(ringMessage);
+    proceed();
   }
 
   public void close() {
@@ -205,11 +225,19 @@ public final class RingHead {
     sender.close();
     runner.close();
     questions.close();
-    for (Underway ringMessage : underway.values()) {
-      ringMessage
-          .questions()
-          .forEach(question -> question.reply.completeExceptionally(PendingQueries.notServing()));
+    underway.close();
+    logs.close();
+  }
+
+  private void completed(Message sent, RingResult result) {
+    RingCheckpoint point = sent.point().withStages(result.allStats());
+    progress = point;
+    hasProgress = true;
+    stoodAt = Math.max(stoodAt, point.watermark());
+    if (sent.sealsBefore() > 0) {
+      eraEnds.put(sent.sealsBefore(), point.startingAt(sent.sealsBefore()).withStages(List.of()));
     }
+    reply(sent.questions(), point, result);
   }
 
   private void lookAgain() {
@@ -236,7 +264,7 @@ public final class RingHead {
         send(List.of(), first);
         continue;
       }
-      if (underway.size() >= WINDOW_RING_MESSAGES) {
+      if (underway.count() >= WINDOW_RING_MESSAGES) {
         return;
       }
       List<Question> boarding =
@@ -251,7 +279,7 @@ public final class RingHead {
         runner.aimAt(newest);
       } else {
         boolean serving = newest != null && newest.role() == Role.SERVING;
-        runner.pull(windowBytes - underwayBytes, serving, retired);
+        runner.pull(windowBytes - underway.bytes(), serving, retired);
         questions.lookAhead(retired);
         return;
       }
@@ -270,7 +298,6 @@ public final class RingHead {
     }
   }
 
-  /** A message that waits for its questions keeps its place, because stages go by its sequence. */
   private void send(List<Question> boarding, int firstStage) {
     checkState(
         firstStage >= lastSent.firstStage(),
@@ -280,40 +307,48 @@ public final class RingHead {
         boarding.isEmpty() || planner.watermark() != RingCheckpoint.BETWEEN_WATERMARKS,
         "a question would enter the ring between two watermarks");
     RoundPlanner.Load load = planner.take(generation.ring().endStage());
-    long sequence = nextSequence++;
     lastSent = load.point().startingAfter(totalsBefore(firstStage));
-    underway.put(sequence, new Underway(lastSent, load.bytes(), load.sealsBefore(), boarding));
-    underwayBytes += load.bytes();
     boarding.forEach(question -> question.stamps.round = runner.lastRound());
-    int host = generation.ring().assignment(firstStage).host();
-    Futures.all(
-            boarding.stream()
-                .map(
-                    question ->
-                        questions.finalLookups(question, firstStage, load.point().watermark()))
-                .toList())
-        .thenAccept(
+    List<byte[]> bundles = load.bundles();
+    // No result brings back the bundles of a message that seals, so they go ahead of it.
+    if (preparesTakeovers
+        && (planner.heldBytes() > 0 || (load.sealsBefore() > 0 && !bundles.isEmpty()))) {
+      underway.send(Message.part(bundles, lastSent), completedFuture(List.of()));
+      bundles = List.of();
+      if (load.sealsBefore() == 0) {
+        return;
+      }
+    }
+    underway.send(
+        new Message(
+            bundles,
+            lastSent,
+            false,
+            load.sealsBefore(),
+            preparesTakeovers ? new ResumePoint(lastSent, newestWatermark()) : null,
+            boarding,
+            boarding.stream().anyMatch(question -> question.ask.wantsShape())),
+        finalLookups(boarding, firstStage, load.point().watermark()));
+  }
+
+  private CompletableFuture<List<EntityLookup>> finalLookups(
+      List<Question> boarding, int firstStage, long watermark) {
+    return Futures.all(
+            boarding.stream().map(it -> questions.finalLookups(it, firstStage, watermark)).toList())
+        .thenApply(
             lookups -> {
               boarding.forEach(question -> question.stamps.sentMillis = context.loop().nowMillis());
-              sender.send(
-                  host,
-                  new RingMessage(
-                      ringEpoch,
-                      metadataVersion,
-                      sequence,
-                      firstStage,
-                      sequence == 0,
-                      load.bundles(),
-                      load.sealsBefore(),
-                      lookups.stream().flatMap(List::stream).toList(),
-                      boarding.stream().anyMatch(question -> question.ask.wantsShape()),
-                      List.of()));
+              return lookups.stream().flatMap(List::stream).toList();
             });
+  }
+
+  private long newestWatermark() {
+    return newest == null ? resumedAt : newest.watermark();
   }
 
   /** A stage is retired only after a checkpoint from this head, or its base, had it as sealed. */
   private ForestTotals totalsBefore(int stage) {
-    return progress.point().startingAt(stage).retired();
+    return progress.startingAt(stage).retired();
   }
 
   private void reply(List<Question> answered, RingCheckpoint point, RingResult ringMessage) {
@@ -362,14 +397,19 @@ public final class RingHead {
   /** Tells the controller how far the ring has got, and learns of each new watermark. */
   private void poll() {
     if (!closed) {
+      boolean hasTerms = context.metadataCache().metadata().featureLevel() >= FeatureLevels.THIRD;
       var poll =
           new PollWatermark(
               ringEpoch,
-              progress.hasStarted() ? progress.point() : null,
-              progress.lastWatermark(),
+              hasProgress ? progress : null,
+              stoodAt,
               newest == null ? -1 : newest.watermark(),
               false,
-              new EraReport(List.copyOf(eraEnds.values()), runner.slowHome()));
+              new EraReport(
+                  List.copyOf(eraEnds.values()),
+                  runner.slowHome(),
+                  refeeder.settledTerm(),
+                  hasTerms ? logs.firstStage() : 0));
       context
           .loop()
           .when(
@@ -443,7 +483,7 @@ public final class RingHead {
   private void see(WatermarkResponse watermarkResponse) {
     if (watermarkResponse.role() != Role.SUPERSEDED
         && watermarkResponse.watermark() >= generation.floor()
-        && (newest == null || watermarkResponse.watermark() >= newest.watermark())) {
+        && watermarkResponse.watermark() >= newestWatermark()) {
       newest = watermarkResponse;
       planner.note(newest);
     }

@@ -15,6 +15,7 @@ import io.ringstream.platform.codec.Since;
 import io.ringstream.platform.rpc.ErrorResponse;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.platform.rpc.RpcRequest.Done;
+import io.ringstream.ring.protocol.TakeoverMessages.ResumePoint;
 import io.ringstream.service.QuestionTimeline;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,10 +29,12 @@ public final class RingMessages {
    * first on.
    *
    * @param sequence its number among all ring messages of the ring epoch
-   * @param opens it is the first ring message that the receiving stage gets in this ring epoch
+   * @param opens it is the first ring message that the receiving stage gets in this term
    * @param sealsBefore the stages before this one seal after its links, which ends an era
    * @param entityLookups those of all its questions, which come after all its links
    * @param wantsHistogram one of its questions is about the shape of the graph
+   * @param isPart the next message has more of the same round
+   * @param resume null in a part, and if the head began before feature level 3
    */
   public record RingMessage(
       RingEpochId ringEpoch,
@@ -43,8 +46,11 @@ public final class RingMessages {
       int sealsBefore,
       @EntityLookupCodec List<EntityLookup> entityLookups,
       boolean wantsHistogram,
-      List<StageStats> allStats)
-      implements RpcRequest<Done> {
+      List<StageStats> allStats,
+      @Since(FeatureLevels.THIRD) long term,
+      @Since(FeatureLevels.THIRD) boolean isPart,
+      @Since(FeatureLevels.THIRD) @Nullable ResumePoint resume)
+      implements RpcRequest<Done>, ToStage {
     @Override
     public boolean resumable() {
       return true;
@@ -55,6 +61,7 @@ public final class RingMessages {
       return true;
     }
 
+    @Override
     public int nextStage() {
       return firstStage + allStats.size();
     }
@@ -72,7 +79,10 @@ public final class RingMessages {
           sealsBefore,
           relabelled,
           wantsHistogram,
-          passed);
+          passed,
+          term,
+          isPart,
+          resume);
     }
 
     public RingMessage sentUnder(long version, boolean isFirst) {
@@ -86,18 +96,32 @@ public final class RingMessages {
           sealsBefore,
           entityLookups,
           wantsHistogram,
-          allStats);
+          allStats,
+          term,
+          isPart,
+          resume);
     }
   }
 
-  /** Sent by the builder to the head when a message has completed the ring. */
+  /**
+   * Sent by the builder to the head when a message has completed the ring.
+   *
+   * @param relabelled its bundles, for the head's log, if a sealed stage may have changed them
+   */
   public record RingResult(
       RingEpochId ringEpoch,
       long sequence,
       @EntityLookupCodec List<EntityLookup> entityLookups,
       GroupSizeHistogram.@Nullable SnapshotPoint moment,
-      List<StageStats> allStats)
+      List<StageStats> allStats,
+      @Since(FeatureLevels.THIRD) long term,
+      @Since(FeatureLevels.THIRD) List<byte[]> relabelled)
       implements RpcRequest<Done> {
+    @Override
+    public boolean bulk() {
+      return !relabelled.isEmpty();
+    }
+
     @Override
     public boolean resumable() {
       return true;
@@ -105,8 +129,8 @@ public final class RingMessages {
   }
 
   /**
-   * Sent by the last stage to the head when a message has passed it, and waits for the next stage
-   * to open.
+   * Sent by a stage of 0.3.1 when a message waits for the next stage to open. A head ends an era
+   * only once that stage is open, so it has no use for this.
    */
   @JsonTypeName("PendingLookup")
   public record WaitingForStage(RingEpochId ringEpoch, long sequence, List<StageStats> allStats)

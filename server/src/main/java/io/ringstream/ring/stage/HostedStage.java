@@ -7,6 +7,7 @@ import io.ringstream.forest.Stage;
 import io.ringstream.forest.journal.JournalOffset;
 import io.ringstream.forest.journal.StageJournal;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.StageAssignment;
 import io.ringstream.platform.loop.ScrubSchedule;
 import io.ringstream.ring.protocol.RingContext;
 import java.time.Duration;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A stage that this node hosts during one ring epoch, and the scrub of its journal. The journal is
- * never synced, because the next ring epoch feeds the era again.
+ * never synced, because the next host is fed from the start.
  */
 public final class HostedStage {
   private static final int SCRUB_BYTES_PER_TICK = 512 * 1024;
@@ -22,6 +23,7 @@ public final class HostedStage {
 
   private final RingContext context;
   private final int index;
+  private final StageAssignment assignment;
   private final StageJournal journal;
   private final StageRunner runner;
   private final long scrubEveryMillis;
@@ -32,6 +34,7 @@ public final class HostedStage {
       RingContext context, ForestGeneration generation, int index, Duration scrubEvery) {
     this.context = context;
     this.index = index;
+    this.assignment = generation.ring().assignment(index);
     this.journal = new StageJournal(context.folders().journal(generation.id(), index));
     journal.keep(JournalOffset.EMPTY);
     int capacity = requireNonNull(generation.ring().homes()).stageBlocks();
@@ -39,6 +42,10 @@ public final class HostedStage {
     this.scrubEveryMillis = scrubEvery.toMillis();
     this.nextScrubMillis = context.loop().nowMillis() + ScrubSchedule.firstDelayMillis(scrubEvery);
     context.loop().execute(this::tick);
+  }
+
+  public StageAssignment assignment() {
+    return assignment;
   }
 
   public StageRunner runner() {

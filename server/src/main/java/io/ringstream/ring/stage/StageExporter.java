@@ -56,7 +56,7 @@ final class StageExporter {
     this.generation = generation.id();
     this.partitioning = generation.directory().partitioning();
     this.stage = stage;
-    this.folder = context.folders().export(generation.ringEpochId(), index);
+    this.folder = context.folders().export(generation, index);
     this.onDamage = onDamage;
   }
 

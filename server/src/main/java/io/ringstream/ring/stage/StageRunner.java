@@ -2,20 +2,21 @@ package io.ringstream.ring.stage;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.ringstream.controller.protocol.ControllerMessages.AddStage;
 import io.ringstream.forest.EntityLookup;
 import io.ringstream.forest.GroupSizeHistogram;
 import io.ringstream.forest.Stage;
 import io.ringstream.forest.StageStats;
-import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.RingAssignment;
 import io.ringstream.metadata.RingEpochId;
+import io.ringstream.platform.codec.CborCodec;
 import io.ringstream.ring.protocol.RingContext;
 import io.ringstream.ring.protocol.RingMessages.RingMessage;
 import io.ringstream.ring.protocol.RingMessages.RingResult;
-import io.ringstream.ring.protocol.RingMessages.WaitingForStage;
 import io.ringstream.ring.protocol.RingSender;
+import io.ringstream.ring.protocol.TakeoverMessages.RefeedStage;
+import io.ringstream.ring.protocol.TakeoverMessages.StageDescription;
+import io.ringstream.ring.protocol.TakeoverMessages.StageInput;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -35,25 +36,28 @@ public final class StageRunner {
 
   private final RingContext context;
   private final RingEpochId ringEpoch;
-  private final int head;
   private final int index;
   private final Stage stage;
+  private final StageBuilder builder;
   private final StageExporter exporter;
   private final RingSender sender;
   private final TreeMap<Long, RingMessage> inbox = new TreeMap<>();
   private final Deque<RingMessage> outbox = new ArrayDeque<>();
-  private State state = State.RUNNING;
+  private RingAssignment ring;
+  private long metadataVersion;
+  private State state;
 
-  /** The sequence is unknown until the ring message arrives that opens this stage. */
+  /** The sequence is unknown until the ring message arrives that opens this stage in a term. */
   private long nextSequence = -1;
 
   private boolean workIsQueued;
   private boolean hasSentOn;
-  private boolean hasAskedForSuccessor;
 
   private enum State {
+    /** It has replaced another host, and waits for the rest of the head's log. */
+    REFEEDING,
     RUNNING,
-    /** The stage's journal is damaged. The next ring epoch feeds its era again. */
+    /** The stage's journal is damaged, so another host must take over. */
     DAMAGED,
     CLOSED
   }
@@ -61,12 +65,14 @@ public final class StageRunner {
   StageRunner(RingContext context, ForestGeneration generation, int index, Stage stage) {
     this.context = context;
     this.ringEpoch = generation.ringEpochId();
-    this.head = generation.head();
+    this.ring = generation.ring();
+    this.state = ring.assignment(index).term() > 0 ? State.REFEEDING : State.RUNNING;
+    this.builder = new StageBuilder(stage);
     this.index = index;
     this.stage = stage;
     this.exporter =
         new StageExporter(context, generation, index, stage, () -> workIsQueued, this::damaged);
-    this.sender = new RingSender(context, ringEpoch);
+    this.sender = new RingSender(context, generation);
   }
 
   RingEpochId ringEpoch() {
@@ -77,9 +83,51 @@ public final class StageRunner {
     return state == State.CLOSED;
   }
 
-  /** The stage, if its journal can be trusted. */
+  /** The stage, if it is complete and its journal can be trusted. */
   public Optional<Stage> stage() {
     return state == State.RUNNING ? Optional.of(stage) : Optional.empty();
+  }
+
+  public long term() {
+    return ring.term();
+  }
+
+  /** Takes each version of the metadata. A new term ends all messages of the last. */
+  public void update(RingAssignment next, long version) {
+    RingAssignment before = ring;
+    ring = next;
+    metadataVersion = version;
+    if (next.term() > before.term()) {
+      sender.enterTerm(next.term());
+      inbox.clear();
+      outbox.clear();
+      nextSequence = -1;
+      hasSentOn = false;
+      if (!next.head().equals(before.head())) {
+        builder.dropParts();
+      }
+      if (state == State.DAMAGED) {
+        sender.reportLoss(context.endpoint().self());
+      }
+    }
+    forward();
+  }
+
+  public void refeed(RefeedStage page) {
+    if (state != State.REFEEDING) {
+      return;
+    }
+    page.inputs().forEach(input -> builder.apply(CborCodec.decode(input, StageInput.class), null));
+    if (page.isLast()) {
+      builder.resumeAt(page.resume());
+      state = State.RUNNING;
+      queueWork();
+    }
+  }
+
+  public StageDescription describe() {
+    return new StageDescription(
+        stage().map(Stage::stats).orElse(null), stage.isSealed(), builder.resume());
   }
 
   /** The head's window bounds how many can wait here. */
@@ -94,7 +142,7 @@ public final class StageRunner {
       LOG.warn("Stage {} must be fed again: {}", index, how);
       state = State.DAMAGED;
       // This disk may fail the next journal too, so another node should take the stage.
-      sender.reportFailure(context.endpoint().self());
+      sender.reportLoss(context.endpoint().self());
     }
   }
 
@@ -118,16 +166,9 @@ public final class StageRunner {
   }
 
   /** Forwards the messages that wait for the next stage, if the metadata has one by now. */
-  public void forward() {
-    ClusterMetadata metadata = context.metadataCache().metadata();
-    RingAssignment ring =
-        metadata
-            .forests()
-            .generation(ringEpoch)
-            .map(ForestGeneration::ring)
-            .orElse(RingAssignment.NONE);
+  private void forward() {
     while (!isClosed() && ring.has(index + 1) && !outbox.isEmpty()) {
-      RingMessage ringMessage = outbox.remove().sentUnder(metadata.version(), !hasSentOn);
+      RingMessage ringMessage = outbox.remove().sentUnder(metadataVersion, !hasSentOn);
       hasSentOn = true;
       sender.send(ring.assignment(index + 1).host(), ringMessage);
     }
@@ -160,45 +201,47 @@ public final class StageRunner {
         "ring message %s has not passed each stage before stage %s once",
         ringMessage.sequence(),
         index);
-    List<byte[]> onward = passWindows(ringMessage);
+    boolean relabels = builder.wasSealedBefore(ringMessage.sequence());
+    boolean seals = index < ringMessage.sealsBefore();
+    var onward = new ArrayList<byte[]>();
+    GroupSizeHistogram.SnapshotPoint moment = null;
+    if (relabels) {
+      ringMessage.bundles().forEach(window -> onward.add(stage.passWindow(window).orElseThrow()));
+    } else {
+      var input =
+          new StageInput(
+              ringMessage.sequence(),
+              ringMessage.bundles(),
+              ringMessage.isPart(),
+              seals,
+              ringMessage.wantsHistogram() && !seals);
+      moment = builder.apply(input, ringMessage.resume());
+    }
     List<EntityLookup> entityLookups =
         ringMessage.entityLookups().stream().map(stage::pass).toList();
     List<StageStats> allStats =
         Stream.concat(ringMessage.allStats().stream(), Stream.of(stage.stats())).toList();
-    if (stage.isSealed()) {
-      passOn(ringMessage.after(onward, entityLookups, allStats));
+    if (relabels || seals) {
+      outbox.add(ringMessage.after(onward, entityLookups, allStats));
+      forward();
     } else {
-      GroupSizeHistogram.SnapshotPoint moment = ringMessage.wantsHistogram() ? stage.mark() : null;
       sender.send(
-          head, new RingResult(ringEpoch, ringMessage.sequence(), entityLookups, moment, allStats));
+          ring.head().host(),
+          new RingResult(
+              ringEpoch,
+              ringMessage.sequence(),
+              entityLookups,
+              moment,
+              allStats,
+              term(),
+              bundlesForLog(ringMessage)));
     }
     queueWork();
   }
 
-  private List<byte[]> passWindows(RingMessage ringMessage) {
-    var onward = new ArrayList<byte[]>();
-    ringMessage.bundles().forEach(window -> stage.passWindow(window).ifPresent(onward::add));
-    if (index < ringMessage.sealsBefore()) {
-      stage.seal();
-    }
-    return onward;
-  }
-
-  /**
-   * If the ring is at its greatest length, no stage can open until an earlier one has retired. The
-   * head must hear of the waiting ring messages for that to happen, or the ring would deadlock.
-   */
-  private void passOn(RingMessage ringMessage) {
-    outbox.add(ringMessage);
-    forward();
-    if (outbox.isEmpty()) {
-      return;
-    }
-    sender.send(
-        head, new WaitingForStage(ringEpoch, ringMessage.sequence(), ringMessage.allStats()));
-    if (!hasAskedForSuccessor) {
-      hasAskedForSuccessor = true;
-      context.retry(new AddStage(ringEpoch, index + 1), () -> !isClosed(), _ -> {});
-    }
+  /** The head still has the bundles of a message that has passed no sealed stage. */
+  private static List<byte[]> bundlesForLog(RingMessage built) {
+    boolean mayBeLogged = built.isPart() || built.resume() != null;
+    return mayBeLogged && !built.allStats().isEmpty() ? built.bundles() : List.of();
   }
 }

@@ -3,6 +3,7 @@ package io.ringstream.controller.reconcile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Status;
+import io.ringstream.controller.protocol.ControllerMessages.ReportRingFailure;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.HeadReportTracker;
@@ -40,7 +41,9 @@ class RingReconcilerTest {
   void aSenderWhoseMessageWasTooSlowLosesItsStageAndGetsNoNewOne() {
     beat();
     reconciler.broken(
-        pendingState, pendingState.metadata().forests().serving().ringEpochId(), 0, 3);
+        pendingState,
+        new ReportRingFailure(
+            pendingState.metadata().forests().serving().ringEpochId(), 0, 3, 0, true));
 
     ClusterMetadata metadata = pendingState.metadata();
     ForestGeneration serving = metadata.forests().serving();

@@ -62,7 +62,7 @@ class RingHeadTest {
             new Counters(),
             new ForestFolders(data),
             DiskLedger.unlimited());
-    head = new RingHead(context, metadata, metadata.forests().serving());
+    head = new RingHead(context, metadata, metadata.forests().serving(), null);
   }
 
   @Test
@@ -177,6 +177,8 @@ class RingHeadTest {
             ringMessage.sequence(),
             ringMessage.entityLookups(),
             null,
+            List.of(),
+            0,
             List.of()));
   }
 
