@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Who can reach whom, and how quickly. */
 final class Network {
@@ -49,6 +50,7 @@ final class Network {
   private final SetMultimap<List<?>, RingEpochId> ringEpochsByEra = HashMultimap.create();
   private final SetMultimap<RingEpochId, Attempt> repeats = HashMultimap.create();
   private List<Integer> headAndLeader = List.of();
+  private Predicate<RpcRequest<?>> doomed = _ -> false;
   private Listener listener = (_, _, _) -> {};
   private Meter meter = (_, _, _, _, _) -> {};
 
@@ -125,7 +127,21 @@ final class Network {
     return mean != null && world.chance(0.3) ? world.around(mean) : 0;
   }
 
+  /** The next such request fails for its sender, whether or not it arrives. */
+  void loseNext(Predicate<RpcRequest<?>> which) {
+    doomed = which;
+  }
+
+  boolean loses(RpcRequest<?> request) {
+    if (!doomed.test(request)) {
+      return false;
+    }
+    doomed = _ -> false;
+    return true;
+  }
+
   void heal() {
+    doomed = _ -> false;
     barriers.clear();
     relayMicros.clear();
   }

@@ -70,9 +70,20 @@ final class Port implements Rpc {
   }
 
   @Override
-  @SuppressWarnings("unchecked") // A Request<R> is answered with an R.
   public <R> CompletableFuture<R> call(int node, RpcRequest<R> request, long timeoutMillis) {
     network.overhear(self, node, request);
+    if (!network.loses(request)) {
+      return deliver(node, request, timeoutMillis);
+    }
+    if (world.chance(0.5)) {
+      loop.after(world.around(200), () -> deliver(node, request, timeoutMillis));
+    }
+    return loop.pause(world.around(50))
+        .thenCompose(_ -> failedFuture(RpcException.unknown("the connection broke")));
+  }
+
+  @SuppressWarnings("unchecked") // A Request<R> is answered with an R.
+  private <R> CompletableFuture<R> deliver(int node, RpcRequest<R> request, long timeoutMillis) {
     if (node == self) {
       var reply = new CompletableFuture<R>();
       Futures.relay((CompletableFuture<R>) handle(request), reply);

@@ -102,6 +102,9 @@ final class Simulation {
     if (world.hasZones()) {
       zoneFaults.start();
     }
+    if (world.hasTakeovers()) {
+      new RingFaults(world, fleet).start();
+    }
     sensors.start();
     analysts.start();
     investigators.start();

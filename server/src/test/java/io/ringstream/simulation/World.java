@@ -41,6 +41,12 @@ final class World {
   /** In a million seeds from this one, clusters are large. */
   private static final long FIRST_SEED_WITH_MANY_NODES = 32_000_001;
 
+  /** In a million seeds from this one, ring messages are lost all the time. */
+  static final long FIRST_SEED_WITH_TAKEOVERS = 12_000_001;
+
+  /** So they are in these seeds with views, up to those that add shards. */
+  private static final long FIRST_SEED_WITH_VIEWS_AND_TAKEOVERS = 4_400_001;
+
   private final long seed;
   private final SplittableRandom random;
   private final Consumer<String> narrator;
@@ -95,6 +101,11 @@ final class World {
 
   boolean hasIndicators() {
     return hasIndicators(seed);
+  }
+
+  boolean hasTakeovers() {
+    return (seed >= FIRST_SEED_WITH_TAKEOVERS && seed < FIRST_SEED_WITH_TAKEOVERS + 1_000_000)
+        || (seed >= FIRST_SEED_WITH_VIEWS_AND_TAKEOVERS && seed < FIRST_SEED_WITH_VIEWS_THAT_GROWS);
   }
 
   boolean hasZones() {

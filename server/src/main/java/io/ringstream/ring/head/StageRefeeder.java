@@ -18,6 +18,9 @@ import org.slf4j.LoggerFactory;
 final class StageRefeeder {
   private static final Logger LOG = LoggerFactory.getLogger(StageRefeeder.class);
 
+  /** A quiet ring needs so little that every head can spare it. */
+  private static final long MIN_ROOM_BYTES = 64 << 10;
+
   private final RingContext context;
   private final RingSender sender;
   private final StageLogs logs;
@@ -76,7 +79,7 @@ final class StageRefeeder {
       heads += main.head() == self ? 1 : 0;
     }
     long stageBytes = Stage.bytesOf(requireNonNull(generation.ring().homes()).stageCapacity());
-    return (long) (Math.max(0, stages) * stageBytes / Math.max(1, heads));
+    return Math.max(MIN_ROOM_BYTES, (long) (stages * stageBytes / Math.max(1, heads)));
   }
 
   private void feed(int stage, long offset) {
