@@ -46,14 +46,36 @@ class MemtableTest {
     }
   }
 
+  @Test
+  void anAbandonedAttemptLeavesNothingWhereverTheBufferWrapsOrGrows() {
+    try (var table = new Memtable(0, BUDGET)) {
+      for (int era = 0; era < 200; era++) {
+        table.beginAttempt();
+        fill(table, random.nextInt(BUDGET / 4));
+        table.beginAttempt();
+        long[] abandoned = reserve(table, random.nextInt(era == 100 ? 2 * BUDGET : BUDGET / 4));
+
+        table.dropProvisional();
+
+        assertThat(LongStream.of(table.findAll(abandoned))).allMatch(it -> it == Memtable.NONE);
+        assertHasExactlyItsEras(table);
+        table.releaseBefore(Math.max(0, era - 1));
+      }
+    }
+  }
+
   private void fill(Memtable table, int names) {
-    long[] fingerprints = random.longs(2L * names).toArray();
     table.begin(eras.size());
+    eras.add(reserve(table, names));
+  }
+
+  private long[] reserve(Memtable table, int names) {
+    long[] fingerprints = random.longs(2L * names).toArray();
     table.makeRoom(names);
     for (int name = 0; name < names; name++) {
       table.reserve(fingerprints[2 * name], fingerprints[2 * name + 1], ClaimCodec.PENDING);
     }
-    eras.add(fingerprints);
+    return fingerprints;
   }
 
   private void assertHasExactlyItsEras(Memtable table) {

@@ -55,6 +55,12 @@ final class Analysts {
     world.oneOf(questions()).ask(freshness, answered, refused);
   }
 
+  void askAbout(String a, String b) {
+    world
+        .oneOf(List.of(connected(a, b), group(a), path(a, b)))
+        .ask(Freshness.FRESH, _ -> {}, _ -> {});
+  }
+
   /** One of each kind. */
   List<Question> questions() {
     return List.of(

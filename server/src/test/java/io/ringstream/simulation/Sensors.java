@@ -20,6 +20,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -83,7 +84,7 @@ final class Sensors {
     };
   }
 
-  private String name(int number) {
+  String name(int number) {
     return world.hasIndicators() ? indicator(number) : entity(number);
   }
 
@@ -100,12 +101,25 @@ final class Sensors {
   }
 
   void sendNext() {
+    sendNext(() -> heavyBatchesLeft > 0 && world.chance(0.05) ? heavyLinks() : someLinks());
+  }
+
+  /** Sends a few links between the entities that are drawn. */
+  void sendBetween(IntSupplier entity) {
+    sendNext(
+        () ->
+            Stream.generate(() -> link(entity.getAsInt(), entity.getAsInt(), List.of()))
+                .limit(world.between(1, 4))
+                .toList());
+  }
+
+  private void sendNext(Supplier<List<Link>> content) {
     int producer = world.between(0, byProducer.size() - 1);
     List<Sending> sent = byProducer.get(producer);
     if (sent.size() >= WINDOW && !sent.get(sent.size() - WINDOW).settled) {
       return;
     }
-    List<Link> links = heavyBatchesLeft > 0 && world.chance(0.05) ? heavyLinks() : someLinks();
+    List<Link> links = content.get();
     var origin = new Batch.Origin("producer-" + producer, sent.size(), links.hashCode());
     var sending =
         new Sending(
@@ -249,6 +263,10 @@ final class Sensors {
     int src = world.between(0, entities - 1);
     int dst =
         world.chance(0.5) ? (src + world.between(0, 2)) % entities : world.between(0, entities - 1);
+    return link(src, dst, tags);
+  }
+
+  private Link link(int src, int dst, List<String> tags) {
     Instant time = EPOCH.plusMillis(world.nowMicros() / MILLI - world.between(0, 3_000));
     time = (src + dst) % LATE_ONE_IN == 0 ? time.minus(Duration.ofDays(1 + src % 3)) : time;
     Instant received = EPOCH.plusSeconds(world.nowMicros() / MILLI / 1_000);

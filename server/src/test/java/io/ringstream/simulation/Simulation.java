@@ -83,7 +83,7 @@ final class Simulation {
   static Outcome run(long seed, Consumer<String> narrator) {
     var world = new World(seed, narrator);
     try (FileSystem disks = Jimfs.newFileSystem(Configuration.unix())) {
-      new Simulation(world, disks.getPath("/")).run();
+      new Simulation(world, disks.getPath("/")).run(Stalls.areIn(seed));
     } catch (IOException | RuntimeException | Error failure) {
       throw new AssertionError(
           "Seed %d fails at %.3f s; replay it with: bin/simulate %d%n%s"
@@ -93,7 +93,7 @@ final class Simulation {
     return new Outcome(world.trace(), world.histogram());
   }
 
-  private void run() {
+  private void run(boolean hasStalls) {
     world.note(0, () -> fleet.shape().toString());
     fleet.hosts().forEach(host -> world.after(world.around(100 * MILLI), host::start));
     permitFounding();
@@ -107,6 +107,9 @@ final class Simulation {
     }
     sensors.start();
     analysts.start();
+    if (hasStalls) {
+      new Stalls(world, fleet, sensors, analysts).start();
+    }
     investigators.start();
     operators.start();
     watchers.start();
