@@ -10,10 +10,12 @@ import io.ringstream.controller.protocol.BuildMessages.RunTask;
 import io.ringstream.controller.protocol.BuildMessages.StoredOutput;
 import io.ringstream.controller.protocol.BuildMessages.TaskId;
 import io.ringstream.controller.protocol.BuildMessages.TaskStatus;
+import io.ringstream.directory.DirectoryServer;
 import io.ringstream.directory.ForestFolders;
 import io.ringstream.forest.bulk.BuildTask;
 import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.metadata.ClusterMetadata;
+import io.ringstream.metadata.DirectoryAssignment;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.platform.disk.DiskLedger;
@@ -52,7 +54,7 @@ public final class BuildWorker {
   private final MetadataCache metadataCache;
   private final long memoryBytes;
   private final GenerationLinks.Reader links;
-  private final BaseReceiver directory;
+  private final DirectoryServer directory;
   private final DiskLedger ledger;
   private final ForestFolders folders;
   private final OutputStore store;
@@ -64,11 +66,6 @@ public final class BuildWorker {
   /** A generation's build starts again if a node has less memory for it. */
   private record Build(long generation, long memoryBytes) {}
 
-  /** See {@link io.ringstream.directory.DirectoryServer#handOver}. */
-  public interface BaseReceiver {
-    CompletableFuture<?> handOver(long ringEpoch, ForestFileId id, Path finished);
-  }
-
   public BuildWorker(
       Path data,
       Rpc peers,
@@ -76,7 +73,7 @@ public final class BuildWorker {
       MetadataCache metadataCache,
       long memoryBytes,
       GenerationLinks.Reader links,
-      BaseReceiver directory,
+      DirectoryServer directory,
       DiskLedger ledger) {
     this.endpoint = new LoopRpc(peers, loops.build());
     this.metadataCache = metadataCache;
@@ -146,6 +143,7 @@ public final class BuildWorker {
         endpoint.loop(),
         store,
         output,
+        directory::discard,
         onArrival ->
             id.step() == 0
                 ? readLinks(request, output, onArrival)
@@ -167,6 +165,7 @@ public final class BuildWorker {
         id,
         BuildMemory.ofFirstStep(request.spec(), id.generation(), metadata),
         request.splits(),
+        directoryOf(id).fold(),
         metadata.key(),
         links,
         scan.join(id.task(), ForestGeneration.isOfView(id.generation()), wake),
@@ -202,7 +201,7 @@ public final class BuildWorker {
       store.deleteBlocks(id.generation(), _ -> true);
     }
     return CompletableFuture.allOf(
-            ForestFileId.BASE_KINDS.stream()
+            ForestFileId.baseKinds(directoryOf(id).layout().hasTable()).stream()
                 .map(kind -> OutputStore.baseFile(id, kind))
                 .map(
                     file ->
@@ -210,6 +209,15 @@ public final class BuildWorker {
                             request.ringEpoch(), file, store.folder(id).resolve(file.name())))
                 .toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> RpcRequest.Done.DONE);
+  }
+
+  private DirectoryAssignment directoryOf(TaskId id) {
+    return metadataCache
+        .metadata()
+        .forests()
+        .generation(id.generation())
+        .orElseThrow(() -> RpcException.declined("this node's metadata has no such build"))
+        .directory();
   }
 
   private Optional<TaskAttempt> running(long generation) {

@@ -3,18 +3,20 @@ package io.ringstream.build;
 import io.ringstream.controller.protocol.BuildMessages.LinksRead;
 import io.ringstream.controller.protocol.BuildMessages.TaskId;
 import io.ringstream.forest.bulk.BuildSpec;
-import io.ringstream.forest.bulk.ContractTask;
 import io.ringstream.forest.bulk.HashedChunk;
+import io.ringstream.forest.bulk.LinkTask;
 import io.ringstream.forest.bulk.ShardPart;
 import io.ringstream.forest.bulk.TaskOutput;
 import io.ringstream.forest.bulk.TaskSummary;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobMatchCounts;
+import io.ringstream.metadata.TableFold;
 import io.ringstream.model.Label;
 import io.ringstream.model.NameHasher;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.shard.read.GenerationLinks;
 import io.ringstream.shard.store.PositionRange;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,13 +26,17 @@ final class LinkTaskDriver implements TaskDriver {
   private static final int MAX_SLICE_LINKS = 16_384;
   private static final int MEMORY_BYTES_PER_SLICE_LINK = 256;
 
+  /** A guess. If more are refolded, more duplicates reach the next step. */
+  private static final int EARLIER_LINKS_PER_REFOLDED = 256;
+
   private final TaskId id;
   private final ShardPart part;
   private final boolean readsAll;
+  private final boolean readsOnlyChanges;
   private final int sliceLinks;
   private final GenerationLinks.Reader reader;
   private final NameHasher hasher;
-  private final ContractTask task;
+  private final LinkTask task;
   private final SharedScan.Member scan;
   private LinksRead read;
 
@@ -38,6 +44,7 @@ final class LinkTaskDriver implements TaskDriver {
       TaskId id,
       BuildSpec spec,
       int splits,
+      @Nullable TableFold fold,
       Label key,
       GenerationLinks.Reader reader,
       SharedScan.Member scan,
@@ -46,18 +53,25 @@ final class LinkTaskDriver implements TaskDriver {
     this.scan = scan;
     this.part = ShardPart.of(spec, splits, id.task());
     this.readsAll = splits == 0;
+    this.readsOnlyChanges = fold != null && fold.earlier() != null;
     this.read = new LinksRead(part.from(), 0, JobMatchCounts.NONE);
     this.sliceLinks =
         Math.clamp(spec.memoryBytes() / MEMORY_BYTES_PER_SLICE_LINK, 1, MAX_SLICE_LINKS);
     this.reader = reader;
     this.hasher = new NameHasher(key);
-    this.task = new ContractTask(spec, part, output);
+    this.task = LinkTask.create(spec, part, expectedLinks(part, fold), output);
+  }
+
+  private static long expectedLinks(ShardPart part, @Nullable TableFold fold) {
+    long firstNew = fold == null ? 0 : fold.firstNew(part.shard());
+    long earlier = Math.clamp(firstNew - part.from(), 0, part.length());
+    return part.length() - earlier + Math.ceilDiv(earlier, EARLIER_LINKS_PER_REFOLDED);
   }
 
   @Override
   public TaskDriver.Outcome advance() {
     if (read.position() == part.to()) {
-      return TaskDriver.Outcome.DONE;
+      return task.finishSome() ? TaskDriver.Outcome.WORKED : TaskDriver.Outcome.DONE;
     }
     if (scan.mustWait()) {
       return TaskDriver.Outcome.WAITING;
@@ -93,7 +107,12 @@ final class LinkTaskDriver implements TaskDriver {
 
   @Override
   public TaskSummary finish() {
-    if (!ForestGeneration.isOfView(id.generation())) {
+    if (readsOnlyChanges) {
+      LOG.info(
+          "The build of generation {} has read what has changed in shard {} since the last table of pairs",
+          id.generation(),
+          part.shard());
+    } else if (!ForestGeneration.isOfView(id.generation())) {
       // The fault tests take this line as proof that the shard's own links were read.
       LOG.info(
           "The build of generation {} has read {} of shard {}, and kept {} links",

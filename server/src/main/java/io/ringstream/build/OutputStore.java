@@ -13,6 +13,8 @@ import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestBase;
 import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
 import io.ringstream.platform.disk.ChecksummedFile;
 import io.ringstream.platform.disk.CorruptFileException;
 import io.ringstream.platform.disk.DurableFiles;
@@ -57,7 +59,8 @@ final class OutputStore {
   /** The generations that may have files here; null until the folder has been looked at. */
   private volatile @Nullable Set<Long> generations;
 
-  private record Manifest(TaskResult result, long memoryBytes) {}
+  private record Manifest(
+      TaskResult result, long memoryBytes, @Since(FeatureLevels.THIRD) boolean hasTable) {}
 
   OutputStore(Path root) {
     this.root = root;
@@ -93,7 +96,7 @@ final class OutputStore {
   }
 
   List<StoredOutput> list(long generation) {
-    return ofGeneration(generation).map(manifest -> describe(manifest.result())).toList();
+    return ofGeneration(generation).map(this::describe).toList();
   }
 
   /** The least memory with which a task of that generation has run here, or else {@code limit}. */
@@ -102,7 +105,7 @@ final class OutputStore {
   }
 
   Optional<StoredOutput> find(TaskId id) {
-    return Optional.ofNullable(manifests.get(id)).map(manifest -> describe(manifest.result()));
+    return Optional.ofNullable(manifests.get(id)).map(this::describe);
   }
 
   /** An empty folder for a new attempt, in place of any earlier one's. */
@@ -112,8 +115,8 @@ final class OutputStore {
     return folder(id);
   }
 
-  void add(TaskResult result, long memoryBytes) {
-    var manifest = new Manifest(result, memoryBytes);
+  void add(TaskResult result, BuildSpec spec) {
+    var manifest = new Manifest(result, spec.memoryBytes(), spec.table() != null);
     ChecksummedFile.writeUnsynced(
         folder(result.id()).resolve(MANIFEST), MAGIC, CborCodec.encode(manifest));
     manifests.put(result.id(), manifest);
@@ -182,7 +185,8 @@ final class OutputStore {
         .filter(manifest -> manifest.result().id().generation() == generation);
   }
 
-  private StoredOutput describe(TaskResult result) {
+  private StoredOutput describe(Manifest manifest) {
+    TaskResult result = manifest.result();
     Path folder = folder(result.id());
     return new StoredOutput(
         result,
@@ -190,7 +194,7 @@ final class OutputStore {
             .map(SentBlocks::channel)
             .filter(channel -> Files.exists(shuffleFile(folder, channel)))
             .toList(),
-        ForestFileId.BASE_KINDS.stream()
+        ForestFileId.baseKinds(manifest.hasTable()).stream()
             .allMatch(kind -> Files.exists(folder.resolve(baseFile(result.id(), kind).name()))));
   }
 

@@ -5,10 +5,12 @@ import io.ringstream.controller.protocol.BuildMessages.RunTask;
 import io.ringstream.controller.protocol.BuildMessages.RunningTask;
 import io.ringstream.controller.protocol.BuildMessages.TaskId;
 import io.ringstream.forest.bulk.CorruptScratchException;
+import io.ringstream.forest.file.CorruptPageException;
 import io.ringstream.platform.loop.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +29,7 @@ final class TaskAttempt {
   private final EventLoop loop;
   private final OutputStore store;
   private final OutputWriter output;
+  private final Consumer<CorruptPageException> onDamage;
   private final TaskDriver driver;
   private final List<Runnable> waiters = new ArrayList<>();
   private OptionalLong stalledSinceMillis = OptionalLong.empty();
@@ -40,7 +43,9 @@ final class TaskAttempt {
       EventLoop loop,
       OutputStore store,
       OutputWriter output,
+      Consumer<CorruptPageException> onDamage,
       Function<Runnable, TaskDriver> newDriver) {
+    this.onDamage = onDamage;
     this.request = request;
     this.loop = loop;
     this.store = store;
@@ -107,12 +112,16 @@ final class TaskAttempt {
           schedule(RETRY_MILLIS);
         }
         case DONE -> {
-          store.add(output.finish(driver.finish(), driver.read()), request.spec().memoryBytes());
+          store.add(output.finish(driver.finish(), driver.read()), request.spec());
           end();
         }
       }
     } catch (CorruptScratchException damage) {
       LOG.warn("A scratch file of {} is damaged, so the task starts again", store.folder(id()));
+      abandon();
+    } catch (CorruptPageException damage) {
+      // Of the earlier table of pairs. Until the node has copied that again, it gets no such task.
+      onDamage.accept(damage);
       abandon();
     }
   }

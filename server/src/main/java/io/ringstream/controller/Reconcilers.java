@@ -1,6 +1,8 @@
 package io.ringstream.controller;
 
+import io.ringstream.controller.build.BackgroundFolds;
 import io.ringstream.controller.build.BuildReconciler;
+import io.ringstream.controller.build.FoldPlanner;
 import io.ringstream.controller.job.JobScheduler;
 import io.ringstream.controller.reconcile.BusyNodeDetector;
 import io.ringstream.controller.reconcile.DirectoryReconciler;
@@ -36,6 +38,7 @@ final class Reconcilers {
   private final ReplicaReconciler replicas;
   private final ShardQuorumRecovery recovery;
   private final RoutingReconciler routing;
+  private final BackgroundFolds folds;
 
   Reconcilers(
       LoopRpc endpoint,
@@ -53,7 +56,10 @@ final class Reconcilers {
             liveness, ringProgress, directory, loop::nowMillis, config.replaceAfter());
     this.replicas = new ReplicaReconciler(liveness, config.replaceAfter());
     this.routing = new RoutingReconciler(liveness, loop::nowMillis);
-    this.builds = new BuildReconciler(endpoint, liveness);
+    var planner = new FoldPlanner(config.foldEvery());
+    this.builds = new BuildReconciler(endpoint, liveness, planner);
+    this.folds =
+        new BackgroundFolds(planner, liveness, ringProgress, rebuilder::isLost, loop::nowMillis);
     this.views =
         new ViewReconciler(
             liveness,
@@ -103,6 +109,7 @@ final class Reconcilers {
   private void chooseGenerations(NextControllerState pendingState, WatchSwitchGuard guard) {
 
     rebuilder.reconcile(pendingState);
+    folds.reconcile(pendingState);
     views.reconcile(pendingState, building -> guard.prepareRefresh(pendingState, building));
   }
 

@@ -255,7 +255,7 @@ record StatusBuilder(
     if (state.metadata().isReplacingForest() && isOutgrown) {
       warnings.add(
           "A new forest is being built, to spread it over the added nodes. That needs nothing from you.");
-    } else if (state.metadata().isReplacingForest()) {
+    } else if (state.metadata().isReplacingForest() && !state.metadata().isFolding()) {
       warnings.add(
           "Part of the forest is damaged or out of reach, so it is being built again from the links."
               + saving

@@ -218,6 +218,14 @@ public final class DirectoryServer {
             });
   }
 
+  /** Deletes a file that another reader has found damaged, if it is here. Any thread may call. */
+  public void discard(CorruptPageException damage) {
+    LocalPartitions store = stores.get(damage.file().generation());
+    if (store != null) {
+      var _ = store.discard(damage);
+    }
+  }
+
   private <T> T withPath(ForestFileId id, Function<Path, T> request) {
     LocalPartitions store = currentStore(id.generation());
     Path path =

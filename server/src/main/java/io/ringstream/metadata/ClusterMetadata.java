@@ -196,11 +196,16 @@ public record ClusterMetadata(
     return Math.clamp((long) both / 2, each, MAX_STAGES_IN_MEMORY);
   }
 
-  /** Whether the main forest's next generation is a {@link GenerationPurpose#REPLACEMENT}. */
+  /** Whether the main forest's next generation is for no job: a replacement, or a fold. */
   public boolean isReplacingForest() {
     ForestGeneration building = forests.building();
-    return building != null
-        && GenerationPurpose.of(building, this) == GenerationPurpose.REPLACEMENT;
+    return building != null && GenerationPurpose.of(building, this) != GenerationPurpose.FOR_JOBS;
+  }
+
+  /** Whether that is a {@link GenerationPurpose#FOLD}. */
+  public boolean isFolding() {
+    ForestGeneration building = forests.building();
+    return building != null && GenerationPurpose.of(building, this) == GenerationPurpose.FOLD;
   }
 
   /** Starts a new generation in place of any that is being built. No id is ever used twice. */

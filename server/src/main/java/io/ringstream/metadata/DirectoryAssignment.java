@@ -41,7 +41,12 @@ public record DirectoryAssignment(
   }
 
   public ForestLayout layout() {
-    return new ForestLayout(partitions.size(), base != null);
+    return new ForestLayout(partitions.size(), base != null, fold() != null);
+  }
+
+  /** Null unless it has a base with a table of pairs. */
+  public @Nullable TableFold fold() {
+    return base == null ? null : base.fold();
   }
 
   public Retired lastRetired() {

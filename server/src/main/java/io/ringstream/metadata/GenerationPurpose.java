@@ -18,6 +18,9 @@ public enum GenerationPurpose {
   /** It is the serving graph once more, because that forest is lost or has too few partitions. */
   REPLACEMENT,
 
+  /** It is the serving graph once more, with the newer links folded into its table of pairs. */
+  FOLD,
+
   /** It answers for a view. */
   SERVING_VIEW,
 
@@ -43,6 +46,9 @@ public enum GenerationPurpose {
         "generation %s lacks a job that has taken effect in generation %s",
         next.id(),
         serving.id());
-    return next.jobsThrough() > serving.jobsThrough() ? FOR_JOBS : REPLACEMENT;
+    if (next.jobsThrough() > serving.jobsThrough()) {
+      return FOR_JOBS;
+    }
+    return next.directory().fold() == null ? REPLACEMENT : FOLD;
   }
 }

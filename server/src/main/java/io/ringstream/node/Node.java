@@ -230,7 +230,7 @@ public final class Node implements ClusterApi {
             metadataCache,
             world.forest().buildBytes(),
             shards.generationLinks(),
-            directory::handOver,
+            directory,
             world.ledger());
     this.dispatch =
         new BatchRouter(main, metadataCache, new SplittableRandom(random.nextLong()), clock);

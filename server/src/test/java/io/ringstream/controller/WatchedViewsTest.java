@@ -7,6 +7,7 @@ import io.ringstream.api.AuditEntry;
 import io.ringstream.api.Job;
 import io.ringstream.api.View;
 import io.ringstream.controller.build.BuildReconciler;
+import io.ringstream.controller.build.FoldPlanner;
 import io.ringstream.controller.job.CutSearches;
 import io.ringstream.controller.job.JobScheduler;
 import io.ringstream.controller.protocol.ControllerMessages.SubmitJob;
@@ -58,7 +59,7 @@ class WatchedViewsTest extends WatchCoordinatorFixture {
       new ViewReconciler(
           liveness,
           rings,
-          new BuildReconciler(null, liveness),
+          new BuildReconciler(null, liveness, new FoldPlanner(null)),
           this::isLost,
           loop::nowMillis,
           64_000);

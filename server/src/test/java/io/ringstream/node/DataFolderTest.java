@@ -233,6 +233,7 @@ class DataFolderTest {
         new CoreBudget(1),
         Duration.ZERO,
         Duration.ZERO,
+        null,
         bytes,
         DiskTrust.Stated.NOTHING,
         new SecurityConfig(null, null, false, null));

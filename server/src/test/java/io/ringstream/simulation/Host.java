@@ -23,6 +23,7 @@ import io.ringstream.platform.raft.ReplicatedLog;
 import io.ringstream.platform.raft.ReplicatedStateMachine;
 import io.ringstream.shard.dedup.DedupSettings;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,7 +59,7 @@ final class Host implements ReplicatedLog.Factory {
     // The caches are so small that they forget all the time.
     this.forest = new ForestMemoryLimits(shape.stageCapacity(), 8 * 1024, 1024, 64);
     this.dedup = DedupSettings.standard(() -> world.nowMicros() / MILLI);
-    this.config =
+    NodeConfig usual =
         Configs.of(
             "simulated",
             id,
@@ -67,6 +68,7 @@ final class Host implements ReplicatedLog.Factory {
             shape.replaceAfter(),
             shape.scrubEvery(),
             world.hasZones() ? ZoneFaults.zoneOf(id, shape.nodes()) : "");
+    this.config = shape.keepsPairs() ? Configs.withFoldEvery(usual, Duration.ofSeconds(10)) : usual;
   }
 
   int id() {

@@ -12,6 +12,7 @@ import java.util.List;
  * @param entities how many names the sensors draw from
  * @param snapshotEvery in log entries
  * @param stallChance how often a loop is held up for a good part of a second
+ * @param keepsPairs whether bases have a table of pairs, as in about half of all seeds
  */
 record Shape(
     int nodes,
@@ -22,7 +23,31 @@ record Shape(
     Duration replaceAfter,
     Duration scrubEvery,
     long meanLatenessMicros,
-    double stallChance) {
+    double stallChance,
+    boolean keepsPairs) {
+
+  Shape(
+      int nodes,
+      int founders,
+      int stageCapacity,
+      int entities,
+      int snapshotEvery,
+      Duration replaceAfter,
+      Duration scrubEvery,
+      long meanLatenessMicros,
+      double stallChance) {
+    this(
+        nodes,
+        founders,
+        stageCapacity,
+        entities,
+        snapshotEvery,
+        replaceAfter,
+        scrubEvery,
+        meanLatenessMicros,
+        stallChance,
+        false);
+  }
 
   static Shape draw(World world) {
     int nodes =
@@ -41,7 +66,8 @@ record Shape(
         Duration.ofSeconds(world.oneOf(List.of(3, 8, world.hasZones() ? 20 : 120))),
         Duration.ofSeconds(world.oneOf(List.of(2, 10))),
         world.oneOf(List.of(20L, 200L, 1_000L)),
-        world.oneOf(List.of(0.0, 0.0002, 0.002)));
+        world.oneOf(List.of(0.0, 0.0002, 0.002)),
+        capacity % 2 == 0);
   }
 
   private static int founders(World world, int nodes) {

@@ -12,9 +12,13 @@ import io.ringstream.controller.protocol.BuildMessages.TaskStatus;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.forest.bulk.BuildSpec;
 import io.ringstream.forest.bulk.BuildStep;
+import io.ringstream.forest.pairs.TableSource;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestBase;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.TableFold;
+import io.ringstream.model.Label;
+import io.ringstream.model.NameHasher;
 import io.ringstream.platform.loop.LoopRpc;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +45,9 @@ final class BuildCoordinator {
   /** A merge or a purge may soon give room back. */
   private static final long NO_ROOM_MILLIS = 3_000;
 
+  /** Longer than a replica takes to restart. A build without the table takes minutes. */
+  private static final long NO_TABLE_MILLIS = 15_000;
+
   /** How long a replica may take to report the files that it has been handed. */
   private static final long REPORT_MILLIS = 5_000;
 
@@ -57,6 +64,7 @@ final class BuildCoordinator {
   private @Nullable BuildPlan plan;
   private List<TaskId> due = List.of();
   private @Nullable BuildStep loggedStep;
+  private long lacksTableSinceMillis = Long.MAX_VALUE;
   private boolean isScheduled;
   private boolean closed;
 
@@ -117,6 +125,11 @@ final class BuildCoordinator {
         .filter(_ -> working.stream().allMatch(worker -> worker.stalledMillis() >= NO_ROOM_MILLIS));
   }
 
+  /** Whether a task has long been waiting for a part of the earlier table of pairs. */
+  boolean hasLostItsTable() {
+    return lacksTableSinceMillis <= endpoint.loop().nowMillis() - NO_TABLE_MILLIS;
+  }
+
   private void schedule() {
     if (!isScheduled) {
       isScheduled = true;
@@ -130,6 +143,11 @@ final class BuildCoordinator {
       return;
     }
     observeNodes();
+    if (due.stream().allMatch(id -> id.step() == 0 || !ableReplicas(id.task()).isEmpty())) {
+      lacksTableSinceMillis = Long.MAX_VALUE;
+    } else {
+      lacksTableSinceMillis = Math.min(lacksTableSinceMillis, endpoint.loop().nowMillis());
+    }
     if (hasHeardFromAll()) {
       BuildPlan current = currentPlan();
       current.advance();
@@ -172,10 +190,43 @@ final class BuildCoordinator {
     if (plan == null || memoryBytes < plan.spec().memoryBytes()) {
       List<Long> positions = LongStream.of(committedBase().positions()).boxed().toList();
       int partitions = generation.directory().partitions().size();
-      var spec = new BuildSpec(positions, partitions, memoryBytes);
-      plan = new BuildPlan(generation.id(), spec, metadata.isLarge() ? 1 : 0, locations);
+      var spec = new BuildSpec(positions, partitions, memoryBytes, tableSource());
+      plan =
+          new BuildPlan(
+              generation.id(),
+              spec,
+              generation.directory().fold(),
+              metadata.isLarge() ? 1 : 0,
+              locations);
     }
     return plan;
+  }
+
+  private @Nullable TableSource tableSource() {
+    TableFold fold = generation.directory().fold();
+    if (fold == null || fold.earlier() == null) {
+      return fold == null ? null : TableSource.NOTHING;
+    }
+    var hasher = new NameHasher(metadata.key());
+    List<Label> names = fold.reach().names().stream().map(hasher::of).toList();
+    return new TableSource(fold.earlier().generation(), names, fold.reach().hours());
+  }
+
+  /** The replicas of a partition that have all that its tasks read from the disk. */
+  private List<Integer> ableReplicas(int partition) {
+    TableFold fold = generation.directory().fold();
+    ForestGeneration serving = metadata.forests().serving();
+    List<Integer> replicas = generation.directory().replicas(partition);
+    return fold == null || fold.earlier() == null
+        ? replicas
+        : replicas.stream()
+            .filter(
+                node ->
+                    liveness
+                        .partition(node, fold.earlier().generation(), partition)
+                        .filter(replica -> replica.stagesOf(serving) > ForestBase.STAGE)
+                        .isPresent())
+            .toList();
   }
 
   private void findDueTasks(BuildPlan current) {
@@ -228,9 +279,7 @@ final class BuildCoordinator {
   private List<Integer> candidates(BuildPlan current, TaskId id) {
     int shard = current.part(id.task()).shard();
     List<Integer> replicas =
-        id.step() == 0
-            ? metadata.placements().placement(shard).holders()
-            : generation.directory().replicas(id.task());
+        id.step() == 0 ? metadata.placements().placement(shard).holders() : ableReplicas(id.task());
     Map<Boolean, List<Integer>> byHavingInput =
         metadata.fittestFirst(replicas).stream()
             .filter(node -> workers.containsKey(node) && workers.get(node).isUsable())

@@ -12,6 +12,7 @@ import io.ringstream.forest.bulk.ShardPart;
 import io.ringstream.forest.bulk.TaskSummary;
 import io.ringstream.metadata.ForestBase;
 import io.ringstream.metadata.JobMatchCounts;
+import io.ringstream.metadata.TableFold;
 import io.ringstream.platform.codec.CborCodec;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class BuildPlan {
   private final long generation;
   private final BuildSpec spec;
+  private final @Nullable TableFold fold;
   private final int splits;
   private final OutputLocations locations;
   private final List<PlannedStep> steps = new ArrayList<>();
@@ -56,7 +58,13 @@ final class BuildPlan {
     }
   }
 
-  BuildPlan(long generation, BuildSpec spec, int splits, OutputLocations locations) {
+  BuildPlan(
+      long generation,
+      BuildSpec spec,
+      @Nullable TableFold fold,
+      int splits,
+      OutputLocations locations) {
+    this.fold = fold;
     this.splits = splits;
     this.generation = generation;
     this.spec = spec;
@@ -139,10 +147,12 @@ final class BuildPlan {
     return Optional.of(
         new ForestBase(
             spec.positions().stream().mapToLong(position -> position).toArray(),
-            read.stream().mapToLong(TaskResult::links).sum(),
+            (fold == null ? 0 : fold.earlierLinks())
+                + read.stream().mapToLong(TaskResult::links).sum(),
             JobMatchCounts.sum(read.stream().map(TaskResult::counts).toList()),
             TaskSummary.totals(last.summaries()),
-            last.digest()));
+            last.digest(),
+            fold));
   }
 
   /**

@@ -33,12 +33,14 @@ public final class BuildReconciler implements BuildStatus.Source {
 
   private final LoopRpc endpoint;
   private final NodeLiveness liveness;
+  private final FoldPlanner planner;
   private final Map<Long, BuildCoordinator> coordinators = new TreeMap<>();
 
   /** The generations of views whose later steps may run now. */
   private final Set<Long> turns = new HashSet<>();
 
-  public BuildReconciler(LoopRpc endpoint, NodeLiveness liveness) {
+  public BuildReconciler(LoopRpc endpoint, NodeLiveness liveness, FoldPlanner planner) {
+    this.planner = planner;
     this.endpoint = endpoint;
     this.liveness = liveness;
   }
@@ -55,6 +57,17 @@ public final class BuildReconciler implements BuildStatus.Source {
   private void reconcile(NextControllerState pendingState, ForestGeneration building) {
     ClusterMetadata metadata = pendingState.metadata();
     Optional<Integer> full = nodeWithoutRoom(building);
+    boolean lacksTable = of(building).filter(BuildCoordinator::hasLostItsTable).isPresent();
+    if (building.directory().fold() != null && (full.isPresent() || lacksTable)) {
+      LOG.warn(
+          "Generation {} lacks {}, so it is built again from all links, without a table of pairs",
+          building.id(),
+          lacksTable ? "a part of the earlier table" : "room on node " + full.get());
+      ClusterMetadata again = metadata.building(building.jobsThrough());
+      ForestGeneration plain = requireNonNull(again.forests().building());
+      pendingState.revise(again.with(FoldPlanner.withoutTable(plain, pendingState.positions())));
+      return;
+    }
     if (full.isPresent() && !building.isOfView()) {
       // A ring needs room only for the forest itself, so a full disk can still be cut.
       LOG.warn(
@@ -66,8 +79,8 @@ public final class BuildReconciler implements BuildStatus.Source {
     }
     DirectoryAssignment directory = building.directory();
     if (building.state() == GenerationState.NEW && directory.base() == null) {
-      ForestBase unbuilt = ForestBase.unbuilt(pendingState.positions());
-      pendingState.revise(metadata.with(building.with(directory.withBase(unbuilt))));
+      pendingState.revise(
+          metadata.with(planner.plan(metadata, building, pendingState.positions())));
     }
     of(building)
         .flatMap(BuildCoordinator::base)

@@ -74,7 +74,7 @@ public final class ForestRebuilder {
       // One bulk build follows when all links are in.
       return;
     }
-    if (building == null) {
+    if (building == null || metadata.isFolding()) {
       replaceIfNeeded(pendingState);
     } else if (metadata.isReplacingForest()) {
       advanceReplacement(pendingState, building);

@@ -2,7 +2,7 @@ package io.ringstream.forest.bulk;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
-import io.ringstream.forest.pairs.PairFile;
+import io.ringstream.predicate.eval.Reach;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 
@@ -51,7 +51,7 @@ final class ReadPairsTask implements LinkTask {
       held[heldEnd + 2] = chunk.low(chunk.dst[row]);
       held[heldEnd + 3] = chunk.high(chunk.dst[row]);
       held[heldEnd + LINK] = LinkEnd.source(context.task, chunk.positions[row]) + 1;
-      held[heldEnd + HOUR] = PairFile.hourOf(chunk.timeMillis[row]);
+      held[heldEnd + HOUR] = Reach.hourOf(chunk.timeMillis[row]);
       heldEnd += WIDTH;
       if (heldEnd == held.length) {
         addHeld();

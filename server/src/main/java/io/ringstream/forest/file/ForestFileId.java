@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Identifies an immutable file of the forest on disk. All files with one id have the same meaning,
@@ -43,6 +44,13 @@ public record ForestFileId(long generation, int partition, Kind kind, int from, 
     PAIRS,
     /** That table's anchors; see {@link io.ringstream.forest.pairs.AnchorFile}. */
     ANCHORS
+  }
+
+  /** The kinds of a base with or without a table of pairs. */
+  public static List<Kind> baseKinds(boolean hasTable) {
+    return hasTable
+        ? Stream.concat(BASE_KINDS.stream(), Stream.of(Kind.PAIRS, Kind.ANCHORS)).toList()
+        : BASE_KINDS;
   }
 
   /** The file that the host of a sealed stage writes for one partition. */

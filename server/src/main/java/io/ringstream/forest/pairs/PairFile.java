@@ -3,7 +3,6 @@ package io.ringstream.forest.pairs;
 import io.ringstream.forest.file.PagedFile;
 import io.ringstream.forest.file.PagedFileWriter;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 
 /**
  * One partition of the table of pairs. An <i>entry</i> stands for all links between its row's name
@@ -17,17 +16,10 @@ import java.time.Duration;
  * Only the first entry of a row has the row's name.
  */
 public final class PairFile {
-  public static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
-
   private static final long STARTS_ROW = Long.MIN_VALUE;
   private static final int MAX_ENTRY_BYTES = 5 * Long.BYTES + Integer.BYTES;
 
   private PairFile() {}
-
-  /** Counts from 1970, and is 0 for all time before that. */
-  public static int hourOf(long millis) {
-    return Math.clamp(millis / HOUR_MILLIS, 0, Integer.MAX_VALUE);
-  }
 
   /** One entry. Hot loops reuse an instance. */
   public static final class Entry {

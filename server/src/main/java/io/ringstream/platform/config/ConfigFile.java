@@ -99,6 +99,9 @@ public final class ConfigFile {
             optional(ConfigKey.CORES, ConfigFile::cores, CoreBudget.detect(self, members)), budget),
         required(ConfigKey.REPLACE_AFTER, UnitParser::duration),
         required(ConfigKey.SCRUB_EVERY, ConfigFile::period),
+        text(ConfigKey.FOLD_EVERY).equals("off")
+            ? null
+            : required(ConfigKey.FOLD_EVERY, ConfigFile::period),
         optional(ConfigKey.DISK_LIMIT, UnitParser::bytes, Long.MAX_VALUE),
         required(ConfigKey.TRUST_DISK, DiskTrust.Stated::parse),
         security());

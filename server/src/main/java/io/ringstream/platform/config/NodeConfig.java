@@ -3,6 +3,7 @@ package io.ringstream.platform.config;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's configuration.
@@ -14,6 +15,8 @@ import java.util.List;
  * @param listen the address to bind
  * @param replaceAfter how long a member may stay away before its replicas are made again elsewhere
  * @param scrubEvery how often all files are read, to find damage before they are needed
+ * @param foldEvery the least time from one build to a fold of new links into the table of pairs, or
+ *     null if builds keep no table. Only the active controller's counts.
  * @param diskLimitBytes the most that the data folder may take, if that is less than its disk
  * @param diskTrust what the operator says of this disk
  */
@@ -29,6 +32,7 @@ public record NodeConfig(
     CoreBudget cores,
     Duration replaceAfter,
     Duration scrubEvery,
+    @Nullable Duration foldEvery,
     long diskLimitBytes,
     DiskTrust.Stated diskTrust,
     SecurityConfig security) {
@@ -56,6 +60,7 @@ public record NodeConfig(
         cores,
         replaceAfter,
         scrubEvery,
+        foldEvery,
         diskLimitBytes,
         trust,
         security);

@@ -200,7 +200,7 @@ public final class SummaryEvaluator {
   }
 
   /** The names of which a link must have one at either end for that test to be true, if any. */
-  private static @Nullable List<String> namesRequiredBy(Formula test) {
+  static @Nullable List<String> namesRequiredBy(Formula test) {
     return switch (test) {
       case Formula.OneOf oneOf when isName(oneOf.text()) -> oneOf.words();
       case Formula.Related(StringExpr end, Formula.Relation relation, StringExpr.Literal name)

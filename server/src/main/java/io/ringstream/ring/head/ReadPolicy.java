@@ -33,7 +33,7 @@ record ReadPolicy(
   static ReadPolicy of(GenerationPurpose purpose) {
     return switch (purpose) {
       case SERVING -> ALL_LINKS;
-      case FOR_JOBS -> ALL_LINKS_TO_A_CHECKPOINT;
+      case FOR_JOBS, FOLD -> ALL_LINKS_TO_A_CHECKPOINT;
       case REPLACEMENT -> ALL_LINKS_AT_FULL_SPEED;
       case SERVING_VIEW, NEXT_OF_VIEW -> FEW_LINKS;
     };

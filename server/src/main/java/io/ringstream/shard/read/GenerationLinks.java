@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** Consecutive stored links of one shard, and the jobs through which a generation sees them. */
 public final class GenerationLinks {
@@ -17,6 +18,7 @@ public final class GenerationLinks {
   private final PositionRange span;
   private final List<StoredChunk> chunks;
   private final ChunkSource source;
+  private final @Nullable RefoldedLinks refolded;
 
   /** Reads this node's replicas. Any thread may call. */
   public interface Reader {
@@ -32,7 +34,8 @@ public final class GenerationLinks {
   /**
    * What the links before {@code reached} came to.
    *
-   * @param links those that survive, muted or not
+   * @param links those that survive, muted or not, less those that an earlier table of pairs has
+   *     counted. That may be negative.
    */
   public record Totals(long reached, long links, JobMatchCounts counts) {}
 
@@ -41,7 +44,9 @@ public final class GenerationLinks {
       ReadFilter rules,
       PositionRange span,
       List<StoredChunk> chunks,
-      ChunkSource source) {
+      ChunkSource source,
+      @Nullable RefoldedLinks refolded) {
+    this.refolded = refolded;
     this.source = source;
     this.clock = clock;
     this.rules = rules;
@@ -64,8 +69,15 @@ public final class GenerationLinks {
             chunks,
             span,
             filtered -> {
-              graph.add(filtered.chunk(), rules.unmuted(filtered), filtered.positions());
-              links.add(filtered.rows().cardinality());
+              BitSet rows = rules.unmuted(filtered);
+              graph.add(
+                  filtered.chunk(),
+                  refolded == null ? rows : refolded.among(filtered, rows),
+                  filtered.positions());
+              links.add(
+                  refolded == null
+                      ? filtered.rows().cardinality()
+                      : -refolded.dropped(filtered.counts()));
               counts.add(filtered.counts());
             });
     return new Totals(reached, links.sum(), JobMatchCounts.sum(counts));

@@ -1,5 +1,7 @@
 package io.ringstream.shard.read;
 
+import static java.util.Objects.requireNonNull;
+
 import io.ringstream.forest.BundleBuilder;
 import io.ringstream.forest.ForestMemoryLimits;
 import io.ringstream.home.WindowFeeder;
@@ -8,11 +10,14 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.TableFold;
 import io.ringstream.model.Chunk;
 import io.ringstream.model.LinkAddress;
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.predicate.Formula;
+import io.ringstream.shard.index.LinkIndex;
 import io.ringstream.shard.protocol.ShardMessages.CountMatches;
 import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
 import io.ringstream.shard.protocol.ShardMessages.Export;
@@ -31,6 +36,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads stored links for the ring and for questions. It relies on no state between requests, so any
@@ -50,14 +56,17 @@ public final class ShardReadService {
   private final IntFunction<ShardStateMachine> replicas;
   private final Map<RulesKey, ReadFilter> rulesCache = new ConcurrentHashMap<>();
 
-  private final Map<ViewKey, ViewReads> viewsCache = new ConcurrentHashMap<>();
+  private final Map<SelectionKey, Selection> selections = new ConcurrentHashMap<>();
   private final CountPlans countPlans = new CountPlans();
   private final SharedChunks sharedByFeeds = new SharedChunks(SHARED_FEED_BYTES);
   private final SharedChunks sharedByBuilds = new SharedChunks(SHARED_BUILD_BYTES);
 
   private record RulesKey(long metadataVersion, int shard, AppliedJobs jobs, int purgedThrough) {}
 
-  private record ViewKey(
+  /** For a view, or for the links that an earlier table of pairs covers. */
+  private record Selection(CandidateReads reads, @Nullable RefoldedLinks refolded) {}
+
+  private record SelectionKey(
       long metadataVersion, LinkStore store, long generation, int purgedThrough) {}
 
   /**
@@ -96,7 +105,7 @@ public final class ShardReadService {
 
   private void forgetOutdated(ClusterMetadata metadata) {
     rulesCache.clear();
-    viewsCache.clear();
+    selections.clear();
     if (metadata.forests().views().isEmpty()) {
       sharedByFeeds.clear();
     }
@@ -119,23 +128,28 @@ public final class ShardReadService {
   }
 
   private GenerationLinks readFor(
-      long generation, int shard, PositionRange span, int maxLinks, SharedChunks shared) {
+      long generation, int shard, PositionRange asked, int maxLinks, SharedChunks shared) {
     ClusterMetadata metadata = metadataCache.metadata();
     ShardStateMachine replica = replicas.apply(shard);
     ForestGeneration reader = generation(metadata, generation);
     LinkStore store = replica.store();
-    ViewReads view =
-        reader.isOfView()
-            ? viewsCache.computeIfAbsent(
-                new ViewKey(metadata.version(), store, generation, replica.purgedThrough()),
-                key ->
-                    new ViewReads(
-                        ReadFilter.ofView(metadata, shard, reader, key.purgedThrough()),
-                        store,
-                        replica.index()))
+    TableFold fold = reader.directory().fold();
+    boolean isRefolded = fold != null && asked.from() < fold.firstNew(shard);
+    PositionRange span =
+        isRefolded
+            ? new PositionRange(
+                asked.from(), Math.min(asked.to(), requireNonNull(fold).firstNew(shard)))
+            : asked;
+    Selection selection =
+        reader.isOfView() || isRefolded
+            ? selections.computeIfAbsent(
+                new SelectionKey(metadata.version(), store, generation, replica.purgedThrough()),
+                key -> select(metadata, shard, reader, key, replica.index()))
             : null;
     ReadFilter rules =
-        view != null ? view.rules() : rules(metadata, shard, reader.appliedJobs(), replica);
+        selection != null
+            ? selection.reads().rules()
+            : rules(metadata, shard, reader.appliedJobs(), replica);
     ChunkSource source = metadata.forests().views().isEmpty() ? ChunkSource.DIRECT : shared;
     // This comes after the rules, so that no chunk is from before a purge that they count on.
     var origin =
@@ -144,13 +158,33 @@ public final class ShardReadService {
             metadata.placements().placement(shard).epoch().number(),
             replica.purgedThrough());
     List<StoredChunk> chunks =
-        view != null
-            ? view.read(source, origin, span, maxLinks)
+        selection != null
+            ? selection.reads().read(source, origin, span, maxLinks)
             : source.read(origin, span, maxLinks);
     // A later cut is purged only after this generation has left the metadata. So if the generation
     // is still there, the read saw no such purge.
     generation(metadataCache.metadata(), generation);
-    return new GenerationLinks(clock, rules, span, chunks, source);
+    return new GenerationLinks(
+        clock, rules, span, chunks, source, selection == null ? null : selection.refolded());
+  }
+
+  private static Selection select(
+      ClusterMetadata metadata,
+      int shard,
+      ForestGeneration reader,
+      SelectionKey key,
+      LinkIndex index) {
+    LinkStore store = key.store();
+    if (reader.isOfView()) {
+      ReadFilter rules = ReadFilter.ofView(metadata, shard, reader, key.purgedThrough());
+      return new Selection(
+          new CandidateReads(rules, store, () -> rules.viewIn(store, index)), null);
+    }
+    var rules = new ReadFilter(metadata, shard, reader.appliedJobs(), key.purgedThrough());
+    Formula reach = requireNonNull(reader.directory().fold()).reach().formula();
+    return new Selection(
+        new CandidateReads(rules, store, () -> rules.matchesIn(store, index, reach, false)),
+        RefoldedLinks.of(metadata, reader, reach));
   }
 
   private FeedSlice feedSlice(Feed request) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.ringstream.api.Job;
 import io.ringstream.api.View;
 import io.ringstream.controller.build.BuildReconciler;
+import io.ringstream.controller.build.FoldPlanner;
 import io.ringstream.controller.protocol.ControllerMessages.ReportTaggingCount;
 import io.ringstream.controller.protocol.ViewMessages.CreateView;
 import io.ringstream.controller.protocol.ViewMessages.RefreshView;
@@ -34,7 +35,7 @@ class ViewJobsTest extends JobQueueFixture {
   /** Each share then holds 4,000 entities. */
   private static final long FILTER_CACHE_BYTES = 64_000;
 
-  private final BuildReconciler builds = new BuildReconciler(null, liveness);
+  private final BuildReconciler builds = new BuildReconciler(null, liveness, new FoldPlanner(null));
   private final ViewReconciler views =
       new ViewReconciler(liveness, ring, builds, _ -> false, () -> nowMillis, FILTER_CACHE_BYTES);
 

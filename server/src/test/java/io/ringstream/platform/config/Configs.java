@@ -3,6 +3,7 @@ package io.ringstream.platform.config;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Configurations for tests that run parts of a node without a file. */
 public final class Configs {
@@ -38,12 +39,22 @@ public final class Configs {
         new CoreBudget(1),
         replaceAfter,
         scrubEvery,
+        null,
         Long.MAX_VALUE,
         DiskTrust.Stated.NOTHING,
         new SecurityConfig(null, null, false, null));
   }
 
   public static NodeConfig withBudget(NodeConfig config, MemoryBudget budget) {
+    return copy(config, budget, config.foldEvery());
+  }
+
+  public static NodeConfig withFoldEvery(NodeConfig config, Duration foldEvery) {
+    return copy(config, config.budget(), foldEvery);
+  }
+
+  private static NodeConfig copy(
+      NodeConfig config, MemoryBudget budget, @Nullable Duration foldEvery) {
 
     return new NodeConfig(
         config.file(),
@@ -57,6 +68,7 @@ public final class Configs {
         config.cores(),
         config.replaceAfter(),
         config.scrubEvery(),
+        foldEvery,
         config.diskLimitBytes(),
         config.diskTrust(),
         config.security());

@@ -62,7 +62,7 @@ class ViewReadsTest {
     ReadFilter filter = ReadFilter.ofView(TestMetadata.founding(1), 0, view, 0);
 
     try (var index = new LinkIndex(folder.resolve("index"), 0, 0)) {
-      var reads = new ViewReads(filter, store, index);
+      var reads = new CandidateReads(filter, store, () -> filter.viewIn(store, index));
       var origin = new ChunkSource.Origin(store, 0, 0);
       var read = new ArrayList<StoredChunk>();
       for (long at = 0; at < ALL.to(); at = read.getLast().to()) {

@@ -2,7 +2,6 @@ package io.ringstream.shard.read;
 
 import com.google.common.base.Suppliers;
 import io.ringstream.platform.rpc.RpcException;
-import io.ringstream.shard.index.LinkIndex;
 import io.ringstream.shard.store.LinkStore;
 import io.ringstream.shard.store.MissingLinksException;
 import io.ringstream.shard.store.PositionRange;
@@ -12,8 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** Reads only the chunks that may have a link of a view's generation. Any thread may call. */
-final class ViewReads {
+/** Reads only the chunks that may have a link that a generation wants. Any thread may call. */
+final class CandidateReads {
   /** After so many steps of the search, a read returns what it has. */
   private static final int MAX_STEPS = 32;
 
@@ -23,10 +22,10 @@ final class ViewReads {
   private PositionRange judged = new PositionRange(0, 0);
   private SpanList candidates = new SpanList();
 
-  ViewReads(ReadFilter rules, LinkStore store, LinkIndex index) {
+  CandidateReads(ReadFilter rules, LinkStore store, Supplier<Pushdown> wanted) {
     this.rules = rules;
     this.store = store;
-    pushdown = Suppliers.memoize(() -> rules.viewIn(store, index));
+    pushdown = Suppliers.memoize(wanted::get);
   }
 
   ReadFilter rules() {
@@ -63,7 +62,7 @@ final class ViewReads {
     return chunks.isEmpty() ? source.read(origin, span, maxLinks) : chunks;
   }
 
-  /** No link of the view lies in the span before the result, which may be empty. */
+  /** No wanted link lies in the span before the result, which may be empty. */
   private synchronized PositionRange nextToRead(PositionRange span) {
     // The newest links have no summary, and a live view must not wait for a search.
     long closedEnd = store.closedEnd();
