@@ -52,8 +52,9 @@ record EraFileWait(
     return homes != null
         && era >= generation.directory().retired()
         && generation.ring().has(era)
-        && (homes.node(file.partition()) == endpoint.self()
-            || (file.kind() != ForestFileId.Kind.NAMES
-                && generation.ring().assignment(era).host() == endpoint.self()));
+        && (file.kind() == ForestFileId.Kind.NAMES
+            ? homes.keeps(endpoint.self(), file.partition(), era)
+            : homes.node(file.partition()) == endpoint.self()
+                || generation.ring().assignment(era).host() == endpoint.self());
   }
 }

@@ -1,5 +1,7 @@
 package io.ringstream.home;
 
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +14,35 @@ import org.jspecify.annotations.Nullable;
  * @param number counts from 1 in each ring epoch
  * @param kept the last attempt that ended. All between that one and this were abandoned.
  * @param out the nodes that it does without
+ * @param lineup the version of the head's lineup
+ * @param wholeFrom every home has had all its names from this era on. For earlier ones it must look
+ *     on disk.
+ * @param routes those of that lineup. Null in a request to a home, and if the homes never change.
  */
-public record Attempt(long number, long kept, List<Integer> out) {
+public record Attempt(
+    long number,
+    long kept,
+    List<Integer> out,
+    @Since(FeatureLevels.THIRD) long lineup,
+    @Since(FeatureLevels.THIRD) int wholeFrom,
+    @Since(FeatureLevels.THIRD) @Nullable HomeRoutes routes) {
+  public Attempt(long number, long kept, List<Integer> out) {
+    this(number, kept, out, 0, 0, null);
+  }
+
+  static long lineupOf(@Nullable Attempt attempt) {
+    return attempt == null ? 0 : attempt.lineup;
+  }
+
+  static int wholeFromOf(@Nullable Attempt attempt) {
+    return attempt == null ? 0 : attempt.wholeFrom;
+  }
+
+  /** The same without its routes, which only the sender of a request needs. */
+  public static @Nullable Attempt forHomes(@Nullable Attempt attempt) {
+    return attempt == null ? null : attempt.with(attempt.lineup, attempt.wholeFrom, null);
+  }
+
   /** Below feature level 3 there is no attempt, and no node is out. */
   public static List<Integer> outOf(@Nullable Attempt attempt) {
     return attempt == null ? List.of() : attempt.out;
@@ -21,5 +50,9 @@ public record Attempt(long number, long kept, List<Integer> out) {
 
   public boolean isRepeat() {
     return kept < number - 1;
+  }
+
+  public Attempt with(long version, int firstEra, @Nullable HomeRoutes table) {
+    return new Attempt(number, kept, out, version, firstEra, table);
   }
 }

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which window brought each name of this node's partitions, during one ring epoch. The
  * first claim to arrive wins. That needs no order among windows, because the head starts a round
- * only after the last one is complete.
+ * only after the last one is complete. It also keeps the bound names of the partitions for which
+ * this node stands by.
  */
 final class Home {
   final Memtable memtable;
@@ -77,7 +78,7 @@ final class Home {
 
   /** If it declines, it has reserved nothing. */
   NameStates claim(ClaimNames request) {
-    enterRoundOf(request);
+    enterRound(request.era(), request.watermark());
     var in = ByteBuffer.wrap(request.claims());
     int names = in.remaining() / ClaimCodec.CLAIM_BYTES;
     long[] fingerprints = new long[2 * names];
@@ -89,7 +90,7 @@ final class Home {
     }
     long eraStart = memtable.begin(request.era());
     memtable.makeRoom(names);
-    var search = new Search(fingerprints, memtable.firstEra());
+    var search = new Search(fingerprints, firstWholeEra(request.attempt()));
     int unknown = search.notInMemory - search.onDisk.foundCount();
     if (unknown > 0) {
       memtable.advanceTo(request.watermark());
@@ -113,6 +114,12 @@ final class Home {
   CompletableFuture<byte[]> bind(BindNames request) {
     checkState(request.era() >= claimedEra, "a bind came after era %s had ended", request.era());
     long eraStart = memtable.begin(request.era());
+    byte[] standbyBinds = request.standbyBinds();
+    if (standbyBinds != null) {
+      enterRound(request.era(), StandbyBinds.watermarkOf(standbyBinds));
+      memtable.advanceTo(claimedWatermark);
+      StandbyBinds.addTo(memtable, standbyBinds);
+    }
     long setHigh = 0;
     long setLow = 0;
     long setSize = 0;
@@ -151,7 +158,7 @@ final class Home {
   }
 
   NameLookupResults find(LookUpAtHome request) {
-    int endEra = memtable.firstEra();
+    int endEra = firstWholeEra(request.attempt());
     var search = new Search(request.fingerprints(), request.fromEra() < endEra ? endEra : 0);
     NameLookupResults onDisk = search.onDisk;
     var found = new NameLookupResults(search.places.length);
@@ -206,19 +213,24 @@ final class Home {
     }
   }
 
+  /** The memtable lacks the names that a partition got before this node joined it. */
+  private int firstWholeEra(@Nullable Attempt of) {
+    return Math.max(memtable.firstEra(), Attempt.wholeFromOf(of));
+  }
+
   /** A home sees only some of the gaps between rounds: those at a new era or watermark. */
-  private void enterRoundOf(ClaimNames claim) {
+  private void enterRound(int era, long watermark) {
     checkState(
-        claim.era() >= memtable.newestEra() && claim.watermark() >= claimedWatermark,
-        "a claim of era %s and watermark %s came after its round had ended",
-        claim.era(),
-        claim.watermark());
+        era >= memtable.newestEra() && watermark >= claimedWatermark,
+        "a letter of era %s and watermark %s came after its round had ended",
+        era,
+        watermark);
     checkState(
-        unbound == 0 || (claim.era() == claimedEra && claim.watermark() == claimedWatermark),
+        unbound == 0 || (era == claimedEra && watermark == claimedWatermark),
         "a round began while %s names of the last one were unbound",
         unbound);
-    claimedEra = claim.era();
-    claimedWatermark = claim.watermark();
+    claimedEra = era;
+    claimedWatermark = watermark;
   }
 
   /**

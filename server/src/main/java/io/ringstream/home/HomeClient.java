@@ -1,7 +1,5 @@
 package io.ringstream.home;
 
-import static java.util.Objects.requireNonNull;
-
 import io.ringstream.forest.NameLookupResults;
 import io.ringstream.home.HomeMessages.LookUpAtHome;
 import io.ringstream.metadata.ForestGeneration;
@@ -19,20 +17,10 @@ public record HomeClient(LoopRpc endpoint) {
   private static final int NAMES_PER_MILLI = 4;
 
   /**
-   * Finds every name that an answer of the generation's present ring epoch had, and perhaps later
-   * ones.
-   *
-   * @param fingerprints two longs each
-   * @param fromEra names of earlier eras may be left out
-   */
-  public CompletableFuture<NameLookupResults> lookUpNames(
-      ForestGeneration generation, long[] fingerprints, int fromEra) {
-    return lookUpNames(generation, fingerprints, fromEra, Long.MAX_VALUE, 0, null);
-  }
-
-  /**
    * Leaves out the names of unretired eras that came after that watermark. See {@link
    * LookUpAtHome}.
+   *
+   * @param fingerprints two longs each
    */
   public CompletableFuture<NameLookupResults> lookUpNames(
       ForestGeneration generation,
@@ -41,7 +29,7 @@ public record HomeClient(LoopRpc endpoint) {
       long watermark,
       long heldFor,
       @Nullable Attempt attempt) {
-    var router = new HomeRouter(requireNonNull(generation.ring().homes()));
+    var router = new HomeRouter(HomeRoutes.of(attempt, generation));
     var found = new NameLookupResults(fingerprints.length / 2);
     int[][] byHome =
         router.byHome(fingerprints, IntStream.range(0, fingerprints.length / 2).toArray());
@@ -51,7 +39,13 @@ public record HomeClient(LoopRpc endpoint) {
       if (places.length > 0) {
         long[] some = HomeRouter.select(fingerprints, places);
         var request =
-            new LookUpAtHome(generation.ringEpochId(), some, fromEra, watermark, heldFor, attempt);
+            new LookUpAtHome(
+                generation.ringEpochId(),
+                some,
+                fromEra,
+                watermark,
+                heldFor,
+                Attempt.forHomes(attempt));
         replies.add(
             endpoint
                 .call(router.node(home), request, TIMEOUT_MILLIS + places.length / NAMES_PER_MILLI)

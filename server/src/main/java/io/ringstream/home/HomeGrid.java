@@ -2,7 +2,6 @@ package io.ringstream.home;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
-import io.ringstream.metadata.HomeAssignment;
 import java.util.Arrays;
 import java.util.List;
 
@@ -15,9 +14,8 @@ public final class HomeGrid {
   private final int[] nodes;
   private final int columns;
 
-  public HomeGrid(HomeAssignment homes) {
-    this.nodes =
-        homes.hosts().stream().mapToInt(HomeAssignment.Host::node).sorted().distinct().toArray();
+  public HomeGrid(HomeRoutes routes) {
+    this.nodes = routes.nodes();
     this.columns = (int) Math.round(Math.sqrt(nodes.length));
   }
 

@@ -44,6 +44,8 @@ public final class HomeMessages {
    * @param sets labels to look up on the way, two longs each
    * @param retired the stages through which to look
    * @param growths see {@code GrowthOffers}
+   * @param standbyBinds records of the partitions for which the node stands by; see {@code
+   *     StandbyBinds}
    */
   public record BindNames(
       RingEpochId ringEpoch,
@@ -53,6 +55,7 @@ public final class HomeMessages {
       long[] sets,
       int retired,
       @Since(FeatureLevels.THIRD) byte @Nullable [] growths,
+      @Since(FeatureLevels.THIRD) byte @Nullable [] standbyBinds,
       @Since(FeatureLevels.THIRD) @Nullable Attempt attempt)
       implements RpcRequest<NameStates> {
     @Override
@@ -62,7 +65,7 @@ public final class HomeMessages {
 
     @Override
     public boolean bulk() {
-      return binds.length > BULK_BYTES;
+      return binds.length + (standbyBinds == null ? 0 : standbyBinds.length) > BULK_BYTES;
     }
   }
 
@@ -270,6 +273,15 @@ public final class HomeMessages {
       return true;
     }
   }
+
+  /**
+   * Has a node that is outside the head's lineup of that version start an empty home, in place of
+   * any that it has.
+   *
+   * @param era it joins the lineup no earlier than at the start of this one
+   */
+  public record OpenHome(RingEpochId ringEpoch, long incarnation, long lineup, int era)
+      implements RpcRequest<Done> {}
 
   /** Any node replies, once the loop that serves its letters has got to it. */
   public record CallRoll() implements RpcRequest<Done> {}

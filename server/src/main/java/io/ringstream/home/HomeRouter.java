@@ -1,25 +1,23 @@
 package io.ringstream.home;
 
 import io.ringstream.forest.DirectoryPartitioner;
-import io.ringstream.metadata.HomeAssignment;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
-/**
- * Divides names among the nodes that are homes in one ring epoch. It numbers those nodes from 0.
- */
+/** Divides names among the nodes that are homes or standbys. It numbers those nodes from 0. */
 final class HomeRouter {
   private final DirectoryPartitioner partitioning;
   private final int[] nodes;
   private final int[] homeOfPartition;
 
-  HomeRouter(HomeAssignment assignment) {
-    int[] hosts = assignment.hosts().stream().mapToInt(HomeAssignment.Host::node).toArray();
-    int[] distinct = IntStream.of(hosts).sorted().distinct().toArray();
-    this.partitioning = new DirectoryPartitioner(hosts.length);
-    this.nodes = distinct;
-    this.homeOfPartition =
-        IntStream.of(hosts).map(node -> Arrays.binarySearch(distinct, node)).toArray();
+  /** Negative for a partition that has none. */
+  private final int[] standbyOfPartition;
+
+  HomeRouter(HomeRoutes routes) {
+    this.partitioning = new DirectoryPartitioner(routes.homes().length);
+    this.nodes = routes.nodes();
+    this.homeOfPartition = numbersOf(routes.homes());
+    this.standbyOfPartition = numbersOf(routes.standbys());
   }
 
   int homes() {
@@ -55,5 +53,14 @@ final class HomeRouter {
 
   int homeOf(long low) {
     return homeOfPartition[partitioning.ofLabel(low)];
+  }
+
+  /** Negative if there is none. */
+  int standbyOf(long low) {
+    return standbyOfPartition[partitioning.ofLabel(low)];
+  }
+
+  private int[] numbersOf(int[] some) {
+    return IntStream.of(some).map(node -> Arrays.binarySearch(nodes, node)).toArray();
   }
 }

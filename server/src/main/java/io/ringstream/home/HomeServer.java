@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.directory.DirectoryServer;
-import io.ringstream.directory.EraSpread;
 import io.ringstream.directory.ForestFolders;
 import io.ringstream.forest.LabelLookupResults;
 import io.ringstream.forest.NameLookupResults;
@@ -22,6 +21,7 @@ import io.ringstream.home.HomeMessages.LetterReplies;
 import io.ringstream.home.HomeMessages.LookUpAtHome;
 import io.ringstream.home.HomeMessages.NameRecords;
 import io.ringstream.home.HomeMessages.NameStates;
+import io.ringstream.home.HomeMessages.OpenHome;
 import io.ringstream.home.HomeMessages.RelayLetters;
 import io.ringstream.home.HomeMessages.Stop;
 import io.ringstream.home.HomeMessages.TakenGrowths;
@@ -31,7 +31,6 @@ import io.ringstream.metadata.HomeAssignment;
 import io.ringstream.metadata.MetadataCache;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.config.NodeConfig;
-import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.Futures;
@@ -45,18 +44,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Runs the homes that the metadata assigns to this node, writes their eras to disk, and serves
- * their requests.
- */
+/** Runs this node's homes, one for each ring epoch, and serves their requests. */
 public final class HomeServer {
-  private static final long TICK_MILLIS = 100;
 
   /**
    * A request can overtake the metadata of its ring epoch, and a new home may be fetching its last
@@ -69,21 +63,14 @@ public final class HomeServer {
   /** A held lookup gives up before its caller does. */
   private static final long MAX_HOLD_MILLIS = 2_000;
 
-  /**
-   * An era that has not retired after this long may have lost a run to damage, so the runs are
-   * written again.
-   */
-  private static final long REWRITE_AFTER_MILLIS = 10_000;
-
   private final LoopRpc endpoint;
   private final HomeRelay relay;
   private final Gatherings growths;
-  private final EventLoop directoryLoop;
-  private final long incarnation;
+  private final RunningHome.Surroundings surroundings;
   private final MetadataCache metadataCache;
   private final DirectoryServer directory;
-  private final Path folder;
-  private final Map<RingEpochId, Running> homes = new LinkedHashMap<>();
+
+  private final Map<RingEpochId, RunningHome> homes = new LinkedHashMap<>();
 
   public HomeServer(
       NodeConfig config,
@@ -95,11 +82,18 @@ public final class HomeServer {
     this.endpoint = new LoopRpc(peers, loops.home());
     this.relay = new HomeRelay(endpoint);
     this.growths = new Gatherings(endpoint.loop());
-    this.directoryLoop = loops.directory();
-    this.incarnation = incarnation;
+
     this.metadataCache = metadataCache;
     this.directory = directory;
-    this.folder = config.data().resolve("homes");
+    Path folder = config.data().resolve("homes");
+    this.surroundings =
+        new RunningHome.Surroundings(
+            new HomeAssignment.Host(endpoint.self(), incarnation),
+            endpoint.loop(),
+            loops.directory(),
+            metadataCache,
+            directory,
+            folder);
     if (Files.isDirectory(folder)) {
       ForestFolders.list(folder).forEach(ForestFolders::delete);
     }
@@ -116,6 +110,7 @@ public final class HomeServer {
         ask ->
             inAttempt(
                 ask.ringEpoch(), ask.attempt(), AWAIT_TRIES, _ -> completedFuture(Done.DONE)));
+    endpoint.answer(OpenHome.class, this::open);
     endpoint.answer(CallRoll.class, _ -> Done.DONE);
     metadataCache.watch(endpoint.loop(), this::arrange);
   }
@@ -127,8 +122,14 @@ public final class HomeServer {
         .thenApply(replies -> new CarriedReplies(LetterCodec.encode(replies)));
   }
 
-  private CompletableFuture<NameRecords> lookUp(Home home, LookUpAtHome ask) {
-    home.enter(ask.attempt());
+  private CompletableFuture<NameRecords> lookUp(RunningHome running, LookUpAtHome ask) {
+    if (!running.belongsTo(Attempt.lineupOf(ask.attempt()))) {
+      return CompletableFuture.failedFuture(RpcException.declined("this home has begun anew"));
+    }
+    Home home = running.home;
+    if (!running.knowsOfLaterLineup(ask.attempt())) {
+      home.enter(ask.attempt());
+    }
     NameLookupResults found = home.find(ask);
     if (found.foundCount() == ask.fingerprints().length / 2
         || home.rounds.hasEnded(ask.heldFor())) {
@@ -183,7 +184,7 @@ public final class HomeServer {
     return inAttempt(
         request.ringEpoch(),
         request.attempt(),
-        0,
+        request.standbyBinds() == null ? 0 : AWAIT_TRIES,
         home -> {
           CompletableFuture<byte[]> awaited = home.bind(request);
           byte[] sets =
@@ -219,7 +220,7 @@ public final class HomeServer {
 
   /** Looks in the stages of that request. It finds nothing if this node lacks one. */
   private Optional<LabelLookupResults> lookUpSets(BindNames request, long[] labels) {
-    ForestGeneration generation = requireNonNull(homes.get(request.ringEpoch())).generation;
+    ForestGeneration generation = requireNonNull(homes.get(request.ringEpoch())).generation();
     StageLookupRange stages = WindowSets.stages(generation, request.retired());
     try {
       return Optional.of(
@@ -239,20 +240,20 @@ public final class HomeServer {
     return withHome(
         ringEpoch,
         tries,
-        home ->
-            home.enter(attempt)
-                ? request.apply(home)
+        running ->
+            !running.knowsOfLaterLineup(attempt) && running.home.enter(attempt)
+                ? request.apply(running.home)
                 : CompletableFuture.failedFuture(RpcException.declined("that attempt is over")));
   }
 
   private <R> CompletableFuture<R> withHome(
-      RingEpochId ringEpoch, int tries, Function<Home, CompletableFuture<R>> request) {
+      RingEpochId ringEpoch, int tries, Function<RunningHome, CompletableFuture<R>> request) {
     try {
-      Running running = homes.get(ringEpoch);
+      RunningHome running = homes.get(ringEpoch);
       if (running == null) {
         throw RpcException.declined("this node is no home in that ring epoch");
       }
-      return request.apply(running.home);
+      return request.apply(running);
     } catch (RpcException notYet) {
       if (tries == 0 || !mayBeHomeIn(ringEpoch)) {
         throw notYet;
@@ -268,18 +269,43 @@ public final class HomeServer {
     return Optional.ofNullable(metadataCache.latest())
         .flatMap(metadata -> metadata.forests().generation(ringEpoch.generation()))
         .filter(known -> known.ringEpoch() >= ringEpoch.ringEpoch())
-        .map(known -> known.ringEpochId().equals(ringEpoch) && !partitionsOf(known).isEmpty())
+        .map(
+            known ->
+                known.ringEpochId().equals(ringEpoch)
+                    && (homes.containsKey(ringEpoch) || isInLineup(known)))
         .orElse(true);
   }
 
   /** A home that was assigned to an earlier incarnation is lost, and must not be started empty. */
-  private List<Integer> partitionsOf(ForestGeneration generation) {
+  private boolean isInLineup(ForestGeneration generation) {
     HomeAssignment assignment = generation.ring().homes();
-    return assignment == null
-        ? List.of()
-        : assignment.partitionsOf(new HomeAssignment.Host(endpoint.self(), incarnation));
+    return assignment != null && assignment.copies().hosts().contains(surroundings.self());
   }
 
+  /** A request that was repeated or overtaken changes nothing. */
+  private Done open(OpenHome request) {
+    ForestGeneration generation =
+        metadataCache
+            .metadata()
+            .forests()
+            .generation(request.ringEpoch())
+            .filter(_ -> request.incarnation() == surroundings.self().incarnation())
+            .orElseThrow(
+                () -> RpcException.declined("this node cannot be a home in that ring epoch"));
+    RunningHome old = homes.get(request.ringEpoch());
+    if (old == null || old.belongsTo(request.lineup() - 1)) {
+      Optional.ofNullable(old).ifPresent(RunningHome::close);
+      homes.put(request.ringEpoch(), start(generation, request.era(), request.lineup()));
+    }
+    return Done.DONE;
+  }
+
+  private RunningHome start(ForestGeneration generation, int era, long lineup) {
+    ForestFolders.create(surroundings.folder());
+    return new RunningHome(surroundings, generation, era, lineup);
+  }
+
+  /** A host that the lineup has, and that the head never opened, has been in it from the start. */
   private void arrange(ClusterMetadata metadata) {
     for (RingEpochId ringEpoch : List.copyOf(homes.keySet())) {
       if (metadata.forests().generation(ringEpoch).isEmpty()) {
@@ -287,97 +313,12 @@ public final class HomeServer {
       }
     }
     for (ForestGeneration generation : metadata.forests().generations()) {
-      if (!partitionsOf(generation).isEmpty()) {
+      RingEpochId ringEpoch = generation.ringEpochId();
+      if (homes.containsKey(ringEpoch) || isInLineup(generation)) {
         homes
-            .computeIfAbsent(generation.ringEpochId(), _ -> new Running(generation))
+            .computeIfAbsent(ringEpoch, _ -> start(generation, generation.base().firstStage(), 0))
             .update(generation);
       }
-    }
-  }
-
-  /** A home, and its eras on their way to disk. */
-  private final class Running {
-    final Home home;
-    private final List<Integer> partitions;
-    private final TreeMap<Integer, EraWriter> writers = new TreeMap<>();
-    private final EraSpread spread = new EraSpread();
-    private ForestGeneration generation;
-    private boolean tickIsDue;
-    private boolean closed;
-
-    Running(ForestGeneration first) {
-      this.generation = first;
-      this.partitions = partitionsOf(first);
-      this.home =
-          new Home(
-              first.base().firstStage(),
-              requireNonNull(first.ring().homes()).memtableRoom(partitions.size()),
-              (names, endEra) -> directory.lookUpNames(first.id(), names, endEra));
-      ForestFolders.create(folder);
-      partitions.forEach(partition -> directory.loadFilters(first.id(), partition));
-    }
-
-    void update(ForestGeneration next) {
-      generation = next;
-      spread.update(metadataCache.metadata(), next, endpoint.loop().nowMillis());
-      while (home.erasOnDisk() < next.directory().retired() && hasStored(home.erasOnDisk())) {
-        release(home.retireOldest());
-      }
-      for (int era = next.directory().retired(); era < next.directory().sealed(); era++) {
-        writers.computeIfAbsent(era, this::write);
-      }
-      if (home.erasOnDisk() < next.directory().sealed() && !tickIsDue) {
-        tickIsDue = true;
-        endpoint.loop().after(TICK_MILLIS, this::tick);
-      }
-    }
-
-    void close() {
-      closed = true;
-      home.close();
-      writers.values().forEach(EraWriter::cancel);
-      directoryLoop.execute(home.memtable::close);
-    }
-
-    private void tick() {
-      tickIsDue = false;
-      if (!closed) {
-        update(generation);
-      }
-    }
-
-    private boolean hasStored(int era) {
-      return directory.report().stream()
-              .filter(
-                  replica ->
-                      replica.generation() == generation.id()
-                          && partitions.contains(replica.partition()))
-              .filter(replica -> replica.stages() > era)
-              .count()
-          == partitions.size();
-    }
-
-    private EraWriter write(int era) {
-      var writer = new EraWriter(directoryLoop, directory, folder, generation, home.endEra(era));
-      endpoint
-          .loop()
-          .when(
-              writer.start(partitions, spread.millis()),
-              _ -> endpoint.loop().after(REWRITE_AFTER_MILLIS, () -> writers.remove(era)),
-              _ -> {});
-      return writer;
-    }
-
-    /** The era's room is free only once its writer has stopped. */
-    private void release(int era) {
-      Optional.ofNullable(writers.remove(era)).ifPresent(EraWriter::cancel);
-      Runnable free =
-          () -> {
-            if (!closed) {
-              home.memtable.releaseBefore(era + 1);
-            }
-          };
-      directoryLoop.execute(() -> endpoint.loop().execute(free));
     }
   }
 }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * letter  = home | NOTHING, u8
  *           or home | CLAIM, u8 | era | watermark i64 | claims
  *           or home | BIND, u8 | era | retired | binds | count | awaited, i32 each | count | sets, i64 each | growths
+ *              | the standby's binds
  * replies = failed, u8 | last node i32 | its delay | last sender i32 | its delay | for each letter: states | sets
  *           | taken offers | unless those are null: bundle | blocks
  * bytes   = 1 + their number, or 0 for null | the bytes
@@ -119,6 +120,7 @@ final class LetterCodec {
       out.putLong(word);
     }
     putBytes(out, bind.growths());
+    putBytes(out, bind.standbyBinds());
   }
 
   private static BindNames getBind(RoundStep step, ByteBuffer in) {
@@ -134,7 +136,15 @@ final class LetterCodec {
       sets[i] = in.getLong();
     }
     return new BindNames(
-        step.ringEpoch(), era, binds, awaited, sets, retired, getBytesOrNull(in), step.attempt());
+        step.ringEpoch(),
+        era,
+        binds,
+        awaited,
+        sets,
+        retired,
+        getBytesOrNull(in),
+        getBytesOrNull(in),
+        step.attempt());
   }
 
   private static @Nullable TakenGrowths getTaken(ByteBuffer in) {
@@ -152,7 +162,8 @@ final class LetterCodec {
             : bind.binds().length
                 + bind.awaited().length * Integer.BYTES
                 + bind.sets().length * Long.BYTES
-                + lengthOf(bind.growths()));
+                + lengthOf(bind.growths())
+                + lengthOf(bind.standbyBinds()));
   }
 
   private static int maxBytes(NameStates reply) {

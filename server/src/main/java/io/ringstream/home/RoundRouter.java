@@ -28,7 +28,7 @@ public final class RoundRouter {
   /** What is left of a node's delays after each round. */
   private static final double MEMORY = 0.98;
 
-  private final HomeGrid grid;
+  private HomeGrid grid;
 
   /** For how many milliseconds each node has lately held rounds up. */
   private final Map<Integer, Double> delays = new HashMap<>();
@@ -48,6 +48,11 @@ public final class RoundRouter {
 
   public RoundRouter(HomeGrid grid) {
     this.grid = grid;
+  }
+
+  /** Takes the grid of a new lineup. */
+  public void follow(HomeGrid next) {
+    grid = next;
   }
 
   public HomeGrid grid() {

@@ -5,6 +5,7 @@ import io.ringstream.home.HomeMessages.NameStates;
 import io.ringstream.model.Varints;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a window's requests to the homes, and reads their replies into it. Homes go by their
@@ -14,6 +15,7 @@ final class WindowClaims {
   private static final long UNCACHED = -1;
 
   private final Window window;
+  private final HomeRouter router;
   private final FeederCache marks;
   private final FingerprintCache cache;
 
@@ -26,6 +28,9 @@ final class WindowClaims {
   /** The names that were won, and whose homes have yet to be told their records. */
   private final boolean[] unbound;
 
+  /** For each standby, the records that the homes have been told since it last was. */
+  private final @Nullable StandbyBinds[] standbyBinds;
+
   /** What the cache is to keep for each name of a batch, apart from its set's label. */
   private final long[] numbers = new long[FingerprintCache.BATCH];
 
@@ -35,6 +40,8 @@ final class WindowClaims {
   WindowClaims(Window window, FeederCache feeder, HomeRouter router) {
     int names = window.states.length;
     this.window = window;
+    this.router = router;
+    this.standbyBinds = new StandbyBinds[router.homes()];
     this.marks = feeder;
     this.cache = feeder.names;
     this.entries = new int[names];
@@ -69,6 +76,7 @@ final class WindowClaims {
         continue;
       }
       unbound[name] = false;
+      addForStandby(name);
       out =
           out == null ? ByteBuffer.allocate(claimed[home].length * ClaimCodec.MAX_BIND_BYTES) : out;
       int set = window.setOf[name];
@@ -84,6 +92,25 @@ final class WindowClaims {
       }
     }
     return out == null ? new byte[0] : ClaimCodec.written(out);
+  }
+
+  /** Call this after {@link #takeBinds} for all homes. */
+  byte @Nullable [] takeStandbyBinds(int standby, long watermark) {
+    StandbyBinds binds = standbyBinds[standby];
+    standbyBinds[standby] = null;
+    return binds == null ? null : binds.toArray(watermark);
+  }
+
+  private void addForStandby(int name) {
+    int standby = router.standbyOf(window.low(name));
+    if (standby >= 0) {
+      StandbyBinds binds = standbyBinds[standby];
+      if (binds == null) {
+        binds = new StandbyBinds();
+        standbyBinds[standby] = binds;
+      }
+      binds.add(window, name);
+    }
   }
 
   /** The names at that home which other windows have won. */

@@ -123,6 +123,7 @@ public final class WindowFeeder {
     private final WindowClaims claims;
 
     private final HomeGrid grid;
+    private final @Nullable Attempt attempt;
     private final @Nullable GridRoute route;
     private WindowOutcome.@Nullable Sums sums;
     private int steps;
@@ -144,8 +145,10 @@ public final class WindowFeeder {
       this.context = context;
       this.cache = cache;
       this.route = route;
-      this.grid = new HomeGrid(requireNonNull(generation.ring().homes()));
-      this.router = new HomeRouter(requireNonNull(generation.ring().homes()));
+      HomeRoutes homes = HomeRoutes.of(context.attempt(), generation);
+      this.grid = new HomeGrid(homes);
+      this.router = new HomeRouter(homes);
+      this.attempt = Attempt.forHomes(context.attempt());
       this.stages = WindowSets.stages(generation, context.retired());
       this.window =
           new Window(
@@ -170,8 +173,7 @@ public final class WindowFeeder {
     private Letter claimAt(int home) {
       byte[] names = claims.claims(home);
       var request =
-          new ClaimNames(
-              context.ringEpoch(), context.era(), context.watermark(), names, context.attempt());
+          new ClaimNames(context.ringEpoch(), context.era(), context.watermark(), names, attempt);
       return new Letter(router.node(home), names.length == 0 ? null : request, null);
     }
 
@@ -184,6 +186,8 @@ public final class WindowFeeder {
       var lookup = new SetLookup();
       int[][] pending = new int[router.homes()][];
       Arrays.setAll(pending, home -> claims.pending(home, isLast));
+      byte[][] binds = new byte[router.homes()][];
+      Arrays.setAll(binds, claims::takeBinds);
       RoundPlan plan = route == null ? null : route.plan();
       GrowthOffers offers =
           steps == 1 && plan != null && plan.sumsGrowths()
@@ -193,7 +197,7 @@ public final class WindowFeeder {
           home ->
               bindAt(
                   home,
-                  claims.takeBinds(home),
+                  binds[home],
                   pending[home],
                   lookup,
                   offers == null ? null : offers.at(home)),
@@ -217,6 +221,7 @@ public final class WindowFeeder {
 
     private Letter bindAt(
         int home, byte[] binds, int[] pending, SetLookup lookup, byte @Nullable [] growths) {
+      byte[] standbyBinds = claims.takeStandbyBinds(home, context.watermark());
       long[] sets = HomeRouter.select(lookup.labels, lookup.byHome[home]);
       var request =
           new BindNames(
@@ -227,11 +232,16 @@ public final class WindowFeeder {
               sets,
               context.retired(),
               growths,
-              context.attempt());
+              standbyBinds,
+              attempt);
       return new Letter(
           router.node(home),
           null,
-          binds.length + pending.length + sets.length == 0 && growths == null ? null : request);
+          binds.length + pending.length + sets.length == 0
+                  && growths == null
+                  && standbyBinds == null
+              ? null
+              : request);
     }
 
     /** It leaves a few labels to the directory, which any replica serves, and in half the hops. */
@@ -310,11 +320,7 @@ public final class WindowFeeder {
                 grid,
                 route,
                 new RoundStep(
-                    context.ringEpoch(),
-                    route.round(),
-                    step,
-                    step < route.commonSteps(),
-                    context.attempt()),
+                    context.ringEpoch(), route.round(), step, step < route.commonSteps(), attempt),
                 letters);
       }
       Consumer<LetterReplies> accept =

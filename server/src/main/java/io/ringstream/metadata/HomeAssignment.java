@@ -1,20 +1,34 @@
 package io.ringstream.metadata;
 
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
+import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The homes of one ring epoch, and the sizes of its rounds and eras.
  *
- * @param hosts for each partition, the replica that holds its memtables
+ * @param hosts for each partition, the home with which the epoch began. The sizes go by these.
  * @param avoided the nodes that are silent or hold up rounds. They feed a window only if no other
  *     replica can.
  * @param stageCapacity that of the node with the least memory
- * @param memtableNames the room of a home that has an even share of the partitions
+ * @param memtableNames the room of a home that has an even share of the partitions, without those
+ *     for which it stands by
+ * @param lineup null if the homes have no standbys and never change: in a view, and below feature
+ *     level 3
+ * @param wanted for each partition, the home and the standby towards which the head changes the
+ *     lineup
  */
 public record HomeAssignment(
-    List<Host> hosts, List<Integer> avoided, int stageCapacity, int memtableNames) {
+    List<Host> hosts,
+    List<Integer> avoided,
+    int stageCapacity,
+    int memtableNames,
+    @Since(FeatureLevels.THIRD) @Nullable HomeLineup lineup,
+    @Since(FeatureLevels.THIRD) List<List<Host>> wanted) {
   /** One builds, one retires, one is about to be freed, and one has been opened ahead of time. */
   public static final int MAX_STAGES = 4;
 
@@ -44,27 +58,62 @@ public record HomeAssignment(
   /** {@code incarnation} is the run of the node's process; once that ends, so do its memtables. */
   public record Host(int node, long incarnation) {}
 
+  public HomeAssignment(
+      List<Host> hosts, List<Integer> avoided, int stageCapacity, int memtableNames) {
+    this(hosts, avoided, stageCapacity, memtableNames, null, List.of());
+  }
+
+  /** The partition's home, as far as the metadata knows. */
+  public Host host(int partition) {
+    return lineup == null ? hosts.get(partition) : lineup.home(partition).host();
+  }
+
   public int node(int partition) {
-    return hosts.get(partition).node();
+    return host(partition).node();
   }
 
   public List<Integer> nodesByPartition() {
-    return hosts.stream().map(Host::node).toList();
+    return IntStream.range(0, hosts.size()).mapToObj(this::node).toList();
   }
 
+  /** The same throughout the ring epoch. */
   public int nodeCount() {
-    return Set.copyOf(nodesByPartition()).size();
+    return (int) hosts.stream().mapToInt(Host::node).distinct().count();
   }
 
-  public List<Integer> partitionsOf(Host host) {
-    return IntStream.range(0, hosts.size())
-        .filter(partition -> hosts.get(partition).equals(host))
-        .boxed()
-        .toList();
+  /** Homes without standbys count as a lineup that never changes. */
+  public HomeLineup copies() {
+    return lineup != null ? lineup : HomeLineup.first(hosts.stream().map(List::of).toList(), 0);
+  }
+
+  /** Those that keep names or are about to, some of them several times. */
+  public Stream<Host> involvedHosts() {
+    return Stream.concat(wanted.stream().flatMap(List::stream), copies().hosts().stream());
+  }
+
+  /** Whether that node has the partition's names of that era in memory, and so writes their run. */
+  public boolean keeps(int node, int partition, int era) {
+    return lineup == null
+        ? node(partition) == node
+        : lineup.partitions().get(partition).stream()
+            .anyMatch(copy -> copy.node() == node && copy.firstEra() <= era);
+  }
+
+  /** Whether it has those of the present era. */
+  public boolean keeps(int node, int partition) {
+    return keeps(node, partition, Integer.MAX_VALUE);
   }
 
   public HomeAssignment avoiding(List<Integer> nodes) {
-    return new HomeAssignment(hosts, nodes, stageCapacity, memtableNames);
+    return new HomeAssignment(hosts, nodes, stageCapacity, memtableNames, lineup, wanted);
+  }
+
+  public HomeAssignment with(HomeLineup next) {
+    return new HomeAssignment(hosts, avoided, stageCapacity, memtableNames, next, wanted);
+  }
+
+  public HomeAssignment wanting(List<List<Host>> pairs) {
+    return new HomeAssignment(hosts, avoided, stageCapacity, memtableNames, lineup, pairs);
   }
 
   public boolean hasTwiceTheRoomOf(HomeAssignment other) {
@@ -87,15 +136,20 @@ public record HomeAssignment(
   }
 
   /**
-   * The room in the memtable of a home of that many partitions: their unretired names, and an era
-   * for the last round and for a home that lags.
+   * The room in that host's memtable: the unretired names of its partitions, and an era for the
+   * last round and for a home that lags. Where homes change, it is that of an even share.
    */
-  public int memtableRoom(int partitions) {
-    return (int) (MAX_STAGES * eraNames() * partitions / hosts.size());
+  public int memtableRoom(Host host) {
+    long all = MAX_STAGES * eraNames();
+    return (int)
+        (lineup == null
+            ? all * Collections.frequency(hosts, host) / hosts.size()
+            : all * Math.min(2, nodeCount()) / nodeCount());
   }
 
+  /** For a node with an even share of the homes and the standbys. */
   public long memtableBytes() {
-    return memtableNames * NAME_BYTES;
+    return memtableNames * NAME_BYTES * (lineup == null ? 1 : 2);
   }
 
   /** The most links of a round whose names may all be new. */

@@ -62,10 +62,15 @@ public record RingAssignment(
     return Stream.concat(Stream.of(head), stages.stream()).toList();
   }
 
-  /** Whether that node is the head, the host of a stage, or a home. */
+  /** Whether that node is the head, the host of a stage, a home or a standby. */
   public boolean runsOn(int node) {
     return assignments().stream().anyMatch(role -> role.host() == node)
-        || (homes != null && homes.nodesByPartition().contains(node));
+        || (homes != null && homes.involvedHosts().anyMatch(host -> host.node() == node));
+  }
+
+  /** Whether its homes can change without a new ring epoch. */
+  public boolean hasLineup() {
+    return homes != null && homes.lineup() != null;
   }
 
   public RingAssignment inTerm(long next) {

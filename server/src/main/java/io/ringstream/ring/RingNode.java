@@ -33,6 +33,7 @@ import io.ringstream.ring.protocol.RingMessages.GatheredQuestions;
 import io.ringstream.ring.protocol.RingMessages.LookUpInGeneration;
 import io.ringstream.ring.protocol.RingMessages.LookUpInView;
 import io.ringstream.ring.protocol.RingMessages.LookupRequest;
+import io.ringstream.ring.protocol.RingMessages.ReadAttempt;
 import io.ringstream.ring.protocol.RingMessages.RingMessage;
 import io.ringstream.ring.protocol.RingMessages.RingResult;
 import io.ringstream.ring.protocol.RingMessages.WaitingForStage;
@@ -123,6 +124,7 @@ public final class RingNode {
     endpoint.serve(
         LookUpInGeneration.class, ask -> head(ask.generation()).askServingOrNot(ask.lookup()));
     endpoint.serve(LookUpInView.class, ask -> head(ask.generation()).ask(ask.lookup()));
+    endpoint.answer(ReadAttempt.class, ask -> head(ask.ringEpoch()).attempt());
     HomeNameResolver.serve(context);
     new StageReadService(
         peers,

@@ -15,7 +15,6 @@ import io.ringstream.home.HomeMessages.RelayLetters;
 import io.ringstream.home.HomeMessages.RoundStep;
 import io.ringstream.home.HomeMessages.Stop;
 import io.ringstream.home.RoundRouter.Way;
-import io.ringstream.metadata.HomeAssignment;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.config.NodeAddress;
 import io.ringstream.platform.loop.LoopRpc;
@@ -44,12 +43,7 @@ class HomeRelayTest {
   private final ManualEventLoop loop = new ManualEventLoop();
   private final List<Node> nodes = IntStream.range(0, NODES).mapToObj(Node::new).toList();
   private final HomeGrid grid =
-      new HomeGrid(
-          new HomeAssignment(
-              IntStream.range(0, NODES).mapToObj(node -> new HomeAssignment.Host(node, 1)).toList(),
-              List.of(),
-              1_000,
-              500));
+      new HomeGrid(new HomeRoutes(IntStream.range(0, NODES).toArray(), new int[0]));
   private final List<Integer> feeders = IntStream.range(0, 2 * NODES).mapToObj(i -> i / 2).toList();
   private RoundRouter.Steps steps = new RoundRouter.Steps(2, true, false);
   private final RoundRouter router = new RoundRouter(grid);

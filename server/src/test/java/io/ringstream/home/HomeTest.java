@@ -72,7 +72,8 @@ class HomeTest {
     bind.putInt(entry).putLong(0).put((byte) ClaimCodec.SAME_SET);
     assertThat(
             home.bind(
-                new BindNames(EPOCH, era, bind.array(), new int[0], new long[0], 0, null, null)))
+                new BindNames(
+                    EPOCH, era, bind.array(), new int[0], new long[0], 0, null, null, null)))
         .isDone();
   }
 }

@@ -93,7 +93,7 @@ final class ForestInspector {
             .anyMatch(file -> file.contains(wanted) && isSound(folder.resolve(file.name()), file));
   }
 
-  private static boolean isSound(Path path, ForestFileId id) {
+  static boolean isSound(Path path, ForestFileId id) {
     try (var file = new PagedFile(path, id)) {
       file.verify();
       return true;

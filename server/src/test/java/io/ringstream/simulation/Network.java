@@ -26,6 +26,7 @@ import io.ringstream.shard.protocol.ShardMessages.FeedWindow;
 import io.ringstream.shard.protocol.ShardMessages.WindowResponse;
 import io.ringstream.simulation.EventCounts.Event;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,6 +38,8 @@ import java.util.function.Predicate;
 /** Who can reach whom, and how quickly. */
 final class Network {
   private final World world;
+  private final Map<RingEpochId, Attempt> attemptsByEpoch = new HashMap<>();
+  private final Map<RingEpochId, Integer> firstEras = new HashMap<>();
   private final long meanDelayMicros;
   private final Map<Integer, Port> ports = new TreeMap<>();
   private final Set<Integer> unpowered = new HashSet<>();
@@ -273,6 +276,8 @@ final class Network {
       if (ringEpochsByEra.put(era, epoch) && ringEpochsByEra.get(era).size() > 1) {
         world.happened(Event.ERA_FED_AGAIN, era);
       }
+      firstEras.putIfAbsent(epoch, window.era());
+      overhearHomes(epoch, window.attempt());
     }
     if (request instanceof LookUpAtHome lookUp && lookUp.heldFor() > 0) {
       world.happened(Event.HELD_LOOKUP, lookUp.heldFor());
@@ -286,10 +291,27 @@ final class Network {
     switch (name) {
       case "HandOverBase" -> world.happened(Event.BASE_HANDED_OVER, to);
       case "CallRoll" -> world.happened(Event.ROLL_CALLED, to);
+      case "OpenHome" -> world.happened(Event.HOME_OPENED, to);
       case "AddStage" -> world.happened(Event.SEAL, from);
       case "CopyHistory" -> world.happened(Event.HISTORY_COPIED, from);
       case "FetchRange" -> world.happened(Event.SEGMENT_BORROWED, from);
       default -> {}
+    }
+  }
+
+  private void overhearHomes(RingEpochId epoch, Attempt attempt) {
+    if (attempt == null || attempt.routes() == null) {
+      return;
+    }
+    Attempt last = attemptsByEpoch.getOrDefault(epoch, attempt);
+    if (attempt.number() >= last.number()) {
+      attemptsByEpoch.put(epoch, attempt);
+      if (!Arrays.equals(last.routes().homes(), attempt.routes().homes())) {
+        world.happened(Event.HOME_SWITCHED, epoch);
+      }
+      if (attempt.wholeFrom() > Math.max(last.wholeFrom(), firstEras.get(epoch))) {
+        world.happened(Event.JOINED_COPY_SERVES, epoch);
+      }
     }
   }
 }

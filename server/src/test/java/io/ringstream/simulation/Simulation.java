@@ -99,6 +99,7 @@ final class Simulation {
     permitFounding();
     new Storm(world, fleet, sensors).start();
     new ForestInspector(world, fleet).start();
+    new EraRunInspector(world, fleet).start();
     if (world.hasZones()) {
       zoneFaults.start();
     }

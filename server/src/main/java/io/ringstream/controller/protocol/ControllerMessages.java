@@ -12,6 +12,7 @@ import io.ringstream.controller.protocol.WitnessMessages.Testimony;
 import io.ringstream.metadata.AccessTokens;
 import io.ringstream.metadata.ArchiveLog;
 import io.ringstream.metadata.ClockJump;
+import io.ringstream.metadata.HomeLineup;
 import io.ringstream.metadata.JobAndAuditArchive;
 import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.JobProgress;
@@ -291,16 +292,18 @@ public final class ControllerMessages {
    * @param slowHome the node that holds up every round, or {@code NOBODY}
    * @param settledTerm the last term whose takeover is complete
    * @param firstLoggedStage the head can feed this stage and all later ones again
+   * @param lineup null unless it is newer than the one in the head's metadata
    */
   public record EraReport(
       List<RingCheckpoint> ends,
       int slowHome,
       @Since(FeatureLevels.THIRD) long settledTerm,
-      @Since(FeatureLevels.THIRD) int firstLoggedStage) {
+      @Since(FeatureLevels.THIRD) int firstLoggedStage,
+      @Since(FeatureLevels.THIRD) @Nullable HomeLineup lineup) {
     public static final EraReport NONE = new EraReport(List.of(), RpcException.NOBODY);
 
     public EraReport(List<RingCheckpoint> ends, int slowHome) {
-      this(ends, slowHome, 0, 0);
+      this(ends, slowHome, 0, 0, null);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.ringstream.controller.reconcile;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -233,13 +235,13 @@ public final class DirectoryReconciler {
   }
 
   /**
-   * Once the next era is due to end too, a replica that is not the home is waited for only as the
-   * second copy.
+   * Once the next era is due to end too, a replica that is no home or standby is waited for only as
+   * the second copy.
    */
   private static boolean holdsUpEras(ForestGeneration generation, int partition, int node) {
     HomeAssignment homes = generation.ring().homes();
     return homes != null
-        && homes.node(partition) != node
+        && !homes.keeps(node, partition)
         && generation.ring().endStage() > generation.directory().retired() + 2;
   }
 
@@ -259,7 +261,8 @@ public final class DirectoryReconciler {
                         || liveness.isAwayFor(node, replaceAfterMillis))
             .findFirst();
     if (leaver.isEmpty() && target.size() == ClusterMetadata.REPLICAS) {
-      if (!target.stream().allMatch(node -> liveness.isCurrent(node, generation, partition))) {
+      if (!target.stream().allMatch(node -> liveness.isCurrent(node, generation, partition))
+          || awaitsSwitch(generation, partition)) {
         return replicas;
       }
       return replicas.equals(target) ? spread(metadata, generation, partition, room) : target;
@@ -283,6 +286,14 @@ public final class DirectoryReconciler {
     return target.size() < ClusterMetadata.REPLICAS
         ? Stream.concat(replicas.stream(), Stream.of(joiner)).toList()
         : moved(generation, partition, leaver.orElseThrow(), joiner);
+  }
+
+  /** Whether the head has yet to take the partition's names from a replica that is to go. */
+  private static boolean awaitsSwitch(ForestGeneration generation, int partition) {
+    return generation.ring().hasLineup()
+        && generation.directory().replicas(partition).stream()
+            .skip(ClusterMetadata.REPLICAS)
+            .anyMatch(node -> requireNonNull(generation.ring().homes()).keeps(node, partition));
   }
 
   private List<Integer> spread(

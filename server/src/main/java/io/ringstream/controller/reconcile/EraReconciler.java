@@ -7,12 +7,17 @@ import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.HomeAssignment;
+import io.ringstream.metadata.HomeLineup;
 import io.ringstream.metadata.RingAssignment;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.SlowNode;
 import io.ringstream.platform.rpc.RpcException;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The part of {@link RingReconciler} that looks after eras and homes. A generation has no copies of
@@ -20,6 +25,7 @@ import java.util.function.LongSupplier;
  * commits its checkpoint.
  */
 final class EraReconciler {
+  private static final Logger LOG = LoggerFactory.getLogger(EraReconciler.class);
   private static final long SHORT_REPLAY_LINKS_PER_NODE = 32_768;
   private static final long BALANCE_MAX_LAG_MILLIS = 10_000;
 
@@ -68,21 +74,39 @@ final class EraReconciler {
         pendingState.save(generation, end);
       }
     }
-    ForestGeneration next = generation.with(generation.directory().withSealed(sealed));
+    ForestGeneration next =
+        withReportedLineup(generation).with(generation.directory().withSealed(sealed));
     next = next.with(directory.reconcile(metadata, next, retired));
-    RingAssignment ring = next.ring();
+    RingAssignment ring = generation.ring();
     int first =
         Math.max(
             ring.firstStage(),
             ringProgress.progress(generation).map(RingCheckpoint::firstStage).orElse(0));
+    List<Integer> avoided = placer.avoided(metadata);
     next =
         next.with(
-            ring.only(first, ring.endStage())
-                .with(requireNonNull(ring.homes()).avoiding(placer.avoided(metadata))));
+            ring.only(first, ring.endStage()).with(placer.steer(metadata, next).avoiding(avoided)));
     if (!next.ring().equals(ring) || !next.directory().equals(generation.directory())) {
       pendingState.revise(metadata.with(next));
     }
     return next;
+  }
+
+  /** It must enter the metadata with the ends of eras, since it says who writes their runs. */
+  private ForestGeneration withReportedLineup(ForestGeneration generation) {
+    HomeAssignment homes = requireNonNull(generation.ring().homes());
+    HomeLineup reported = ringProgress.eras(generation).lineup();
+    if (reported == null || reported.version() <= homes.copies().version()) {
+      return generation;
+    }
+    HomeAssignment next = homes.with(reported);
+    if (!next.nodesByPartition().equals(homes.nodesByPartition())) {
+      LOG.info(
+          "The homes of generation {} are now on nodes {}",
+          generation.id(),
+          next.nodesByPartition());
+    }
+    return generation.with(generation.ring().with(next));
   }
 
   /**
@@ -107,11 +131,21 @@ final class EraReconciler {
     if (slowHome != RpcException.NOBODY && !generation.isOfView()) {
       placer.heldUp(slowHome);
     }
-    if (!mayBalance(pendingState, generation)) {
+    boolean mayBalance = mayBalance(pendingState, generation);
+    if (!mayBalance) {
       placer.postponeBalancing(generation);
     }
     Optional<String> why =
-        placer.whyMove(metadata, generation, replayIsShort || hasChokedHome(metadata, generation));
+        placer
+            .whyMove(metadata, generation, replayIsShort || hasChokedHome(metadata, generation))
+            .or(
+                () ->
+                    Optional.of("its head belongs on a reserved node")
+                        .filter(
+                            _ ->
+                                mayBalance
+                                    && replayIsShort
+                                    && hasMisplacedHead(metadata, generation)));
     if (why.isPresent()) {
       // The head and the stages then leave a silent node at the same time as the homes.
       metadata.membership().workers().stream().filter(placer::isSilent).forEach(liveness::suspect);
@@ -132,6 +166,16 @@ final class EraReconciler {
         && pendingState.metadata().forests().building() == null
         && ringProgress.lagsAtMost(
             generation, pendingState.ringWatermark(), BALANCE_MAX_LAG_MILLIS);
+  }
+
+  /** The reserved nodes change one at a time, and the head should follow them only once. */
+  private boolean hasMisplacedHead(ClusterMetadata metadata, ForestGeneration generation) {
+    return generation.ring().hasLineup()
+        && !StagePlacer.suits(metadata, generation, generation.head())
+        && metadata.placements().control().isAtRest()
+        && StagePlacer.head(metadata, liveness, generation)
+            .filter(head -> StagePlacer.suits(metadata, generation, head.host()))
+            .isPresent();
   }
 
   /** No era would end or retire through such a home, so there is no short replay to wait for. */

@@ -2,16 +2,20 @@ package io.ringstream.controller.reconcile;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.ringstream.controller.protocol.NodeReport;
+import io.ringstream.controller.reconcile.HomeRanking.Fitness;
 import io.ringstream.controller.state.CoreLoads;
 import io.ringstream.controller.state.NodeLiveness;
 import io.ringstream.metadata.ClusterMetadata;
-import io.ringstream.metadata.DirectoryAssignment;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.HomeAssignment;
+import io.ringstream.metadata.HomeAssignment.Host;
+import io.ringstream.metadata.HomeLineup;
 import io.ringstream.metadata.ReplicaPlacement;
+import io.ringstream.metadata.RingEpochId;
 import io.ringstream.metadata.ViewMemory;
-import java.util.Collections;
+import io.ringstream.platform.codec.FeatureLevels;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -20,13 +24,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
- * Chooses each partition's home among its replicas, and decides when homes must move. Every round
- * waits for every home, so they leave a node sooner than replicas or leaders do. A false alarm
- * costs only a replay of the unretired eras.
+ * Chooses each partition's home and standby among its replicas. Every round waits for them, so they
+ * leave a node sooner than replicas or leaders do. The head moves them between two rounds. Only if
+ * it cannot, a new ring epoch replays the unretired eras.
  */
 final class HomePlacer {
   static final long SILENT_MILLIS = NodeLiveness.QUIET_MILLIS;
@@ -45,6 +47,9 @@ final class HomePlacer {
    */
   static final long SLOW_PATIENCE_MILLIS = 8_000;
 
+  /** Nothing waits for a home that only has to leave, so its head gets longer to replace it. */
+  private static final long LEAVING_PATIENCE_MILLIS = 30_000;
+
   /**
    * A node that held up rounds is avoided for this long, and each further time for four times as
    * long. After that it must also have as much idle time as the others, or it would do so again.
@@ -61,30 +66,16 @@ final class HomePlacer {
   private final LongSupplier clock;
   private final Map<Integer, Penalty> penalties = new HashMap<>();
   private final Map<Long, BetterHomes> better = new HashMap<>();
-  private final Map<Long, Long> slowSinceMillis = new HashMap<>();
+  private final Map<Partition, Long> unfitSinceMillis = new HashMap<>();
+  private final Map<RingEpochId, Long> misfitSinceMillis = new HashMap<>();
   private long betweenMovesMillis = MIN_BETWEEN_MOVES_MILLIS;
   private long nextMoveMillis = Long.MIN_VALUE;
 
   private record Penalty(long millis, long untilMillis, boolean isOver) {}
 
-  private record BetterHomes(List<Integer> nodes, long sinceMillis) {}
+  private record BetterHomes(List<List<Host>> pairs, long sinceMillis) {}
 
-  /** How well a replica would do as a home, from best to worst. */
-  private enum Fitness {
-    FIT(""),
-    LEAVING("a home is leaving the cluster"),
-    SLOW("a home is slow"),
-    FULL("a home has no room on its disk"),
-    BEHIND("a home lacks files of its partition"),
-    SILENT("a home has fallen silent"),
-    GONE("a home has left the ring");
-
-    final String why;
-
-    Fitness(String why) {
-      this.why = why;
-    }
-  }
+  private record Partition(long generation, int number) {}
 
   HomePlacer(NodeLiveness liveness, LongSupplier clock) {
     this.liveness = liveness;
@@ -92,18 +83,25 @@ final class HomePlacer {
   }
 
   HomeAssignment place(ClusterMetadata metadata, ForestGeneration generation) {
-    List<HomeAssignment.Host> hosts =
-        bestHomes(metadata, generation).stream()
-            .map(node -> new HomeAssignment.Host(node, incarnation(generation, node).orElse(0L)))
-            .toList();
+    HomeRanking ranking = rank(metadata, generation);
     better.remove(generation.id());
-    slowSinceMillis.remove(generation.id());
-    return sized(metadata, generation, hosts);
+    unfitSinceMillis.keySet().removeIf(it -> it.generation() == generation.id());
+    HomeAssignment homes = sized(metadata, generation, ranking.bestHomes());
+    if (!mayHaveStandbys(metadata, generation)) {
+      return homes;
+    }
+    List<List<Host>> pairs = ranking.bestPairs();
+    return homes.with(HomeLineup.first(pairs, generation.base().firstStage())).wanting(pairs);
+  }
+
+  /** A view's replay is short, and its memory is scarce. */
+  private static boolean mayHaveStandbys(ClusterMetadata metadata, ForestGeneration generation) {
+    return metadata.featureLevel() >= FeatureLevels.THIRD && !generation.isOfView();
   }
 
   /** A new controller keeps the last sizes until it has heard from a node. */
   private HomeAssignment sized(
-      ClusterMetadata metadata, ForestGeneration generation, List<HomeAssignment.Host> hosts) {
+      ClusterMetadata metadata, ForestGeneration generation, List<Host> hosts) {
     var memory = new ViewMemory(metadata);
     Optional<Integer> least =
         metadata.membership().workers().stream()
@@ -167,72 +165,155 @@ final class HomePlacer {
     better.remove(generation.id());
   }
 
+  /** The generation's homes, with the pairs that its head should now aim at. */
+  HomeAssignment steer(ClusterMetadata metadata, ForestGeneration generation) {
+    HomeAssignment homes = requireNonNull(generation.ring().homes());
+    if (homes.lineup() == null) {
+      return homes;
+    }
+    HomeRanking ranking = rank(metadata, generation);
+    List<List<Host>> present = ranking.repaired(homes.wanted());
+    List<List<Host>> best = ranking.bestPairs();
+    boolean balances = whyBalance(metadata, generation, present, best, true).isPresent();
+    return homes.wanting(balances ? best : present);
+  }
+
   /**
-   * The reason for a new ring epoch, if one would give the generation better homes.
+   * The reason for a new ring epoch, if only that would give the generation better homes.
    *
    * @param replayIsShort otherwise homes move only if they must
    */
   Optional<String> whyMove(
       ClusterMetadata metadata, ForestGeneration generation, boolean replayIsShort) {
     HomeAssignment homes = requireNonNull(generation.ring().homes());
-    List<Integer> best = bestHomes(metadata, generation);
-    boolean hasSlowHome = false;
-    for (int partition = 0; partition < best.size(); partition++) {
-      HomeAssignment.Host host = homes.hosts().get(partition);
-      boolean hasRestarted =
-          liveness
-              .nodeReport(host.node())
-              .filter(report -> report.incarnation() != host.incarnation())
-              .isPresent();
-      Fitness present =
-          hasRestarted ? Fitness.GONE : fitness(metadata, generation, partition, host.node());
-      int rival = best.get(partition);
-      if (liveness.isUp(rival)
-          && fitness(metadata, generation, partition, rival).compareTo(present) < 0) {
-        if (present != Fitness.SLOW) {
-          return Optional.of(present.why);
-        }
-        hasSlowHome = true;
+    HomeRanking ranking = rank(metadata, generation);
+    unfitSinceMillis
+        .keySet()
+        .removeIf(it -> metadata.forests().generation(it.generation()).isEmpty());
+    boolean waits = false;
+    for (int partition = 0; partition < homes.hosts().size(); partition++) {
+      var key = new Partition(generation.id(), partition);
+      Fitness unfit = ranking.whyReplace(partition, homes.host(partition)).orElse(null);
+      if (unfit == null) {
+        unfitSinceMillis.remove(key);
+      } else if (clock.getAsLong() - unfitSinceMillis.computeIfAbsent(key, _ -> clock.getAsLong())
+          >= patienceMillis(generation, partition, unfit, replayIsShort)) {
+        return Optional.of(unfit.why);
+      } else {
+        waits = true;
       }
+    }
+    if (waits) {
+      return Optional.empty();
+    }
+    return whyResize(metadata, generation, ranking.bestHomes(), replayIsShort)
+        .or(
+            () ->
+                homes.lineup() != null
+                    ? Optional.empty()
+                    : whyBalance(
+                        metadata,
+                        generation,
+                        Lists.partition(homes.hosts(), 1),
+                        Lists.partition(ranking.bestHomes(), 1),
+                        replayIsShort));
+  }
+
+  /** How long an unfit home may stay, for its head to replace it or for a short replay. */
+  private long patienceMillis(
+      ForestGeneration generation, int partition, Fitness unfit, boolean replayIsShort) {
+    HomeAssignment homes = requireNonNull(generation.ring().homes());
+    HomeLineup lineup = homes.lineup();
+    if (lineup == null) {
+      return unfit == Fitness.SLOW && !replayIsShort ? SLOW_PATIENCE_MILLIS : 0;
+    }
+    boolean hasSuccessor =
+        lineup
+            .standby(partition)
+            .filter(copy -> copy.isWhole(generation.directory().retired()))
+            .filter(copy -> homes.wanted().get(partition).contains(copy.host()))
+            .isPresent();
+    boolean works =
+        unfit.compareTo(Fitness.SLOW) <= 0
+            && !SlowNodeDetector.isChoked(liveness, homes.node(partition));
+    if (unfit == Fitness.LEAVING) {
+      return LEAVING_PATIENCE_MILLIS;
+    }
+    return hasSuccessor || works ? SLOW_PATIENCE_MILLIS : 0;
+  }
+
+  /** The sizes of rounds, eras and memtables are fixed for a ring epoch. */
+  private Optional<String> whyResize(
+      ClusterMetadata metadata,
+      ForestGeneration generation,
+      List<Host> best,
+      boolean replayIsShort) {
+    HomeAssignment homes = requireNonNull(generation.ring().homes());
+    if (!liveness.hasHeardFromAll(metadata)) {
+      return Optional.empty();
+    }
+    HomeAssignment due = sized(metadata, generation, best);
+    boolean memoryDiffers = due.hasTwiceTheRoomOf(homes) || homes.hasTwiceTheRoomOf(due);
+    if (generation.isOfView()) {
+      return Optional.of("the memory of its view has changed").filter(_ -> memoryDiffers);
+    }
+    boolean sizeDiffers =
+        due.nodeCount() > 2 * homes.nodeCount()
+            || 2 * metadata.membership().workers().size() <= homes.nodeCount()
+            || (due.usesGrid() && !homes.usesGrid())
+            || due.stageCapacity() < homes.stageCapacity();
+    misfitSinceMillis.keySet().removeIf(epoch -> metadata.forests().generation(epoch).isEmpty());
+    if (!mayHaveStandbys(metadata, generation)
+        || !(homes.lineup() == null || sizeDiffers || memoryDiffers)) {
+      misfitSinceMillis.remove(generation.ringEpochId());
+      return Optional.empty();
     }
     long now = clock.getAsLong();
-    if (hasSlowHome) {
-      long since = slowSinceMillis.computeIfAbsent(generation.id(), _ -> now);
-      return Optional.of(Fitness.SLOW.why)
-          .filter(_ -> replayIsShort || now - since >= SLOW_PATIENCE_MILLIS);
-    }
-    slowSinceMillis
-        .keySet()
-        .removeIf(id -> id == generation.id() || metadata.forests().generation(id).isEmpty());
-    if (generation.isOfView() && liveness.hasHeardFromAll(metadata)) {
-      HomeAssignment due = sized(metadata, generation, homes.hosts());
-      if (due.hasTwiceTheRoomOf(homes) || homes.hasTwiceTheRoomOf(due)) {
-        return Optional.of("the memory of its view has changed");
-      }
-    }
+    long since = misfitSinceMillis.computeIfAbsent(generation.ringEpochId(), _ -> now);
+    return Optional.of(
+            homes.lineup() == null
+                ? "the homes get standbys"
+                : "the cluster's size or memory has changed")
+        .filter(_ -> replayIsShort && now - since >= SETTLE_MILLIS);
+  }
+
+  /** The reason to go from the present homes to the best now, although all of them work. */
+  private Optional<String> whyBalance(
+      ClusterMetadata metadata,
+      ForestGeneration generation,
+      List<List<Host>> present,
+      List<List<Host>> best,
+      boolean isCheap) {
     better.keySet().removeIf(id -> metadata.forests().generation(id).isEmpty());
     // The reserved nodes change one at a time, and the homes should follow them only once.
     boolean areReservedMoving = metadata.isLarge() && !metadata.placements().control().isAtRest();
-    if (areReservedMoving || best.equals(homes.nodesByPartition())) {
+    if (areReservedMoving || best.equals(present)) {
       better.remove(generation.id());
       return Optional.empty();
     }
+    long now = clock.getAsLong();
     BetterHomes known =
         better.merge(
             generation.id(),
             new BetterHomes(best, now),
-            (old, fresh) -> old.nodes().equals(best) ? old : fresh);
-    boolean spares =
-        homes.nodesByPartition().stream().filter(metadata::isSparedHomes).count()
-            > best.stream().filter(metadata::isSparedHomes).count();
+            (old, fresh) -> old.pairs().equals(best) ? old : fresh);
+    boolean spares = countSpared(metadata, present) > countSpared(metadata, best);
     long settleMillis = spares ? SPARE_AFTER_MILLIS : SETTLE_MILLIS;
-    if (!replayIsShort
+    if (!isCheap
         || now - known.sinceMillis() < settleMillis
         || (!spares && isInABurst(metadata))
         || !takeTurnToMove(metadata, generation)) {
       return Optional.empty();
     }
     return Optional.of(spares ? "a home is on a spared node" : "the homes are spread evenly again");
+  }
+
+  private static long countSpared(ClusterMetadata metadata, List<List<Host>> pairs) {
+    return pairs.stream()
+        .flatMap(List::stream)
+        .map(Host::node)
+        .filter(metadata::isSparedHomes)
+        .count();
   }
 
   /** Load wanders among many machines, and the main forest's homes must not keep chasing it. */
@@ -254,81 +335,9 @@ final class HomePlacer {
     return metadata.isLarge() && !new CoreLoads(metadata, liveness).isQuiet();
   }
 
-  /** Among equals the first replica wins, because the directory spreads first places evenly. */
-  private List<Integer> bestHomes(ClusterMetadata metadata, ForestGeneration generation) {
-    return IntStream.range(0, generation.directory().partitions().size())
-        .mapToObj(
-            partition ->
-                Collections.min(
-                    candidates(metadata, generation.directory(), partition),
-                    Comparator.comparing(
-                            (Integer node) -> fitness(metadata, generation, partition, node))
-                        .thenComparing(liveness::isSuspect)
-                        .thenComparing(node -> incarnation(generation, node).isEmpty())
-                        .thenComparing(metadata::isSparedHomes)))
-        .toList();
-  }
-
-  /** The partitions of a spared node go to its second and its last replica in turn. */
-  private static List<Integer> candidates(
-      ClusterMetadata metadata, DirectoryAssignment directory, int partition) {
-    List<Integer> replicas = directory.replicas(partition);
-    int first = replicas.getFirst();
-    IntStream earlier =
-        IntStream.range(0, partition)
-            .filter(other -> directory.replicas(other).getFirst() == first);
-    return metadata.isSparedHomes(first) && earlier.count() % 2 == 1
-        ? replicas.reversed()
-        : replicas;
-  }
-
-  /** A new controller goes by the last ring epoch until it hears from a node. */
-  private Optional<Long> incarnation(ForestGeneration generation, int node) {
-    return liveness
-        .lastNodeReport(node)
-        .map(NodeReport::incarnation)
-        .or(
-            () ->
-                Stream.ofNullable(generation.ring().homes())
-                    .flatMap(homes -> homes.hosts().stream())
-                    .filter(host -> host.node() == node)
-                    .map(HomeAssignment.Host::incarnation)
-                    .findFirst());
-  }
-
-  /** A node that a new controller has yet to hear from counts as fit. */
-  private Fitness fitness(
-      ClusterMetadata metadata, ForestGeneration generation, int partition, int node) {
-    if (liveness.isDown(node) || !generation.directory().replicas(partition).contains(node)) {
-      return Fitness.GONE;
-    }
-    if (isSilent(node)) {
-      return Fitness.SILENT;
-    }
-    // A replica that lacks only the newest era has it in a moment.
-    int stages =
-        liveness
-            .partition(node, generation.id(), partition)
-            .map(replica -> replica.stagesOf(generation))
-            .orElse(0);
-    int needed =
-        Math.max(
-            generation.directory().layout().firstLiveStage(), generation.directory().retired() - 1);
-    if (liveness.isUp(node) && stages < needed) {
-      return Fitness.BEHIND;
-    }
-    // Only the serving generation's homes write their eras whatever room is left.
-    if (generation.id() != metadata.forests().serving().id()
-        && liveness
-            .partition(node, generation.id(), partition)
-            .filter(NodeReport.Partition::paused)
-            .isPresent()) {
-      return Fitness.FULL;
-    }
-    if (isSlow(metadata, node)) {
-      return Fitness.SLOW;
-    }
-    return metadata.membership().isWorker(node) ? Fitness.FIT : Fitness.LEAVING;
+  private HomeRanking rank(ClusterMetadata metadata, ForestGeneration generation) {
+    return new HomeRanking(
+        metadata, generation, liveness, this::isSilent, node -> isSlow(metadata, node));
   }
 
   private boolean isSlow(ClusterMetadata metadata, int node) {

@@ -151,6 +151,11 @@ public final class RingReconciler {
       StageAssignment assignment =
           StagePlacer.host(metadata, liveness, generation, stage)
               .filter(_ -> generation.ring().stages().size() < generation.maxStages(metadata))
+              // A new controller may so far have heard only from a slow node.
+              .filter(
+                  it ->
+                      !metadata.membership().isSlow(it.host())
+                          || liveness.hasHeardFromAll(metadata))
               .orElseThrow(() -> Refusal.unavailable("a stage must retire before another opens"));
       if (metadata.membership().isSlow(assignment.host())) {
         keepSlowHostsUntilMillis = clock.getAsLong() + KEEP_SLOW_HOST_MILLIS;

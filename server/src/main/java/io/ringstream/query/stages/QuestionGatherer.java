@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.ringstream.api.Freshness;
 import io.ringstream.home.HomeGrid;
+import io.ringstream.home.HomeRoutes;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.HomeAssignment;
 import io.ringstream.metadata.MetadataCache;
@@ -71,7 +72,7 @@ public final class QuestionGatherer {
   }
 
   private int gatherer(HomeAssignment homes) {
-    List<Integer> row = new HomeGrid(homes).rowAround(endpoint.self());
+    List<Integer> row = new HomeGrid(HomeRoutes.of(homes.copies())).rowAround(endpoint.self());
     return row.get((int) (turn % row.size()));
   }
 

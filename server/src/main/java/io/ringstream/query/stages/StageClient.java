@@ -15,6 +15,7 @@ import io.ringstream.forest.NameLookupResults;
 import io.ringstream.forest.NameRecord;
 import io.ringstream.forest.StageLookupRange;
 import io.ringstream.forest.file.ForestLayout;
+import io.ringstream.home.Attempt;
 import io.ringstream.home.HomeClient;
 import io.ringstream.metadata.DirectoryAssignment;
 import io.ringstream.metadata.ForestGeneration;
@@ -28,6 +29,7 @@ import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.query.base.BaseReader;
 import io.ringstream.query.base.DirectoryBaseSource;
 import io.ringstream.ring.protocol.RingMessages.LookUpInStage;
+import io.ringstream.ring.protocol.RingMessages.ReadAttempt;
 import io.ringstream.ring.protocol.RingMessages.StageRef;
 import io.ringstream.ring.protocol.StageReadMessages.InStage;
 import java.util.ArrayList;
@@ -135,8 +137,20 @@ public record StageClient(LoopRpc endpoint, MetadataCache metadataCache, RingEpo
             });
   }
 
+  /**
+   * Finds every name that an answer of this ring epoch had, and perhaps later ones. Only the head
+   * knows for sure which nodes have them.
+   */
   private CompletableFuture<NameLookupResults> lookUpNames(long[] fingerprints, int fromEra) {
-    return new HomeClient(endpoint).lookUpNames(generation(), fingerprints, fromEra);
+    ForestGeneration generation = generation();
+    CompletableFuture<Attempt> latest =
+        generation.ring().hasLineup()
+            ? endpoint.call(generation.head(), new ReadAttempt(ringEpoch), TIMEOUT_MILLIS)
+            : CompletableFuture.completedFuture(null);
+    return latest.thenCompose(
+        attempt ->
+            new HomeClient(endpoint)
+                .lookUpNames(generation, fingerprints, fromEra, Long.MAX_VALUE, 0, attempt));
   }
 
   /** A stage in memory is by itself, and the retired stages of a partition are together. */

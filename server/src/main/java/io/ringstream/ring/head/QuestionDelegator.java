@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.ringstream.forest.EntityLookup;
-import io.ringstream.home.Attempt;
+import io.ringstream.home.HomeRoutes;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.loop.LoopRpc;
@@ -28,7 +28,7 @@ final class QuestionDelegator implements NameResolver {
 
   private final LoopRpc endpoint;
   private final RingEpochId ringEpoch;
-  private final List<Integer> nodes;
+  private final ForestGeneration generation;
   private final Map<Look, Batch> batches = new HashMap<>();
   private int turn;
 
@@ -37,7 +37,7 @@ final class QuestionDelegator implements NameResolver {
   QuestionDelegator(LoopRpc endpoint, ForestGeneration generation) {
     this.endpoint = endpoint;
     this.ringEpoch = generation.ringEpochId();
-    this.nodes = requireNonNull(generation.ring().homes()).nodesByPartition();
+    this.generation = generation;
   }
 
   @Override
@@ -72,11 +72,8 @@ final class QuestionDelegator implements NameResolver {
   }
 
   private CompletableFuture<ResolvedNames> ask(Look look, List<EntityLookup> names) {
-    List<Integer> out = Attempt.outOf(look.attempt());
-    int tries = nodes.size();
-    do {
-      turn = (turn + 1) % nodes.size();
-    } while (out.contains(nodes.get(turn)) && --tries > 0);
+    int[] nodes = HomeRoutes.of(look.attempt(), generation).homes();
+    turn = (turn + 1) % nodes.length;
 
     var request =
         new ResolveNames(
@@ -86,6 +83,6 @@ final class QuestionDelegator implements NameResolver {
             look.watermark(),
             look.heldFor(),
             look.attempt());
-    return endpoint.peers().call(nodes.get(turn), request, TIMEOUT_MILLIS + names.size());
+    return endpoint.peers().call(nodes[turn], request, TIMEOUT_MILLIS + names.size());
   }
 }

@@ -13,6 +13,7 @@ import io.ringstream.directory.LabelLookupClient;
 import io.ringstream.forest.EntityLookup;
 import io.ringstream.forest.ForestTotals;
 import io.ringstream.forest.GroupSizeHistogram;
+import io.ringstream.home.Attempt;
 import io.ringstream.home.HomeClient;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
@@ -215,6 +216,11 @@ public final class RingHead {
     return reply;
   }
 
+  /** Only for a generation that has a lineup. */
+  public Attempt attempt() {
+    return requireNonNull(runner.latestAttempt());
+  }
+
   public void returned(RingResult ringMessage) {
     underway.returned(ringMessage);
     proceed();
@@ -409,7 +415,8 @@ public final class RingHead {
                   List.copyOf(eraEnds.values()),
                   runner.slowHome(),
                   refeeder.settledTerm(),
-                  hasTerms ? logs.firstStage() : 0));
+                  hasTerms ? logs.firstStage() : 0,
+                  runner.unreportedLineup()));
       context
           .loop()
           .when(

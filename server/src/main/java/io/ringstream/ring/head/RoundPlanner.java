@@ -114,6 +114,7 @@ final class RoundPlanner {
       RingEpochId ringEpoch, RingCheckpoint base, HomeAssignment homes, ReadPolicy policy) {
     this.ringEpoch = ringEpoch;
     this.policy = policy;
+    this.homesKnowAttempts = homes.lineup() != null;
     this.eraFill = new EraFill(homes);
     this.pace = new RoundPace(homes.nodeCount());
     this.catchUp = new CatchUpPace(homes.nodeCount());
@@ -144,6 +145,14 @@ final class RoundPlanner {
 
   Optional<Round> roundUnderWay() {
     return state instanceof Feeding feeding ? Optional.of(feeding.round()) : Optional.empty();
+  }
+
+  int era() {
+    return era;
+  }
+
+  boolean isEraEmpty() {
+    return eraFill.isEmpty();
   }
 
   Wait waitsFor() {

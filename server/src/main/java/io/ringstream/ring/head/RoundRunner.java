@@ -8,12 +8,14 @@ import io.ringstream.home.Attempt;
 import io.ringstream.home.GridRoute;
 import io.ringstream.home.HomeGrid;
 import io.ringstream.home.HomeMessages.EnterAttempt;
+import io.ringstream.home.HomeRoutes;
 import io.ringstream.home.RoundRouter;
 import io.ringstream.home.RoundRouter.Way;
 import io.ringstream.home.Straggler;
 import io.ringstream.home.WindowOutcome;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.HomeAssignment;
+import io.ringstream.metadata.HomeLineup;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.metrics.Metric;
@@ -72,7 +74,8 @@ final class RoundRunner implements Lookout.Head {
   private final RingSender sender;
   private final Runnable onProgress;
   private final Runnable onLeftOut;
-  private final List<Integer> homeNodes;
+  private final HomeCopies copies;
+  private final HomeSwitcher switcher;
   private final Patience patience = new Patience();
   private final Absences absences;
   private final Lookout lookout;
@@ -83,6 +86,8 @@ final class RoundRunner implements Lookout.Head {
   private final SumPolicy sums = new SumPolicy();
 
   private List<Integer> avoided;
+  private HomeRoutes gridRoutes;
+  private long reportedLineup;
   private RoundLog log;
   private RoundTimes lastRound = RoundTimes.NONE;
   private long firstAttemptMillis;
@@ -111,11 +116,13 @@ final class RoundRunner implements Lookout.Head {
     this.sender = sender;
     this.onProgress = onProgress;
     this.onLeftOut = onLeftOut;
-    this.homeNodes = homes.nodesByPartition().stream().distinct().toList();
+    this.copies = new HomeCopies(homes, generation.directory().retired());
+    this.switcher = new HomeSwitcher(context.endpoint(), ringEpoch, planner, copies);
+    this.gridRoutes = copies.routes();
     this.absences = new Absences(context.endpoint(), this::returned);
     this.lookout = new Lookout(context.endpoint(), patience, this);
     this.startMillis = context.loop().nowMillis();
-    this.router = homes.usesGrid() ? new RoundRouter(new HomeGrid(homes)) : null;
+    this.router = homes.usesGrid() ? new RoundRouter(new HomeGrid(gridRoutes)) : null;
     long linksPerHome =
         homes.nodeCount() < MANY_HOMES ? HUB_LINKS_PER_HOME_OF_FEW : HUB_LINKS_PER_HOME;
     this.maxHubLinks = Math.min(homes.roundLinks() / 2, homes.nodeCount() * linksPerHome);
@@ -134,11 +141,24 @@ final class RoundRunner implements Lookout.Head {
    */
   void update(ForestGeneration next) {
     List<Integer> before = avoided;
-    avoided = requireNonNull(next.ring().homes()).avoided();
+    HomeAssignment homes = requireNonNull(next.ring().homes());
+    avoided = homes.avoided();
+    reportedLineup = homes.copies().version();
+    copies.update(homes);
     if (avoided.stream().anyMatch(node -> !before.contains(node) && next.ring().runsOn(node))) {
       planner.endEraEarly();
       requestStage();
     }
+  }
+
+  /** The lineup, unless the metadata has it already. */
+  @Nullable HomeLineup unreportedLineup() {
+    return copies.lineup().version() > reportedLineup ? copies.lineup() : null;
+  }
+
+  /** It names the present homes. */
+  @Nullable Attempt latestAttempt() {
+    return planner.attempt(this::plan);
   }
 
   RoundTimes lastRound() {
@@ -156,6 +176,10 @@ final class RoundRunner implements Lookout.Head {
     long now = context.loop().nowMillis();
     log.waited(now - lastPullMillis, planner.waitsFor());
     lastPullMillis = now;
+    if (switcher.advance(retired)) {
+      planner.endEraEarly();
+      requestStage();
+    }
     planner
         .nextRound(now, freeBytes, answersQuestions, retired, this::plan)
         .ifPresent(
@@ -167,7 +191,7 @@ final class RoundRunner implements Lookout.Head {
 
   /** How a question's lookup must be made now. See {@link Look}. */
   Look look(int retired, long watermark, long heldFor) {
-    return new Look(retired, watermark, heldFor, planner.attempt(this::plan));
+    return new Look(retired, watermark, heldFor, latestAttempt());
   }
 
   /** Looks for a late node if that lookup is overdue or fails. */
@@ -179,7 +203,7 @@ final class RoundRunner implements Lookout.Head {
   @Override
   public Collection<Integer> awaitedNodes() {
     return Stream.concat(
-            homesInService().stream(),
+            copies.nodesInService().stream(),
             planner.roundUnderWay().stream().flatMap(it -> it.feeders().stream()))
         .filter(node -> mayLeaveOut())
         .toList();
@@ -206,30 +230,24 @@ final class RoundRunner implements Lookout.Head {
   private @Nullable Attempt plan(long number, long kept) {
     return context.metadataCache().metadata().featureLevel() < FeatureLevels.THIRD
         ? null
-        : new Attempt(number, kept, absences.out());
-  }
-
-  private List<Integer> homesInService() {
-    return homeNodes;
-  }
-
-  private boolean canDoWithout(int node) {
-    return !homeNodes.contains(node);
+        : copies.named(new Attempt(number, kept, absences.out()));
   }
 
   private void returned(int node) {
+    copies.mayReturn(node);
     LOG.debug("Generation {} uses node {} again", ringEpoch.generation(), node);
   }
 
   private boolean mayLeaveOut() {
-    return !closed && planner.attempt(this::plan) != null;
+    return !closed && latestAttempt() != null;
   }
 
   /** Leaves out those of the nodes that it can, and returns whether there was one. */
   private boolean doWithout(Set<Integer> nodes) {
     var left = new ArrayList<Integer>();
     for (int node : nodes) {
-      if (mayLeaveOut() && !absences.isSilent(node) && canDoWithout(node)) {
+      if (mayLeaveOut() && !absences.isSilent(node) && copies.canDoWithout(Set.of(node))) {
+        copies.leaveOut(node);
         absences.leaveOut(node);
         left.add(node);
       }
@@ -255,9 +273,9 @@ final class RoundRunner implements Lookout.Head {
   }
 
   private void tellHomesOf(Round repeat) {
-    var request = new EnterAttempt(ringEpoch, requireNonNull(repeat.attempt()));
+    var request = new EnterAttempt(ringEpoch, requireNonNull(Attempt.forHomes(repeat.attempt())));
     var replies = new ArrayList<CompletableFuture<Done>>();
-    for (int node : homesInService()) {
+    for (int node : copies.nodesInService()) {
       replies.add(context.endpoint().peers().call(node, request, ENTER_TIMEOUT_MILLIS));
       context.loop().when(replies.getLast(), _ -> {}, _ -> fail(repeat, node));
     }
@@ -275,6 +293,10 @@ final class RoundRunner implements Lookout.Head {
   }
 
   private void start(Round round) {
+    if (router != null && !gridRoutes.equals(copies.routes())) {
+      gridRoutes = copies.routes();
+      router.follow(new HomeGrid(gridRoutes));
+    }
     lookout.watch(() -> isUnderWay(round));
     if (round.awaitsHomes()) {
       tellHomesOf(round);

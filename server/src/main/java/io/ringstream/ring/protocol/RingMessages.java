@@ -153,6 +153,9 @@ public final class RingMessages {
 
   public record ResolvedNames(@EntityLookupCodec List<EntityLookup> names) {}
 
+  /** Asks the head for its latest attempt, with the present homes. */
+  public record ReadAttempt(RingEpochId ringEpoch) implements RpcRequest<Attempt> {}
+
   /** Asks the serving head for the groups of these entities, at one watermark. */
   public record LookupRequest(
       @EntityLookupCodec List<EntityLookup> entityLookups,

@@ -10,19 +10,24 @@ import io.ringstream.metadata.DirectoryAssignment;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.HomeAssignment;
 import io.ringstream.metadata.TestMetadata;
+import io.ringstream.platform.codec.FeatureLevels;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Three nodes, each of which is the first replica of one partition. */
+/**
+ * Three nodes, each of which is the first replica of one partition. The homes have no standbys
+ * unless a test gives them some.
+ */
 class HomePlacerTest {
   private static final int RETIRED = 5;
 
   private long nowMillis;
   private final NodeLiveness liveness = new NodeLiveness(() -> nowMillis);
   private final HomePlacer placer = new HomePlacer(liveness, () -> nowMillis);
-  private final ClusterMetadata metadata = TestMetadata.laidOut(3, 0);
+  private ClusterMetadata metadata =
+      TestMetadata.laidOut(3, 0).withFeatureLevel(FeatureLevels.THIRD - 1);
   private ForestGeneration generation =
       metadata
           .forests()
@@ -118,6 +123,61 @@ class HomePlacerTest {
     assertThat(placer.whyMove(metadata, generation, false)).isEmpty();
     pass(HomePlacer.SLOW_PATIENCE_MILLIS, 0, 1, 2);
     assertThat(placer.whyMove(metadata, generation, false)).contains("a home is slow");
+  }
+
+  @Test
+  void aSlowHomeIsLeftForItsStandbyAndTheThirdReplicaStandsByInstead() {
+    giveStandbys();
+    placer.heldUp(0);
+
+    assertThat(steer()).containsExactly(List.of(1, 2), List.of(1, 2), List.of(2, 1));
+    assertThat(placer.whyMove(metadata, generation, true)).isEmpty();
+  }
+
+  @Test
+  void aHeadThatDoesNotSwitchLosesItsRingEpoch() {
+    giveStandbys();
+    pass(HomePlacer.SILENT_MILLIS, 0, 2);
+    steer();
+    assertThat(placer.whyMove(metadata, generation, true)).isEmpty();
+
+    pass(HomePlacer.SLOW_PATIENCE_MILLIS, 0, 2);
+    assertThat(placer.whyMove(metadata, generation, false)).isPresent();
+  }
+
+  @Test
+  void theLossOfAHomeAndItsStandbyEndsTheRingEpochAtOnce() {
+    giveStandbys();
+    pass(HomePlacer.SILENT_MILLIS, 2);
+    steer();
+
+    assertThat(placer.whyMove(metadata, generation, false)).contains("a home has fallen silent");
+  }
+
+  @Test
+  void aNodeThatHasReturnedGetsItsHomeBackOnceItHasSettled() {
+    giveStandbys();
+    pass(HomePlacer.SILENT_MILLIS, 0, 2);
+    steer();
+    pass(1_000, 0, 1, 2);
+    assertThat(steer()).containsExactly(List.of(0, 2), List.of(2, 0), List.of(2, 0));
+
+    pass(HomePlacer.SETTLE_MILLIS, 0, 1, 2);
+    assertThat(steer()).containsExactly(List.of(0, 1), List.of(1, 2), List.of(2, 0));
+  }
+
+  private void giveStandbys() {
+    metadata = metadata.withFeatureLevel(FeatureLevels.THIRD);
+    place();
+    assertThat(steer()).containsExactly(List.of(0, 1), List.of(1, 2), List.of(2, 0));
+  }
+
+  private List<List<Integer>> steer() {
+    HomeAssignment homes = placer.steer(metadata, generation);
+    generation = generation.with(generation.ring().with(homes));
+    return homes.wanted().stream()
+        .map(pair -> pair.stream().map(HomeAssignment.Host::node).toList())
+        .toList();
   }
 
   private List<Integer> place() {
