@@ -59,7 +59,7 @@ tags:
   - {name: taggings, description: Tagging stored links}
   - {name: holds, description: Protecting links from every cut}
   - {name: policies, description: Cuts that the cluster orders by itself}
-  - {name: watches, description: Alerts when a name appears or two become connected}
+  - {name: watches, description: Alerts when a name appears or two become connected or a group changes}
   - {name: access, description: Who may do what}
   - {name: cluster, description: The health of the cluster}
 
@@ -1542,6 +1542,12 @@ paths:
         A name or a target may be a network, a suffix such as `*.bad.example`, or a user in every realm
         such as `account:ann@*`. A malformed network or suffix gets 422. Without `b`, muted links count too.
         A view that links can both enter and leave as time passes takes no watch, and gives 409.
+
+        In place of `a`, a watch may have `group_of` or `min_size`. Its alerts then have `group` and `size`.
+        With `group_of` it alerts whenever that entity's group differs from that of its last alert, at most
+        once in `every_seconds`. With `min_size`, every group of at least that size comes to contain some
+        alert's `a`, and alerts again only after a cut, mute, tagging or refresh. Beyond 1,000 such groups
+        the watch is `limited`. Both get 422 until an upgrade from 0.3.1 is finalized.
 
         A watch may have 250,000 names. There may be 1,000 watches, with a million names in all.
       parameters:
@@ -3182,11 +3188,17 @@ components:
           $ref: "#/components/schemas/Label"
           description: The only limit of a hunter. The tag of each of its taggings must begin with this, or it gets 403.
     WatchNames: {type: array, minItems: 1, maxItems: 250000, items: {$ref: "#/components/schemas/Name"}}
+    WatchedNames:
+      description: It is empty for a watch on groups.
+      oneOf: [{$ref: "#/components/schemas/WatchNames"}, {type: array, maxItems: 0}]
     WatchLists:
       type: object
       required: [a, b]
       properties:
-        a: {$ref: "#/components/schemas/WatchNames"}
+        a: {$ref: "#/components/schemas/WatchedNames"}
+        group_of: {type: string}
+        every_seconds: {type: integer}
+        min_size: {type: integer}
         b: {oneOf: [{$ref: "#/components/schemas/WatchNames"}, {type: "null"}]}
         view: {type: string}
         each_neighbor: {type: boolean}
@@ -3194,9 +3206,12 @@ components:
         expires: {type: object, additionalProperties: {type: string, format: date-time}}
     WatchDefinition:
       type: object
-      required: [a]
+      anyOf: [{required: [a]}, {required: [group_of]}, {required: [min_size]}]
       properties:
-        a: {$ref: "#/components/schemas/WatchNames"}
+        a: {$ref: "#/components/schemas/WatchedNames"}
+        group_of: {type: [string, "null"], description: "In place of `a`, the entity whose group is watched. A pattern gets 422."}
+        every_seconds: {type: [integer, "null"], minimum: 0, maximum: 604800, description: "With `group_of`, the least time between two alerts. The default is 60."}
+        min_size: {type: [integer, "null"], minimum: 1, description: "In place of `a`, alerts once for each group with at least this many members."}
         b: {oneOf: [{$ref: "#/components/schemas/WatchNames"}, {type: "null"}]}
         webhook:
           type: [string, "null"]
@@ -3209,7 +3224,7 @@ components:
           type: [string, "null"]
           enum: [slack, splunk, null]
           description: Makes each post a message for Slack's incoming webhooks, or an event for Splunk's HTTP Event Collector.
-        view: {type: [string, "null"], description: "With `b`, the view in whose groups the names must meet. That view cannot be deleted meanwhile."}
+        view: {type: [string, "null"], description: "With `b`, `group_of` or `min_size`, the view whose groups count. That view cannot be deleted meanwhile."}
         each_neighbor: {type: [boolean, "null"], description: "Without `b`, alerts once for each pair of a name and a neighbour."}
         max_alerts: {type: [integer, "null"], minimum: 1, maximum: 100000, description: "How many such alerts the watch may raise in all. The default is 10,000."}
         owner: {type: [string, "null"], maxLength: 1024, description: "Gives it to the token of that name, or to `user:NAME`. A hunter gets 403 for any name but its own."}
@@ -3228,13 +3243,16 @@ components:
         id: {type: string}
         names: {type: integer, description: The distinct names in `a`.}
         targets: {type: [integer, "null"], description: The distinct names in `b`.}
-        alerting: {type: integer, description: The names that have alerted and still match.}
+        alerting: {type: integer, description: The names or groups that have alerted and still match.}
         last_alert: {type: integer, description: "The number of its newest alert, or 0."}
         view: {type: [string, "null"]}
         suspended: {type: boolean, description: "Its view is not ready, so it is not being checked."}
         each_neighbor: {type: boolean}
         max_alerts: {type: [integer, "null"]}
-        limited: {type: boolean, description: "It has raised `max_alerts` alerts, and raises no more."}
+        limited: {type: boolean, description: "It leaves alerts out: it has raised `max_alerts`, or its patterns match too many entities, or over 1,000 groups have its `min_size`, or those could not be listed in time."}
+        group_of: {type: string}
+        every_seconds: {type: integer}
+        min_size: {type: integer}
         owner: {type: string, description: "Whoever first set it, or was given it. Any other hunter gets 403 for a change."}
         webhook: {oneOf: [{$ref: "#/components/schemas/WebhookDelivery"}, {type: "null"}]}
         set_by: {type: string}
@@ -3276,6 +3294,15 @@ components:
           items: {$ref: "#/components/schemas/Link"}
           description: In a post, or with `paths`, a chain from `a` to `b` in the watch's graph as it is now. Absent if no short one was found in time.
         console: {type: string, description: "In a post, or with `paths`, the address at which the console shows that path."}
+        group: {type: [string, "null"], description: "For a watch on groups, the group of `a` at `watermark`. It is null if `a` is no longer an entity."}
+        size: {type: integer, description: "For a watch on groups, that group's size."}
+        was:
+          type: [object, "null"]
+          description: For a watch with `group_of`, the group of its last alert about `a`. It is null at first, and with `min_size`.
+          required: [group, size]
+          properties:
+            group: {type: [string, "null"]}
+            size: {type: integer}
     Alerts:
       type: object
       required: [alerts, oldest, newest]

@@ -584,9 +584,35 @@ class Client:
             "owner": owner,
         }
         lists.update({field: value for field, value in options.items() if value is not None})
-        body = _encode({**lists, "webhook": webhook, "authorization": authorization})
+        return self._set_watch(id, {**lists, "webhook": webhook, "authorization": authorization}, verbatim)
+
+    def watch_groups(
+        self,
+        id: str,
+        *,
+        group_of: "str | None" = None,
+        min_size: "int | None" = None,
+        every_seconds: "int | None" = None,
+        view: "str | None" = None,
+        webhook: "str | None" = None,
+        authorization: "str | None" = None,
+        format: "str | None" = None,
+        owner: "str | None" = None,
+        verbatim: bool = False,
+    ):
+        """Sets a watch on groups, whose alerts have the "group" and "size" of their name "a".
+
+        With `group_of`, it alerts when that entity's group changes, at most once in `every_seconds`
+        (default 60). With `min_size`, it alerts once for each group of at least that size.
+        The other arguments are those of `watch`.
+        """
+        rule = {"group_of": group_of, "min_size": min_size, "every_seconds": every_seconds}
+        hook = {"webhook": webhook, "authorization": authorization, "format": format}
+        return self._set_watch(id, {**rule, **hook, "view": view, "owner": owner}, verbatim)
+
+    def _set_watch(self, id, fields, verbatim):
         path = "/v1/watches/" + urllib.parse.quote(id, safe="")
-        return self._call("PUT", path, {"verbatim": "true"} if verbatim else None, body)
+        return self._call("PUT", path, {"verbatim": "true"} if verbatim else None, _encode(fields))
 
     def watches(self):
         return self._call("GET", "/v1/watches")["watches"]

@@ -234,6 +234,14 @@ class ClientTest(unittest.TestCase):
         self.client.unwatch(watch)
         self.assertNotIn(watch, [each["id"] for each in self.client.watches()])
 
+    def test_a_watch_on_a_group_alerts_with_its_size(self) -> None:
+        watch = "w" + secrets.token_hex(4)
+        self.assertEqual(self.client.watch_groups(watch, group_of=self.hub)["watch"]["every_seconds"], 60)
+        self.client.send([(self.hub, self.hub + "a")])
+        alert = next(each for each in self.client.alerts(follow=True) if each["watch"] == watch)
+        self.client.unwatch(watch)
+        self.assertEqual((alert["size"], alert["was"]), (2, None))
+
     def test_a_name_like_a_malformed_network_is_watched_only_verbatim(self) -> None:
         watch = "w" + secrets.token_hex(4)
         with self.assertRaises(Refusal):

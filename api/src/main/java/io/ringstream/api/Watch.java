@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param alerting how many names have alerted and still match
  * @param lastAlert the number of its newest alert, or 0
  * @param suspended its view is not ready, so it is not being checked
- * @param limited it has raised {@code maxAlerts} alerts, and raises no more
+ * @param limited it leaves some alerts out, as when it has raised {@code maxAlerts} of them
  * @param owner the {@linkplain Identity#name name} of whoever first set it, or was given it
  */
 public record Watch(
@@ -32,9 +32,18 @@ public record Watch(
     boolean eachNeighbor,
     @Nullable Integer maxAlerts,
     boolean limited,
-    String owner) {
+    String owner,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String groupOf,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer everySeconds,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long minSize) {
   /** The most names of one watch, and of all watches with targets together. */
   public static final int MAX_NAMES = 250_000;
+
+  public static final int DEFAULT_EVERY_SECONDS = 60;
+  public static final int MAX_EVERY_SECONDS = 7 * 86_400;
+
+  /** A watch with a {@code minSize} keeps track of this many groups. */
+  public static final int MAX_LARGE_GROUPS = 1_000;
 
   public static final int DEFAULT_MAX_ALERTS = 10_000;
   public static final int HIGHEST_MAX_ALERTS = 100_000;
@@ -63,6 +72,9 @@ public record Watch(
    * @param owner gives the watch to that token or person, which a hunter cannot do
    * @param follows for some names, those of the same list that the watch has gained from them. A
    *     backup has it, so that they still stay when the restored watch is set again.
+   * @param groupOf in place of {@code a}: it alerts when this entity's group changes
+   * @param everySeconds the least time between two such alerts
+   * @param minSize in place of {@code a}: it alerts for each group with at least so many members
    */
   public record Definition(
       List<String> a,
@@ -76,8 +88,12 @@ public record Watch(
       @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Instant> expires,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Format format,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String owner,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> follows) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> follows,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String groupOf,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer everySeconds,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long minSize) {
     public Definition {
+      a = Objects.requireNonNullElse(a, List.of());
       expires = Objects.requireNonNullElse(expires, Map.of());
       follows = Objects.requireNonNullElse(follows, Map.of());
     }
@@ -115,11 +131,44 @@ public record Watch(
           expires,
           format,
           owner,
-          Map.of());
+          Map.of(),
+          null,
+          null,
+          null);
     }
 
     public static Definition of(List<String> a, @Nullable List<String> b) {
       return new Definition(a, b, null, null, null);
+    }
+
+    /** Alerts when that entity's group changes, at most once in so many seconds. */
+    public static Definition ofGroup(String entity, int everySeconds) {
+      return of(List.of(), null).onGroups(entity, everySeconds, null);
+    }
+
+    /** Alerts once for each group that has, or comes to have, at least so many members. */
+    public static Definition ofGroupsFrom(long minSize) {
+      return of(List.of(), null).onGroups(null, null, minSize);
+    }
+
+    public Definition onGroups(
+        @Nullable String entity, @Nullable Integer seconds, @Nullable Long size) {
+      return new Definition(
+          a,
+          b,
+          webhook,
+          authorization,
+          secret,
+          view,
+          eachNeighbor,
+          maxAlerts,
+          expires,
+          format,
+          owner,
+          follows,
+          entity,
+          seconds,
+          size);
     }
 
     public Definition inView(String id) {
@@ -135,7 +184,10 @@ public record Watch(
           expires,
           format,
           owner,
-          follows);
+          follows,
+          groupOf,
+          everySeconds,
+          minSize);
     }
 
     public Definition forEachNeighbor(int mostAlerts) {
@@ -151,7 +203,10 @@ public record Watch(
           expires,
           format,
           owner,
-          follows);
+          follows,
+          groupOf,
+          everySeconds,
+          minSize);
     }
 
     public Definition expiring(Map<String, Instant> times) {
@@ -167,7 +222,10 @@ public record Watch(
           times,
           format,
           owner,
-          follows);
+          follows,
+          groupOf,
+          everySeconds,
+          minSize);
     }
 
     public Definition postedAs(@Nullable Format form) {
@@ -183,7 +241,10 @@ public record Watch(
           expires,
           form,
           owner,
-          follows);
+          follows,
+          groupOf,
+          everySeconds,
+          minSize);
     }
 
     public Definition ownedBy(@Nullable String name) {
@@ -199,17 +260,48 @@ public record Watch(
           expires,
           format,
           name,
-          follows);
+          follows,
+          groupOf,
+          everySeconds,
+          minSize);
     }
 
     public Definition postingTo(String url, @Nullable String header, @Nullable String key) {
       return new Definition(
-          a, b, url, header, key, view, eachNeighbor, maxAlerts, expires, format, owner, follows);
+          a,
+          b,
+          url,
+          header,
+          key,
+          view,
+          eachNeighbor,
+          maxAlerts,
+          expires,
+          format,
+          owner,
+          follows,
+          groupOf,
+          everySeconds,
+          minSize);
     }
 
     public Definition withoutWebhook() {
       return new Definition(
-          a, b, null, null, null, view, eachNeighbor, maxAlerts, expires, null, owner, follows);
+          a,
+          b,
+          null,
+          null,
+          null,
+          view,
+          eachNeighbor,
+          maxAlerts,
+          expires,
+          null,
+          owner,
+          follows,
+          groupOf,
+          everySeconds,
+          minSize);
     }
   }
 

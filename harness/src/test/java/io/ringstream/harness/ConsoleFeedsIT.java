@@ -121,6 +121,16 @@ class ConsoleFeedsIT extends ConsoleFixture {
   }
 
   @Test
+  void aWatchOnAGroupShowsItsRuleAndItsAlertTheSize() {
+    client.send(Request.put("/v1/watches/case", Map.of("group_of", "host:left")));
+    open("#/watches");
+
+    browser.await("[data-watch=case]", "the group of host:left, at most every 60 s");
+    browser.await("[data-alert]", "In a group of 4");
+    client.send(Request.delete("/v1/watches/case"));
+  }
+
+  @Test
   void aFilterWhoseQuestionFailsShowsNoOldFigures() {
     lookAt("host:hub");
     browser.await("#drawn", "4 drawn");

@@ -33,6 +33,7 @@ import io.ringstream.service.Author;
 import io.ringstream.watch.AlertLog;
 import io.ringstream.watch.FoundEntities;
 import io.ringstream.watch.GroupLookup;
+import io.ringstream.watch.GroupRule;
 import io.ringstream.watch.ListPatterns;
 import io.ringstream.watch.StoredAlert;
 import io.ringstream.watch.StoredWatch;
@@ -411,8 +412,10 @@ final class WatchCoordinator implements WatchLog {
 
   private static String detail(PutWatch request) {
     String url = request.url();
-    return request.lists().names()
-        + " names"
+    GroupRule rule = request.lists().groups();
+    return (rule == null
+            ? request.lists().names() + " names"
+            : rule.isBySize() ? "groups of " + rule.minSize() + " or more" : "one group")
         + (url == null ? "" : Watch.AUDIT_WEBHOOK + Webhook.originOf(url));
   }
 

@@ -30,6 +30,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps an evaluator for the stored links, and one for each forest that is watched. */
@@ -41,6 +43,9 @@ final class WatchEvaluators implements WatchProgress {
   private final LinkWatchEvaluator links;
   private final Map<String, WatchEvaluator> byForest = new TreeMap<>();
   private final Map<String, WatchState> statesByForest = new TreeMap<>();
+  private final Function<String, GroupWatchEvaluators> newGroupEvaluators;
+  private final Map<String, GroupWatchEvaluators> groupsByForest = new TreeMap<>();
+  private final Map<String, WatchState> groupStatesByForest = new TreeMap<>();
   private @Nullable WatchState divided;
 
   WatchEvaluators(
@@ -57,7 +62,18 @@ final class WatchEvaluators implements WatchProgress {
     this.newEvaluator =
         forest ->
             new WatchEvaluator(
-                logOf(forest, () -> activeIn(forest)), world.lookup(), links(), loop, calendar);
+                logOf(forest, () -> activeIn(forest, states())),
+                world.lookup(),
+                links(),
+                loop,
+                calendar);
+    this.newGroupEvaluators =
+        forest ->
+            new GroupWatchEvaluators(
+                logOf(forest, () -> activeIn(forest, groupStates())),
+                world.lookup(),
+                loop,
+                calendar);
     this.links =
         new LinkWatchEvaluator(
             log,
@@ -88,6 +104,10 @@ final class WatchEvaluators implements WatchProgress {
     return byForest.computeIfAbsent(forest, newEvaluator);
   }
 
+  GroupWatchEvaluators onGroupsOf(String forest) {
+    return groupsByForest.computeIfAbsent(forest, newGroupEvaluators);
+  }
+
   /** Whether that forest is a view's, and gives no answers. */
   boolean isSuspended(String forest) {
     return !forest.equals(Forest.MAIN_VIEW)
@@ -105,12 +125,18 @@ final class WatchEvaluators implements WatchProgress {
   }
 
   List<String> suspendedViews() {
-    return states().keySet().stream().filter(this::isSuspended).toList();
+    return Stream.concat(states().keySet().stream(), groupStates().keySet().stream())
+        .distinct()
+        .filter(this::isSuspended)
+        .toList();
   }
 
   @Override
   public boolean hasChecked(StoredWatch watch, long watermark) {
     String forest = watch.lists().forest();
+    if (watch.lists().isOnGroups()) {
+      return onGroupsOf(forest).hasChecked(watch, watermark);
+    }
     return links.hasChecked(watch, watermark)
         && (watch.lists().readsLinks() || of(forest).hasChecked(watch, watermark));
   }
@@ -119,11 +145,13 @@ final class WatchEvaluators implements WatchProgress {
   public void expedite(long watermark) {
     links.expedite(watermark);
     byForest.values().forEach(evaluator -> evaluator.expedite(watermark));
+    groupsByForest.values().forEach(evaluators -> evaluators.expedite(watermark));
   }
 
   long stalledMillis() {
-    return byForest.values().stream()
-        .mapToLong(WatchEvaluator::stalledMillis)
+    return LongStream.concat(
+            byForest.values().stream().mapToLong(WatchEvaluator::stalledMillis),
+            groupsByForest.values().stream().mapToLong(GroupWatchEvaluators::stalledMillis))
         .reduce(links.stalledMillis(), Math::max);
   }
 
@@ -132,7 +160,7 @@ final class WatchEvaluators implements WatchProgress {
     boolean linksStall = links.stalledMillis() >= millis;
     boolean forestStalls = of(Forest.MAIN_VIEW).stalledMillis() >= millis;
     return rounds.state().watches().watches().values().stream()
-        .filter(watch -> watch.lists().view() == null)
+        .filter(watch -> watch.lists().view() == null && !watch.lists().isOnGroups())
         .filter(
             watch ->
                 watch.lists().readsLinks()
@@ -158,6 +186,9 @@ final class WatchEvaluators implements WatchProgress {
     states().keySet().forEach(this::of);
     List.copyOf(byForest.values()).forEach(WatchEvaluator::wake);
     byForest.keySet().retainAll(metadata.forests().byView().keySet());
+    groupStates().keySet().forEach(this::onGroupsOf);
+    List.copyOf(groupsByForest.values()).forEach(GroupWatchEvaluators::wake);
+    groupsByForest.keySet().retainAll(metadata.forests().byView().keySet());
   }
 
   /** The log, with that forest's generation in place of the main one's. */
@@ -203,21 +234,34 @@ final class WatchEvaluators implements WatchProgress {
     };
   }
 
-  private WatchState activeIn(String forest) {
-    return isSuspended(forest) ? WatchState.EMPTY : states().getOrDefault(forest, WatchState.EMPTY);
+  private WatchState activeIn(String forest, Map<String, WatchState> states) {
+    return isSuspended(forest) ? WatchState.EMPTY : states.getOrDefault(forest, WatchState.EMPTY);
   }
 
   private Map<String, WatchState> states() {
+    divide();
+    return statesByForest;
+  }
+
+  private Map<String, WatchState> groupStates() {
+    divide();
+    return groupStatesByForest;
+  }
+
+  private void divide() {
     WatchState state = rounds.state().watches();
     if (state != divided) {
       divided = state;
       statesByForest.clear();
-      state.watches().values().stream()
-          .map(StoredWatch::lists)
-          .filter(lists -> !lists.readsLinks())
-          .forEach(lists -> statesByForest.computeIfAbsent(lists.forest(), state::in));
+      groupStatesByForest.clear();
+      for (StoredWatch watch : state.watches().values()) {
+        if (watch.lists().hasTargets()) {
+          statesByForest.computeIfAbsent(watch.lists().forest(), state::in);
+        } else if (watch.lists().isOnGroups()) {
+          groupStatesByForest.computeIfAbsent(watch.lists().forest(), state::onGroupsOf);
+        }
+      }
     }
-    return statesByForest;
   }
 
   LinkLookup.Extent ringExtent() {

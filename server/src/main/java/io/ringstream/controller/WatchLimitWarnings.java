@@ -1,5 +1,6 @@
 package io.ringstream.controller;
 
+import io.ringstream.api.Watch;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.model.search.AnyRealm;
 import io.ringstream.platform.codec.FeatureLevels;
@@ -41,7 +42,15 @@ final class WatchLimitWarnings {
               "The watch %s has no room for more entities that its patterns match, and misses their alerts. One owner's watches may have %,d. Make its patterns narrower or shorten other watches, and set it again.",
               watch.id(),
               FoundEntities.MAX_FOR_AN_OWNER));
+    } else if (watch.groupProgress().limited()) {
+      return Stream.of(
+          String.format(
+              Locale.ROOT,
+              "The watch %s misses some groups, because over %,d have its min_size or they could not be listed in time. Raise its min_size, or use a narrower view.",
+              watch.id(),
+              Watch.MAX_LARGE_GROUPS));
     } else if (!isFinalized
+        && !watch.lists().isOnGroups()
         && (watch.seeksEntities() || watch.lists().hasPattern(AnyRealm::isPattern))) {
       return Stream.of(
           "Some patterns of the watch %s match only once the upgrade is finalized. Their alerts come then."

@@ -26,9 +26,14 @@ record WatchRoom(ToLongFunction<WatchLists> size, long most, String what) {
           new WatchRoom(WatchLists::names, 1_000_000, "names in all watches"),
           new WatchRoom(WatchLists::bytes, 40 << 20, "bytes of names in all watches"),
           new WatchRoom(
-              lists -> lists.readsLinks() ? 0 : lists.names(),
+              lists -> lists.hasTargets() ? lists.names() : 0,
               Watch.MAX_NAMES,
               "names in watches with targets"),
+          new WatchRoom(
+              lists -> lists.isOnGroups() ? lists.names() : 0,
+              10_000,
+              "names in watches on groups"),
+          new WatchRoom(lists -> lists.isOnLargeGroups() ? 1 : 0, 100, "watches with a min_size"),
           new WatchRoom(
               lists -> ListPatterns.of(lists).wide(),
               50_000,

@@ -9,6 +9,7 @@ import io.ringstream.controller.job.JobSwitch;
 import io.ringstream.controller.job.JobWork;
 import io.ringstream.controller.job.SwitchState;
 import io.ringstream.controller.job.WatchGate;
+import io.ringstream.controller.state.AuditEntryBuilder;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
@@ -26,6 +27,7 @@ import io.ringstream.watch.FreezeAttempts;
 import io.ringstream.watch.GenerationSwitchBarrier;
 import io.ringstream.watch.GroupLookup;
 import io.ringstream.watch.MainForestCheck;
+import io.ringstream.watch.StoredWatch;
 import io.ringstream.watch.WatchLogRecord;
 import io.ringstream.watch.WatchState;
 import java.util.ArrayList;
@@ -52,6 +54,9 @@ final class WatchSwitchGuard implements WatchGate {
 
   /** Once a job has waited this long for the watches, each user may start one more search. */
   static final long UNLIMITED_SEARCHES_MILLIS = 20_000;
+
+  /** A switch waits this long for the watches on groups, once it waits for nothing else. */
+  static final long GROUPS_MILLIS = 2_500;
 
   private final CommitBatcher rounds;
   private final WatchEvaluators evaluators;
@@ -84,6 +89,8 @@ final class WatchSwitchGuard implements WatchGate {
 
     /** Whether its jobs wait for the watches without targets, and for no ring that is late. */
     boolean awaitsSearches;
+
+    long groupsUntilMillis = Long.MAX_VALUE;
 
     final Set<String> delayedBy = new HashSet<>();
 
@@ -317,7 +324,33 @@ final class WatchSwitchGuard implements WatchGate {
         && !evaluators.links().hasCheckedAll(pendingState.watches(), watermark)) {
       openChecks.add(checkLinks);
     }
+    List<StoredWatch> unchecked = uncheckedGroups(pendingState, changes.keySet());
+    if (openChecks.isEmpty() && !unchecked.isEmpty()) {
+      waiting.groupsUntilMillis =
+          Math.min(waiting.groupsUntilMillis, loop.nowMillis() + GROUPS_MILLIS);
+    }
+    for (String forest : unchecked.stream().map(it -> it.lists().forest()).distinct().toList()) {
+      ForestGeneration serving = pendingState.metadata().forests().forest(forest).serving();
+      if (serving != null
+          && loop.nowMillis() < waiting.groupsUntilMillis
+          && !evaluators.isSuspended(forest)) {
+        if (openChecks.isEmpty()) {
+          waiting.needed.add(serving);
+        }
+        openChecks.add(() -> evaluators.onGroupsOf(forest).expedite(watermark));
+      }
+    }
     if (openChecks.isEmpty()) {
+      if (!unchecked.isEmpty()) {
+        pendingState
+            .audit()
+            .record(
+                AuditEntryBuilder.CLUSTER,
+                "watches.passed",
+                WatchedViewWaits.named(unchecked.stream().map(StoredWatch::id).toList()),
+                "Their groups changed at watermark %d without a last check, so a change just before it may have raised no alert."
+                    .formatted(watermark + 1));
+      }
       switches.remove(owner);
       return new SwitchState.TakingEffect(ended);
     } else if (freeze != null) {
@@ -327,6 +360,14 @@ final class WatchSwitchGuard implements WatchGate {
       return new SwitchState.Freezing(owner, Math.max(1, jobs.size()));
     }
     return new SwitchState.AwaitingFreeze();
+  }
+
+  /** The watches on the groups of those forests that may have an alert due. */
+  private List<StoredWatch> uncheckedGroups(NextControllerState pendingState, Set<String> forests) {
+    return pendingState.watches().watches().values().stream()
+        .filter(watch -> watch.lists().isOnGroups() && forests.contains(watch.lists().forest()))
+        .filter(watch -> !evaluators.hasChecked(watch, pendingState.ringWatermark()))
+        .toList();
   }
 
   private <R> CompletableFuture<R> readThawed(

@@ -18,6 +18,7 @@ record WatchedViewWaits(WatchEvaluators evaluators, WatchSwitchGuard guard, long
     return !forest.equals(Forest.MAIN_VIEW)
         && (evaluators.isSuspended(forest)
             || evaluators.of(forest).stalledMillis() >= graceMillis
+            || evaluators.onGroupsOf(forest).stalledMillis() >= graceMillis
             || guard.viewsHoldingUpAJob(graceMillis).contains(forest));
   }
 
@@ -25,7 +26,7 @@ record WatchedViewWaits(WatchEvaluators evaluators, WatchSwitchGuard guard, long
     var warnings = new ArrayList<String>();
     for (String view : evaluators.suspendedViews()) {
       warnings.add(
-          evaluators.hasFailed(view)
+          evaluators.hasFailed(view) && !state.idsInView(view).isEmpty()
               ? "The view %s has failed, so its watches (%s) are not checked, and cuts wait for them. Make the room that it needs, and it is built again. Or remove them with --abandon-alerts."
                   .formatted(view, named(state.idsInView(view)))
               : "The watches in the view %s are suspended until it is ready.".formatted(view));

@@ -239,7 +239,7 @@ public final class Node implements ClusterApi {
     this.groupQueries =
         new GroupQueryService(
             main,
-            new StagedForestReader(main, metadataCache, servingHead, null),
+            new StagedForestReader(main, metadataCache, servingHead::ask),
             LookupRequest.NO_TOKEN);
     this.linkQueries =
         new LinkQueryService(
@@ -260,7 +260,7 @@ public final class Node implements ClusterApi {
             generation ->
                 new GroupQueryService(
                     main,
-                    new StagedForestReader(main, metadataCache, servingHead, generation),
+                    StagedForestReader.ofView(main, metadataCache, generation),
                     LookupRequest.NO_TOKEN),
             linkQueries);
     new ViewRefresher(

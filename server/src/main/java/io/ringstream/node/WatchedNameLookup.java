@@ -1,6 +1,7 @@
 package io.ringstream.node;
 
 import com.google.common.collect.Lists;
+import io.ringstream.api.Answer;
 import io.ringstream.api.Freshness;
 import io.ringstream.forest.EntityLookup;
 import io.ringstream.metadata.ForestGeneration;
@@ -10,10 +11,13 @@ import io.ringstream.model.Label;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.Futures;
 import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.query.groups.ForestReader;
 import io.ringstream.query.stages.StageClient;
+import io.ringstream.query.stages.StagedForestReader;
 import io.ringstream.ring.protocol.RingMessages.LookUpInGeneration;
 import io.ringstream.ring.protocol.RingMessages.LookupRequest;
 import io.ringstream.ring.protocol.RingMessages.LookupResponse;
+import io.ringstream.service.ReplyMemory;
 import io.ringstream.watch.GroupLookup;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -35,6 +39,27 @@ record WatchedNameLookup(LoopRpc endpoint, MetadataCache metadataCache) implemen
   public CompletableFuture<Groups> find(long generation, List<Label> entities) {
     return askHead(generation, entities)
         .thenApply(seen -> new Groups(seen.readView().watermark(), seen.entityLookups()));
+  }
+
+  @Override
+  public CompletableFuture<Answer.Groups> largest(long generation, long minSize, int limit) {
+    var forest =
+        new StagedForestReader(
+            endpoint,
+            metadataCache,
+            (request, timeoutMillis) ->
+                endpoint.call(
+                    headOf(generation),
+                    new LookUpInGeneration(generation, request),
+                    timeoutMillis));
+    var attempt =
+        new ForestReader.Attempt(
+            Freshness.FRESH,
+            LookupRequest.NO_TOKEN,
+            ReplyMemory.unlimited(),
+            _ -> {},
+            TIMEOUT_MILLIS);
+    return endpoint.loop().submitReadOnly(() -> forest.largestGroups(minSize, limit, attempt));
   }
 
   /**

@@ -11,6 +11,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -71,7 +73,8 @@ public record AlertLog(
       String[] b,
       long[] watermark,
       long[] millis,
-      long @Nullable [] links) {}
+      long @Nullable [] links,
+      @Since(FeatureLevels.THIRD) Map<Integer, StoredAlert.GroupChange> groups) {}
 
   /** The number of the first alert that is kept. */
   public long oldest() {
@@ -188,6 +191,10 @@ public record AlertLog(
   }
 
   private static Block pack(List<StoredAlert> alerts) {
+    var groups = new TreeMap<Integer, StoredAlert.GroupChange>();
+    for (int i = 0; i < alerts.size(); i++) {
+      groups.compute(i, (index, _) -> alerts.get(index).groups());
+    }
     byte[] plain =
         CborCodec.encode(
             new Columns(
@@ -200,7 +207,8 @@ public record AlertLog(
                 alerts.stream().mapToLong(alert -> alert.at().toEpochMilli()).toArray(),
                 alerts.stream()
                     .mapToLong(alert -> alert.link() == null ? NO_LINK : alert.link())
-                    .toArray()));
+                    .toArray(),
+                groups));
     return new Block(plain.length, Zstd.compress(plain));
   }
 
@@ -220,7 +228,8 @@ public record AlertLog(
                     all.b()[i].isEmpty() ? null : all.b()[i],
                     all.watermark()[i],
                     Instant.ofEpochMilli(all.millis()[i]),
-                    links == null || links[i] == NO_LINK ? null : links[i]))
+                    links == null || links[i] == NO_LINK ? null : links[i],
+                    all.groups().get(i)))
         .toList();
   }
 }

@@ -74,7 +74,7 @@ public record FollowedNames(PackedNameList pairs) {
    * Otherwise the name would leave the watch, be found again, and alert twice.
    */
   FollowedNames passedTo(WatchLists next, WatchLists old) {
-    if (next.readsLinks() || old.readsLinks()) {
+    if (!next.hasTargets() || !old.hasTargets()) {
       return this;
     }
     PackedNameList oldPatterns = ListPatterns.of(old).all();
@@ -149,7 +149,8 @@ public record FollowedNames(PackedNameList pairs) {
         expiresMillis,
         used.isEmpty() ? null : of(used),
         lists.addedNames() + a.size() - lists.a().size(),
-        addedTargets);
+        addedTargets,
+        lists.groups());
   }
 
   /** The origins in that list and the names that follow from them, each with its expiry. */

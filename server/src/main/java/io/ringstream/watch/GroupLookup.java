@@ -1,5 +1,6 @@
 package io.ringstream.watch;
 
+import io.ringstream.api.Answer;
 import io.ringstream.forest.EntityLookup;
 import io.ringstream.model.Label;
 import java.util.BitSet;
@@ -37,6 +38,9 @@ public interface GroupLookup {
 
   /** Sends the entities round the ring. */
   CompletableFuture<Groups> find(long generation, List<Label> entities);
+
+  /** The largest groups that have at least that size, at one fresh watermark. */
+  CompletableFuture<Answer.Groups> largest(long generation, long minSize, int limit);
 
   /**
    * Looks for names directly in the stages, which costs the ring far less than {@link #find}. None

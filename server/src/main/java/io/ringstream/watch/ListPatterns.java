@@ -9,7 +9,7 @@ import java.util.Map;
 
 /**
  * The patterns among a watch's names. Finding them reads every name, so they are kept for as long
- * as their lists are.
+ * as their lists are. A watch on groups has only whole names.
  *
  * @param all the patterns, if the watch has targets
  * @param wide how many are not single addresses
@@ -28,7 +28,10 @@ public record ListPatterns(PackedNameList all, int wide, long tableBytes) {
 
   private static ListPatterns find(WatchLists lists) {
     List<String> all =
-        lists.each().stream().flatMap(list -> list.likePatterns().mapToObj(list::get)).toList();
+        lists.each().stream()
+            .filter(_ -> !lists.isOnGroups())
+            .flatMap(list -> list.likePatterns().mapToObj(list::get))
+            .toList();
     List<String> wide = all.stream().filter(it -> SingleAddresses.wholeName(it) == null).toList();
     return new ListPatterns(
         PackedNameList.of(lists.readsLinks() ? List.of() : all),

@@ -38,7 +38,8 @@ public record StoredWatch(
     long delivered,
     LinkProgress links,
     String owner,
-    @Since(FeatureLevels.SECOND) long expiredThroughMillis) {
+    @Since(FeatureLevels.SECOND) long expiredThroughMillis,
+    @Since(FeatureLevels.THIRD) @Nullable GroupProgress groups) {
 
   /** A change of the watch may be committed this long after its time was taken. */
   private static final long COMMIT_MILLIS = 60_000;
@@ -53,11 +54,12 @@ public record StoredWatch(
     BitSet alerting = alertedNames();
     Arrays.stream(links.pairNames()).forEach(alerting::set);
     PackedNameList b = lists.b();
+    GroupRule rule = lists.groups();
     return new Watch(
         id,
         lists.a().size() - lists.addedNames(),
         b == null ? null : b.size() - lists.addedTargets(),
-        alerting.cardinality(),
+        alerting.cardinality() + groupProgress().alerting(),
         lastAlert,
         webhook == null ? null : new Watch.Delivery(webhook.origin(), owesAlerts(), webhookError),
         setBy,
@@ -66,8 +68,15 @@ public record StoredWatch(
         isSuspended,
         lists.eachNeighbor(),
         lists.maxAlerts(),
-        alertsLeft() == 0,
-        owner);
+        alertsLeft() == 0 || groupProgress().limited(),
+        owner,
+        rule == null ? null : rule.groupOf(),
+        rule == null || rule.isBySize() ? null : rule.everySeconds(),
+        rule != null && rule.isBySize() ? rule.minSize() : null);
+  }
+
+  public GroupProgress groupProgress() {
+    return Objects.requireNonNullElse(groups, GroupProgress.NONE);
   }
 
   /** Its lists, with a limit that also covers the pairs which it keeps from an earlier one. */
@@ -98,7 +107,7 @@ public record StoredWatch(
     PackedNameList patterns = ListPatterns.of(lists).all();
     var sought = new WatchLists(patterns, patterns);
     return new StoredWatch(
-        id, revision, sought, null, setBy, setAtMillis, new long[0], 0, 0, links, owner, 0);
+        id, revision, sought, null, setBy, setAtMillis, new long[0], 0, 0, links, owner, 0, null);
   }
 
   public boolean seeksEntities() {
@@ -133,7 +142,8 @@ public record StoredWatch(
         delivered,
         links,
         owner,
-        millis);
+        millis,
+        groups);
   }
 
   /** The names for which a link would be news at that time. */
@@ -219,7 +229,8 @@ public record StoredWatch(
             ? links.moved(ListPatterns.of(lists).all().indexesIn(ListPatterns.of(next).all()))
             : linksFor(next, nextRevision, WatchLists.NEVER - COMMIT_MILLIS),
         owner,
-        expiredThroughMillis);
+        expiredThroughMillis,
+        groups);
   }
 
   StoredWatch with(LinkProgress progress) {
@@ -235,7 +246,25 @@ public record StoredWatch(
         delivered,
         progress,
         owner,
-        expiredThroughMillis);
+        expiredThroughMillis,
+        groups);
+  }
+
+  StoredWatch with(GroupProgress progress) {
+    return new StoredWatch(
+        id,
+        revision,
+        lists,
+        webhook,
+        setBy,
+        setAtMillis,
+        alerted,
+        lastAlert,
+        delivered,
+        links,
+        owner,
+        expiredThroughMillis,
+        progress);
   }
 
   boolean owesAlerts() {
@@ -293,6 +322,7 @@ public record StoredWatch(
         deliveredThrough,
         links,
         owner,
-        expiredThroughMillis);
+        expiredThroughMillis,
+        groups);
   }
 }

@@ -1,15 +1,13 @@
 package io.ringstream.watch;
 
+import static io.ringstream.watch.LogEntries.NAMES_PER_ENTRY;
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.watch.GroupLookup.SearchedStages;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -32,9 +30,6 @@ public final class WatchEvaluator implements WatchProgress {
 
   /** After a slower pass, a short list skips the search, which costs two more round trips. */
   private static final long SLOW_PASS_MILLIS = 1_000;
-
-  /** Keeps a log entry small, and the time that every member takes to apply it. */
-  private static final int NAMES_PER_ENTRY = 4_000;
 
   private final WatchLog log;
   private final GroupLookup lookup;
@@ -218,7 +213,7 @@ public final class WatchEvaluator implements WatchProgress {
   }
 
   private CompletableFuture<?> commit(WatchLog.View view, WatchLookupPass pass) {
-    var entries = new Entries();
+    var entries = new LogEntries();
     long now = calendar.millis();
     for (StoredWatch watch : view.state().watches().values()) {
       WatchMatcher.Findings found =
@@ -242,16 +237,7 @@ public final class WatchEvaluator implements WatchProgress {
             matched.length);
       }
     }
-    CompletableFuture<?> committed = completedFuture(true);
-    for (List<WatchLogRecord> entry : entries.all) {
-      committed =
-          committed.thenCompose(
-              _ ->
-                  log.commit(
-                      state ->
-                          entry.stream().map(it -> updated(it, view.state(), state)).toList()));
-    }
-    return committed;
+    return entries.commit(log, (change, state) -> updated(change, view.state(), state));
   }
 
   /**
@@ -289,23 +275,5 @@ public final class WatchEvaluator implements WatchProgress {
 
   private static int[] slice(int[] all, int from) {
     return Arrays.copyOfRange(all, from, Math.min(all.length, from + NAMES_PER_ENTRY));
-  }
-
-  /** Groups changes into log entries of a bounded size. */
-  private static final class Entries {
-    /** What a change costs to apply, apart from its names. */
-    private static final int OVERHEAD_NAMES = 50;
-
-    final List<List<WatchLogRecord>> all = new ArrayList<>();
-    private int room;
-
-    void add(WatchLogRecord change, int names) {
-      if (names > room) {
-        all.add(new ArrayList<>());
-        room = NAMES_PER_ENTRY;
-      }
-      all.getLast().add(change);
-      room -= names + OVERHEAD_NAMES;
-    }
   }
 }

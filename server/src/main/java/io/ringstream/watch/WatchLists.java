@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param followed says which names of both lists the cluster has added, if any
  * @param addedNames how many names {@code a} has beyond those that were set
  * @param addedTargets the same for {@code b}
+ * @param groups if it is a watch on groups, which has no {@code b}
  */
 @StoredFormat
 public record WatchLists(
@@ -31,7 +33,8 @@ public record WatchLists(
     long @Nullable [] expiresMillis,
     @Since(FeatureLevels.THIRD) @Nullable FollowedNames followed,
     @Since(FeatureLevels.THIRD) int addedNames,
-    @Since(FeatureLevels.THIRD) int addedTargets) {
+    @Since(FeatureLevels.THIRD) int addedTargets,
+    @Since(FeatureLevels.THIRD) @Nullable GroupRule groups) {
   public static final long NEVER = Long.MAX_VALUE;
 
   public WatchLists(PackedNameList a, @Nullable PackedNameList b) {
@@ -44,7 +47,12 @@ public record WatchLists(
       @Nullable String view,
       @Nullable Integer maxAlerts,
       long @Nullable [] expiresMillis) {
-    this(a, b, view, maxAlerts, expiresMillis, null, 0, 0);
+    this(a, b, view, maxAlerts, expiresMillis, null, 0, 0, null);
+  }
+
+  public static WatchLists onGroups(GroupRule rule, @Nullable String view) {
+    var a = PackedNameList.of(Stream.ofNullable(rule.groupOf()).toList());
+    return new WatchLists(a, null, view, null, null, null, 0, 0, rule);
   }
 
   /** These lists as they replace that watch's, whose followed names they take over. */
@@ -63,14 +71,26 @@ public record WatchLists(
   }
 
   public boolean readsLinks() {
-    return b == null;
+    return b == null && groups == null;
+  }
+
+  public boolean hasTargets() {
+    return b != null;
+  }
+
+  public boolean isOnGroups() {
+    return groups != null;
+  }
+
+  public boolean isOnLargeGroups() {
+    return groups != null && groups.isBySize();
   }
 
   public boolean eachNeighbor() {
     return maxAlerts != null;
   }
 
-  /** The forest whose groups it is about, if it has targets. */
+  /** The forest whose groups it is about, unless it reads the links. */
   public String forest() {
     return view == null ? Forest.MAIN_VIEW : view;
   }
@@ -90,6 +110,8 @@ public record WatchLists(
   /** Whether a match means the same for both. */
   boolean isLike(WatchLists other) {
     return readsLinks() == other.readsLinks()
+        && isOnGroups() == other.isOnGroups()
+        && isOnLargeGroups() == other.isOnLargeGroups()
         && eachNeighbor() == other.eachNeighbor()
         && Objects.equals(view, other.view);
   }
@@ -109,6 +131,7 @@ public record WatchLists(
   public boolean covers(WatchLists old) {
     return isLike(old)
         && keepsTargetsOf(old)
+        && Objects.equals(groups, old.groups)
         && a.containsAll(old.a)
         && !isOutlastedBy(old, NEVER)
         && Objects.requireNonNullElse(maxAlerts, 0) >= Objects.requireNonNullElse(old.maxAlerts, 0);
@@ -137,6 +160,7 @@ public record WatchLists(
         && Objects.equals(b, lists.b)
         && Objects.equals(view, lists.view)
         && Objects.equals(followed, lists.followed)
+        && Objects.equals(groups, lists.groups)
         && addedNames == lists.addedNames
         && addedTargets == lists.addedTargets
         && Objects.equals(maxAlerts, lists.maxAlerts)

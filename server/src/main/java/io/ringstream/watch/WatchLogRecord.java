@@ -1,5 +1,7 @@
 package io.ringstream.watch;
 
+import io.ringstream.api.Alert;
+import io.ringstream.model.Label;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.codec.Since;
 import java.util.List;
@@ -72,6 +74,24 @@ public sealed interface WatchLogRecord {
 
   /** Like {@link Matched}, for a watch without targets. */
   record Sighted(String id, long revision, List<Sighting> sightings, long watermark, long atMillis)
+      implements WatchLogRecord {}
+
+  /**
+   * What a pass has found for a watch on groups. It needs {@link FeatureLevels#THIRD}.
+   *
+   * @param afterAlert the watch's last alert as the pass began. After any other, this is void.
+   * @param news for each name that alerts, its group at {@code watermark}
+   * @param marks replace the watch's {@link GroupProgress#marks}
+   */
+  record GroupsSeen(
+      String id,
+      long revision,
+      long afterAlert,
+      Map<String, Alert.Group> news,
+      List<Label> marks,
+      boolean limited,
+      long watermark,
+      long atMillis)
       implements WatchLogRecord {}
 
   /**

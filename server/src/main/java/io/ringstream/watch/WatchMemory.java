@@ -1,5 +1,6 @@
 package io.ringstream.watch;
 
+import io.ringstream.api.Watch;
 import java.util.Objects;
 
 /** Estimates the heap that watches take on a node which leads the controller and has shards. */
@@ -14,6 +15,9 @@ public final class WatchMemory {
   private static final long MATCHER_BYTES_PER_NAME = 200;
 
   private static final long BYTES_PER_PAIR = Long.BYTES + Integer.BYTES;
+
+  /** In the committed state, in a pass and in a log entry. */
+  private static final long BYTES_PER_MARK = 100;
 
   private WatchMemory() {}
 
@@ -35,6 +39,8 @@ public final class WatchMemory {
         + TABLE_BYTES_PER_NAME * scanned.size()
         + patterns.tableBytes()
         + (lists.readsLinks() ? 0 : MATCHER_BYTES_PER_NAME * lists.names())
+        + (lists.isOnGroups() ? 2 * stored : 0)
+        + (lists.isOnLargeGroups() ? BYTES_PER_MARK * Watch.MAX_LARGE_GROUPS : 0)
         + BYTES_PER_PAIR * Objects.requireNonNullElse(lists.maxAlerts(), 0);
   }
 

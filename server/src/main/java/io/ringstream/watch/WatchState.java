@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,30 +41,37 @@ public record WatchState(
     readThrough = Objects.requireNonNullElse(readThrough, new long[0]);
   }
 
-  /** This state with only the watches that are about that forest's groups. */
+  /** This state with only the watches that have targets in that forest. */
   public WatchState in(String forest) {
+    return only(WatchLists::hasTargets, forest);
+  }
+
+  /** This state with only the watches on that forest's groups. */
+  public WatchState onGroupsOf(String forest) {
+    return only(WatchLists::isOnGroups, forest);
+  }
+
+  private WatchState only(Predicate<WatchLists> kind, String forest) {
     var some = new TreeMap<>(watches);
     some.values()
-        .removeIf(watch -> watch.lists().readsLinks() || !watch.lists().forest().equals(forest));
+        .removeIf(watch -> !kind.test(watch.lists()) || !watch.lists().forest().equals(forest));
     return new WatchState(revision, some, prefixes, alerts, upload, readThrough);
   }
 
-  /** Whether some watch is about the main forest's groups. */
+  /** Whether some watch has targets in the main forest. */
   public boolean needsMainForest() {
     return !in(Forest.MAIN_VIEW).watches().isEmpty();
   }
 
-  /** The ids of the watches in that view. */
+  /** The ids of the watches with targets in that view, for which its jobs wait. */
   public List<String> idsInView(String view) {
     return watches.values().stream()
-        .filter(watch -> view.equals(watch.lists().view()))
+        .filter(watch -> watch.lists().hasTargets() && view.equals(watch.lists().view()))
         .map(StoredWatch::id)
         .toList();
   }
 
-  /**
-   * The forest in which that watch looks for connections. Null if it has no targets, or is gone.
-   */
+  /** The forest that this watch asks. Null if it reads the links, or is gone. */
   public @Nullable String forestOf(String id) {
     StoredWatch watch = watches.get(id);
     return watch == null || watch.lists().readsLinks() ? null : watch.lists().forest();
@@ -100,6 +108,7 @@ public record WatchState(
       case WatchLogRecord.EndedByJob ended ->
           change(ended.names(), StoredWatch::rearmed, readThrough);
       case WatchLogRecord.Sighted sighted -> raise(sighted);
+      case WatchLogRecord.GroupsSeen seen -> raise(seen);
       case WatchLogRecord.PairsEnded ended ->
           change(
               ended.pairs(),
@@ -145,7 +154,7 @@ public record WatchState(
           .filter(name -> name >= 0 && !lists.eachNeighbor())
           .forEach(alerted::set);
     }
-    if (old != null && !lists.eachNeighbor()) {
+    if (old != null && !lists.eachNeighbor() && !lists.isOnGroups()) {
       alerted.or(old.alertedAmong(lists.a()));
       Arrays.stream(links.pairNames()).forEach(alerted::set);
     }
@@ -164,7 +173,8 @@ public record WatchState(
             old != null && old.owesAlerts() ? old.delivered() : alerts.newest(),
             links,
             put.owner(),
-            0));
+            0,
+            GroupProgress.keptFor(lists, old)));
     return new WatchState(revision + 1, all, prefixes, alerts, List.of(), readThrough);
   }
 
@@ -259,6 +269,33 @@ public record WatchState(
     }
     news.forEach(sighting -> alerted.set(sighting.name()));
     return raise(watch, alerted, raised);
+  }
+
+  private WatchState raise(WatchLogRecord.GroupsSeen seen) {
+    StoredWatch watch = watches.get(seen.id());
+    if (watch == null
+        || watch.revision() != seen.revision()
+        || watch.lastAlert() != seen.afterAlert()) {
+      return this;
+    }
+    GroupProgress before = watch.groupProgress();
+    var raised = new ArrayList<StoredAlert>();
+    new TreeMap<>(seen.news())
+        .forEach(
+            (name, group) ->
+                raised.add(
+                    new StoredAlert(
+                        alerts.newest() + raised.size() + 1,
+                        watch.id(),
+                        name,
+                        null,
+                        seen.watermark(),
+                        Instant.ofEpochMilli(seen.atMillis()),
+                        null,
+                        new StoredAlert.GroupChange(group, before.lastGroupOf(name)))));
+    StoredWatch next =
+        watch.with(before.after(seen, Objects.requireNonNull(watch.lists().groups())));
+    return raised.isEmpty() ? with(next, alerts) : raise(next, new BitSet(), raised);
   }
 
   private WatchState raise(StoredWatch watch, BitSet alerted, List<StoredAlert> raised) {

@@ -43,7 +43,7 @@ final class WebhookBodies {
                 alert.number(),
                 inert(alert.watch()),
                 inert(alert.a()),
-                alert.b() == null ? "was seen" : "is connected to " + inert(alert.b()));
+                alert.predicate(WebhookBodies::inert));
     var lines = new StringJoiner("\n").add(text);
     alert.evidence().forEach(link -> lines.add(textOf(link)));
     if (alert.console() != null) {

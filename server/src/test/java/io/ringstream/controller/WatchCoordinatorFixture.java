@@ -1,6 +1,7 @@
 package io.ringstream.controller;
 
 import io.ringstream.api.Alert;
+import io.ringstream.api.Answer;
 import io.ringstream.api.Token;
 import io.ringstream.controller.state.ControllerState;
 import io.ringstream.controller.state.ControllerStateMachine;
@@ -129,5 +130,11 @@ abstract class WatchCoordinatorFixture implements CommitBatcher.Listener, GroupL
   @Override
   public void committed(ControllerState state) {
     watches.committed();
+  }
+
+  /** No listing ever ends. */
+  @Override
+  public CompletableFuture<Answer.Groups> largest(long asked, long minSize, int limit) {
+    return new CompletableFuture<>();
   }
 }

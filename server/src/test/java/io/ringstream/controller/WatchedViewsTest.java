@@ -33,6 +33,7 @@ import io.ringstream.model.Label;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.predicate.compile.PredicateCompiler;
 import io.ringstream.service.Author;
+import io.ringstream.watch.GroupRule;
 import io.ringstream.watch.PackedNameList;
 import io.ringstream.watch.StoredAlert;
 import io.ringstream.watch.WatchLists;
@@ -139,6 +140,25 @@ class WatchedViewsTest extends WatchCoordinatorFixture {
 
     assertThat(cutIsDone()).isTrue();
     assertThat(unchecked()).isEmpty();
+  }
+
+  @Test
+  void aWatchOnGroupsThatCannotBeCheckedHoldsUpNoCutAndTheAuditLogSaysSo() {
+    endBuild(false);
+    var lists = WatchLists.onGroups(new GroupRule(null, 0, 5), null);
+    assertThat(
+            await(watches.put(new PutWatch("large", lists, null, null, null, null, null, ADMIN))))
+        .isCompleted();
+    orderCut();
+    runFor(1_000);
+    endBuild(false);
+
+    assertThat(cutIsDone()).isTrue();
+    assertThat(rounds.state().ledger().freeze()).isNull();
+    assertThat(rounds.state().audit())
+        .filteredOn(entry -> entry.action().equals("watches.passed"))
+        .extracting(AuditEntry::subject)
+        .containsExactly("large");
   }
 
   @Test

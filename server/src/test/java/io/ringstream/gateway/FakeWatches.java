@@ -28,7 +28,10 @@ record FakeWatches(FakeCluster cluster) implements ClusterApi.Watches {
         false,
         null,
         false,
-        "ann");
+        "ann",
+        null,
+        null,
+        null);
   }
 
   @Override

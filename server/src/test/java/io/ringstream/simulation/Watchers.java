@@ -14,6 +14,7 @@ import io.ringstream.api.Watch;
 import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.simulation.EventCounts.Event;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -39,6 +40,11 @@ final class Watchers {
   private final TreeMap<Long, Alert> alerts = new TreeMap<>();
   private final Map<String, Watch.Definition> shortLived = new TreeMap<>();
   private final Set<List<Object>> judged = new HashSet<>();
+  private final Map<String, Watch.Definition> onGroups = new TreeMap<>();
+
+  /** For each of those, a watermark from which it was in force. */
+  private final Map<String, Long> onGroupsFrom = new HashMap<>();
+
   private int unconfirmed;
 
   private WatchedView view;
@@ -63,7 +69,12 @@ final class Watchers {
       view = new WatchedView(world, fleet, oracle, "watched");
       persist(
           node -> node.views().create(view.id(), view.definition(), Author.cluster("analyst")),
-          () -> set("in-view", Watch.Definition.of(names(40), names(8)).inView(view.id())));
+          () -> {
+            if (world.hasGroupWatches()) {
+              watchGroups();
+            }
+            set("in-view", Watch.Definition.of(names(40), names(8)).inView(view.id()));
+          });
     }
     if (world.hasIndicators() || world.chance(0.5)) {
       persist(
@@ -89,6 +100,9 @@ final class Watchers {
                     && watches.keySet().stream()
                         .filter(id -> watches.get(id).view() == null)
                         .allMatch(id -> hasAllAlerts(id, oracle.highestSeen()))
+                    && onGroups.keySet().stream()
+                        .filter(id -> onGroups.get(id).view() == null)
+                        .allMatch(id -> judgeOf(id).hasAllAlerts(oracle.highestSeen(), false))
                     && alerts.values().stream().allMatch(this::wasPostedIfWanted)));
   }
 
@@ -109,8 +123,11 @@ final class Watchers {
             return;
           }
           viewWatchedUntil = oracle.highestSeen();
-          persist(
-              node -> node.watches().delete("in-view", false, Author.cluster("analyst")),
+          removeAll(
+              Stream.concat(
+                      onGroups.keySet().stream().filter(id -> onGroups.get(id).view() != null),
+                      Stream.of("in-view"))
+                  .iterator(),
               () ->
                   persist(
                       node -> node.views().delete(view.id(), Author.cluster("analyst")),
@@ -118,7 +135,55 @@ final class Watchers {
         });
   }
 
+  private void removeAll(Iterator<String> ids, Runnable then) {
+    String id = ids.next();
+    persist(
+        node -> node.watches().delete(id, false, Author.cluster("analyst")),
+        ids.hasNext() ? () -> removeAll(ids, then) : then);
+  }
+
+  /** Sets a watch of each kind, in the main forest and in the view. */
+  private void watchGroups() {
+    for (String forest : Arrays.asList(null, view.id())) {
+      String entity = Sensors.indicator(world.between(0, fleet.shape().entities()));
+      for (Watch.Definition watch :
+          List.of(
+              Watch.Definition.ofGroup(entity, world.oneOf(List.of(0, 0, 3))).inView(forest),
+              Watch.Definition.ofGroupsFrom(world.between(2, 6)).inView(forest))) {
+        String id = "groups-" + onGroups.size();
+        onGroups.put(id, watch);
+        persist(
+            node -> node.watches().put(id, watch, Author.cluster("analyst")),
+            () -> learnWatermark(watermark -> onGroupsFrom.put(id, watermark)));
+      }
+    }
+  }
+
+  private void learnWatermark(Consumer<Long> fresh) {
+    persist(
+        node -> node.questions().summary(Freshness.FRESH),
+        summary -> {
+          oracle.answered(summary.watermark());
+          fresh.accept(summary.watermark());
+        });
+  }
+
+  private GroupWatchJudge judgeOf(String id) {
+    Watch.Definition watch = onGroups.get(id);
+    List<Alert> own = alerts.values().stream().filter(it -> it.watch().equals(id)).toList();
+    return new GroupWatchJudge(
+        world, oracle, watch, own, at -> graphOf(watch, at), switchesOf(watch));
+  }
+
   void judge(List<AuditEntry> auditLog) {
+    onGroups.forEach(
+        (id, watch) -> {
+          long until = watch.view() == null ? oracle.highestSeen() : viewWatchedUntil;
+          judgeOf(id).judge(onGroupsFrom.get(id), until, auditLog);
+          assertThat(watch.view() == null || judgeOf(id).hasAllAlerts(until, true))
+              .as("all alerts of %s", id)
+              .isTrue();
+        });
     judgeSwitches(auditLog);
     if (view != null) {
       view.switches().stream()
@@ -128,6 +193,9 @@ final class Watchers {
     }
     var previous = new HashMap<List<Object>, Alert>();
     for (Alert alert : alerts.values()) {
+      if (onGroups.containsKey(alert.watch())) {
+        continue;
+      }
       Watch.Definition watch = definitionOf(alert);
       Match match = matchOf(alert);
       if (watch.b() == null) {
@@ -163,7 +231,7 @@ final class Watchers {
   /** A link must show the match, and outlast the cuts up to that watermark. None needs a cut. */
   private void judgeLink(Alert alert, long readAfter) {
     Watch.Definition watch = definitionOf(alert);
-    if (watch.b() != null) {
+    if (onGroups.containsKey(alert.watch()) || watch.b() != null) {
       assertThat(alert.link()).isNull();
       return;
     }
@@ -267,12 +335,7 @@ final class Watchers {
         node -> node.watches().put(id, watch, Author.cluster("analyst")),
         () -> {
           if (watch.view() != null) {
-            persist(
-                node -> node.questions().summary(Freshness.FRESH),
-                summary -> {
-                  oracle.answered(summary.watermark());
-                  viewWatchedFrom = summary.watermark();
-                });
+            learnWatermark(watermark -> viewWatchedFrom = watermark);
           }
         });
   }
@@ -393,6 +456,7 @@ final class Watchers {
 
   private boolean wasPostedIfWanted(Alert alert) {
     return shortLived.containsKey(alert.watch())
+        || onGroups.containsKey(alert.watch())
         || watches.get(alert.watch()).webhook() == null
         || fleet.webhooks().accepted().contains(alert);
   }

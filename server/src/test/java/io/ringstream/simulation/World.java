@@ -32,6 +32,9 @@ final class World {
   /** In a million seeds from this one, watches use views, patterns and neighbours. */
   private static final long FIRST_SEED_WITH_INDICATORS = 9_000_001;
 
+  /** In the rest of those, there are watches on groups too. */
+  private static final long FIRST_SEED_WITH_GROUP_WATCHES = 9_500_001;
+
   /** In a million seeds from this one, nodes have zones. */
   private static final long FIRST_SEED_WITH_ZONES = 7_000_001;
 
@@ -106,6 +109,10 @@ final class World {
   boolean hasTakeovers() {
     return (seed >= FIRST_SEED_WITH_TAKEOVERS && seed < FIRST_SEED_WITH_TAKEOVERS + 1_000_000)
         || (seed >= FIRST_SEED_WITH_VIEWS_AND_TAKEOVERS && seed < FIRST_SEED_WITH_VIEWS_THAT_GROWS);
+  }
+
+  boolean hasGroupWatches() {
+    return hasIndicators() && seed >= FIRST_SEED_WITH_GROUP_WATCHES;
   }
 
   boolean hasZones() {

@@ -22,7 +22,19 @@ class EarlierWatchOwnerTest {
     var lists = new WatchLists(PackedNameList.of(List.of("host:a")), null);
     var watch =
         new StoredWatch(
-            "feed", 1, lists, null, "ann", 0, new long[0], 0, 0, LinkProgress.from(0), "kim", 0);
+            "feed",
+            1,
+            lists,
+            null,
+            "ann",
+            0,
+            new long[0],
+            0,
+            0,
+            LinkProgress.from(0),
+            "kim",
+            0,
+            null);
 
     assertThat(watch.owner()).isEqualTo("kim");
     assertThat(readWithoutOwner(watch, StoredWatch.class).owner()).isEqualTo("ann");

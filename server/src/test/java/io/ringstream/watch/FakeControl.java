@@ -2,6 +2,7 @@ package io.ringstream.watch;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.ringstream.api.Answer;
 import io.ringstream.forest.EntityLookup;
 import io.ringstream.model.Label;
 import io.ringstream.model.NameHasher;
@@ -171,5 +172,11 @@ final class FakeControl implements WatchLog, GroupLookup {
 
   private static Label label(String name) {
     return new NameHasher(KEY).of(name);
+  }
+
+  /** No listing ever ends. */
+  @Override
+  public CompletableFuture<Answer.Groups> largest(long asked, long minSize, int limit) {
+    return new CompletableFuture<>();
   }
 }

@@ -89,7 +89,7 @@ public final class AlertsCommand implements Callable<Integer> {
             Formatting.time(alert.at()),
             alert.watch(),
             alert.a(),
-            alert.b() == null ? "was seen" : "is connected to " + alert.b(),
+            alert.predicate(name -> name),
             evidence(alert.link()));
   }
 

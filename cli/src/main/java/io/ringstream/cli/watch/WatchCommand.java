@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +25,10 @@ import picocli.CommandLine.Parameters;
     name = "watch",
     subcommands = WebhookCommand.class,
     description = {
-      "List, add or remove watches, which alert when a name appears or two become connected.",
+      "List, add or remove watches, which alert when a name appears, two become connected, or a group changes.",
       "%n  ringstream watch add --file indicators.txt",
-      "  ringstream watch add crown-jewels --file indicators.txt --to host:10.0.0.7%n"
+      "  ringstream watch add crown-jewels --file indicators.txt --to host:10.0.0.7",
+      "  ringstream watch add case-7 --group-of host:10.0.0.7 --view lateral%n"
     })
 public final class WatchCommand implements Callable<Integer> {
   @Mixin private Remote remote;
@@ -71,7 +73,7 @@ public final class WatchCommand implements Callable<Integer> {
             .terminal()
             .note("These indicators are not watched: " + WatchOptions.describe(options.skipped()));
       }
-      noteBare(watch.a(), "name");
+      noteBare(watch.groupOf() == null ? watch.a() : List.of(watch.groupOf()), "name");
       noteBare(Objects.requireNonNullElse(watch.b(), List.of()), "target");
     }
   }
@@ -83,6 +85,8 @@ public final class WatchCommand implements Callable<Integer> {
       remote.show(
           watch,
           terminal -> {
+            ruleOf(watch.groupOf(), watch.everySeconds(), watch.minSize())
+                .ifPresent(terminal::print);
             watch
                 .a()
                 .forEach(
@@ -178,7 +182,7 @@ public final class WatchCommand implements Callable<Integer> {
         "%s watches %s%s."
             .formatted(
                 watch.id(),
-                Formatting.count(watch.names(), "name"),
+                ruleOf(watch).orElse(Formatting.count(watch.names(), "name")),
                 watch.targets() == null
                     ? ""
                     : " for a connection to " + Formatting.count(watch.targets(), "target")));
@@ -216,8 +220,28 @@ public final class WatchCommand implements Callable<Integer> {
         .toList();
   }
 
+  private static Optional<String> ruleOf(Watch watch) {
+    return ruleOf(watch.groupOf(), watch.everySeconds(), watch.minSize());
+  }
+
+  /** What a watch on groups looks for. */
+  private static Optional<String> ruleOf(
+      @Nullable String groupOf, @Nullable Integer everySeconds, @Nullable Long minSize) {
+    if (minSize != null) {
+      return Optional.of("groups of " + Formatting.number(minSize) + " or more");
+    }
+    return Optional.ofNullable(groupOf)
+        .map(entity -> "the group of %s, at most every %d s".formatted(entity, everySeconds));
+  }
+
   private static String notes(Watch watch) {
-    if (watch.limited() && watch.targets() != null) {
+    Optional<String> rule = ruleOf(watch);
+    if (rule.isPresent()) {
+      return rule.get()
+          + (watch.view() == null ? "" : ", in the view " + watch.view())
+          + (watch.suspended() ? ", suspended" : "")
+          + (watch.limited() ? ", limited: raise --min-size" : "");
+    } else if (watch.limited() && watch.targets() != null) {
       return "limited: its patterns match too many entities";
     } else if (watch.view() != null) {
       return (watch.suspended() ? "suspended in the view " : "in the view ") + watch.view();

@@ -105,7 +105,7 @@ final class WatchOptions {
   @Option(
       names = "--view",
       paramLabel = "ID",
-      description = "With --to: only connections in this view count.")
+      description = "With --to, --group-of or --min-size: only the links in this view count.")
   private @Nullable String view;
 
   @Option(
@@ -118,6 +118,24 @@ final class WatchOptions {
       paramLabel = "N",
       description = "With --each-neighbor: stop after this many alerts. Default: 10000.")
   private @Nullable Integer maxAlerts;
+
+  @Option(
+      names = "--group-of",
+      paramLabel = "ENTITY",
+      description = "Alert whenever the group of this entity changes.")
+  private @Nullable String groupOf;
+
+  @Option(
+      names = "--every-seconds",
+      paramLabel = "N",
+      description = "With --group-of: alert at most once in this time. Default: 60.")
+  private @Nullable Integer everySeconds;
+
+  @Option(
+      names = "--min-size",
+      paramLabel = "N",
+      description = "Alert once for each group that has at least this many members.")
+  private @Nullable Long minSize;
 
   private final Feed feed = new Feed(Instant.now());
 
@@ -163,7 +181,11 @@ final class WatchOptions {
   }
 
   Watch.Definition definition() throws IOException {
-    if (format != null && file == null) {
+    if (groupOf != null || minSize != null) {
+      return onGroups();
+    } else if (everySeconds != null) {
+      throw new Failure("--every-seconds is for a watch with --group-of.");
+    } else if (format != null && file == null) {
       throw new Failure("--format describes a --file: name one.");
     } else if (expireDays != null && expireDays < 1) {
       throw new Failure("--expire-days must be at least 1.");
@@ -178,11 +200,22 @@ final class WatchOptions {
     if (a.isEmpty() && !skipped().isEmpty()) {
       throw new Failure("None of the feed's indicators can be watched: " + describe(skipped()));
     } else if (a.isEmpty()) {
-      throw new Failure("There is nothing to watch: give --name, or a --file with names in it.");
+      throw new Failure(
+          "There is nothing to watch: give --name, or a --file with names in it. For groups, give --group-of or --min-size.");
     } else if (targetFile != null && b.isEmpty()) {
       throw new Failure(targetFile + " has no names: add some, or leave --to-file out.");
     }
     return definitionOf(a, b.isEmpty() ? null : b, expiries);
+  }
+
+  private Watch.Definition onGroups() {
+    if (!names.isEmpty()
+        || !targets.isEmpty()
+        || Stream.of(file, targetFile, format, expireDays).anyMatch(Objects::nonNull)) {
+      throw new Failure("A watch with --group-of or --min-size takes no names, targets or expiry.");
+    }
+    String entity = groupOf == null ? null : readings(groupOf).toList().getLast();
+    return definitionOf(List.of(), null, Map.of()).onGroups(entity, everySeconds, minSize);
   }
 
   private Watch.Definition definitionOf(

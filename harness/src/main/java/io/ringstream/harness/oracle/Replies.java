@@ -10,10 +10,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.ringstream.api.Alert;
 import io.ringstream.api.Job;
 import io.ringstream.api.Json;
+import io.ringstream.api.Watch;
 import io.ringstream.harness.history.Exchange;
 import io.ringstream.harness.http.Reply;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Reads replies, and notes those that are not in the contract's form. */
 record Replies(Verdict verdict) {
@@ -45,7 +47,7 @@ record Replies(Verdict verdict) {
       ObjectReader reader = type == Job.class ? Json.MAPPER.reader() : STRICT;
       String body = exchange.reply().body();
       return Optional.of(
-          type == Alert.Page.class
+          type == Alert.Page.class || type == Watch.Saved.class
               ? reader.treeToValue(withOptionalFields(body), type)
               : reader.readValue(body, type));
     } catch (IOException e) {
@@ -54,16 +56,18 @@ record Replies(Verdict verdict) {
     }
   }
 
-  /** An alert has these two only if a path was asked for. */
-  private static JsonNode withOptionalFields(String alerts) throws IOException {
-    JsonNode page = Json.MAPPER.readTree(alerts);
-    for (JsonNode alert : page.path("alerts")) {
-      if (alert instanceof ObjectNode fields) {
-        fields.putIfAbsent("path", fields.nullNode());
-        fields.putIfAbsent("console", fields.nullNode());
-      }
+  /** These are stated only if a path was asked for, or for a watch on groups. */
+  private static JsonNode withOptionalFields(String body) throws IOException {
+    JsonNode reply = Json.MAPPER.readTree(body);
+    reply.path("alerts").forEach(it -> addNulls(it, "path", "console", "group", "size", "was"));
+    addNulls(reply.path("watch"), "group_of", "every_seconds", "min_size");
+    return reply;
+  }
+
+  private static void addNulls(JsonNode object, String... names) {
+    if (object instanceof ObjectNode fields) {
+      Stream.of(names).forEach(name -> fields.putIfAbsent(name, fields.nullNode()));
     }
-    return page;
   }
 
   private static boolean isProblem(Reply reply) {

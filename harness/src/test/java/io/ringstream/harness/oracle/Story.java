@@ -129,7 +129,23 @@ final class Story implements Workload {
     var saved =
         new Watch.Saved(
             new Watch(
-                id, 1, 1, 0, 0, null, "ann", Instant.EPOCH, null, false, false, null, false, "ann"),
+                id,
+                1,
+                1,
+                0,
+                0,
+                null,
+                "ann",
+                Instant.EPOCH,
+                null,
+                false,
+                false,
+                null,
+                false,
+                "ann",
+                null,
+                null,
+                null),
             null);
     settings.add(new Alerting.Setting(id, watch, List.of(exchange(ok(saved)))));
     return this;

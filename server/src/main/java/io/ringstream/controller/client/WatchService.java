@@ -21,6 +21,7 @@ import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ReplyMemory;
 import io.ringstream.watch.AlertPaths;
 import io.ringstream.watch.FollowedNames;
+import io.ringstream.watch.GroupRule;
 import io.ringstream.watch.LinkLookup;
 import io.ringstream.watch.PackedNameList;
 import io.ringstream.watch.WatchLists;
@@ -49,24 +50,7 @@ public record WatchService(
   public CompletableFuture<Watch.Saved> put(String id, Watch.Definition watch, Author author) {
     return background.submit(
         () -> {
-          List<String> b = watch.b();
-          PackedNameList a = PackedNameList.of(watch.a());
-          var lists =
-              new WatchLists(
-                      a,
-                      b == null ? null : PackedNameList.of(b),
-                      watch.view(),
-                      watch.eachNeighbor()
-                          ? Objects.requireNonNullElse(watch.maxAlerts(), Watch.DEFAULT_MAX_ALERTS)
-                          : null,
-                      watch.expires().isEmpty()
-                          ? null
-                          : a.toList().stream()
-                              .map(watch.expires()::get)
-                              .mapToLong(
-                                  time -> time == null ? WatchLists.NEVER : time.toEpochMilli())
-                              .toArray())
-                  .following(watch.follows());
+          WatchLists lists = pack(watch).following(watch.follows());
           if (lists.bytes() > Watch.MAX_BYTES) {
             throw new Refusal(Code.TOO_LARGE, "The names of one watch may have 12 MiB in all.");
           }
@@ -151,8 +135,33 @@ public record WatchService(
         .thenApply(Prefixes::prefixes);
   }
 
+  private static WatchLists pack(Watch.Definition watch) {
+    if (watch.minSize() != null) {
+      return WatchLists.onGroups(new GroupRule(null, 0, watch.minSize()), watch.view());
+    } else if (watch.groupOf() != null) {
+      int seconds = Objects.requireNonNullElse(watch.everySeconds(), Watch.DEFAULT_EVERY_SECONDS);
+      return WatchLists.onGroups(new GroupRule(watch.groupOf(), seconds, 0), watch.view());
+    }
+    List<String> b = watch.b();
+    PackedNameList a = PackedNameList.of(watch.a());
+    return new WatchLists(
+        a,
+        b == null ? null : PackedNameList.of(b),
+        watch.view(),
+        watch.eachNeighbor()
+            ? Objects.requireNonNullElse(watch.maxAlerts(), Watch.DEFAULT_MAX_ALERTS)
+            : null,
+        watch.expires().isEmpty()
+            ? null
+            : a.toList().stream()
+                .map(watch.expires()::get)
+                .mapToLong(time -> time == null ? WatchLists.NEVER : time.toEpochMilli())
+                .toArray());
+  }
+
   private static Watch.Definition unpack(WatchLists lists, @Nullable Webhook hook, String owner) {
     PackedNameList b = lists.b();
+    GroupRule rule = lists.groups();
     var expires = new LinkedHashMap<String, Instant>();
     for (int name = 0; name < lists.a().size(); name++) {
       if (lists.expiry(name) != WatchLists.NEVER) {
@@ -160,7 +169,7 @@ public record WatchService(
       }
     }
     return new Watch.Definition(
-        lists.a().toList(),
+        rule == null ? lists.a().toList() : List.of(),
         b == null ? null : b.toList(),
         hook == null ? null : hook.url(),
         hook == null ? null : hook.authorization(),
@@ -171,6 +180,9 @@ public record WatchService(
         expires,
         hook == null ? null : hook.format(),
         owner,
-        lists.followed() == null ? Map.of() : lists.followed().byOrigin());
+        lists.followed() == null ? Map.of() : lists.followed().byOrigin(),
+        rule == null ? null : rule.groupOf(),
+        rule == null || rule.isBySize() ? null : rule.everySeconds(),
+        rule != null && rule.isBySize() ? rule.minSize() : null);
   }
 }

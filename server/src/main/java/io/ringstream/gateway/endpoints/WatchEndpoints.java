@@ -45,7 +45,10 @@ public record WatchEndpoints(ClusterApi cluster) {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String view,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean eachNeighbor,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer maxAlerts,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Instant> expires) {}
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Instant> expires,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String groupOf,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer everySeconds,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long minSize) {}
 
   public record Prefixes(List<String> prefixes) {}
 
@@ -68,10 +71,14 @@ public record WatchEndpoints(ClusterApi cluster) {
                 "max_alerts",
                 "expires",
                 "owner",
-                "follows");
+                "follows",
+                "group_of",
+                "every_seconds",
+                "min_size");
+    boolean isOnGroups = isOnGroups(body);
     boolean eachNeighbor = body.isOn("each_neighbor");
-    if (body.has("view") && !body.has("b")) {
-      throw StrictDecoding.invalid("view", "needs targets in 'b'");
+    if (body.has("view") && !body.has("b") && !isOnGroups) {
+      throw StrictDecoding.invalid("view", "needs targets in 'b', or 'group_of' or 'min_size'");
     } else if (eachNeighbor && body.has("b")) {
       throw StrictDecoding.invalid("each_neighbor", "is only for a watch without targets");
     } else if (body.has("max_alerts") && !eachNeighbor) {
@@ -80,7 +87,7 @@ public record WatchEndpoints(ClusterApi cluster) {
     String format = ofWebhook(body, "format", FORMAT, "must be slack or splunk");
     var watch =
         new Watch.Definition(
-            names(body, "a"),
+            isOnGroups ? List.of() : names(body, "a"),
             body.has("b") ? names(body, "b") : null,
             body.has("webhook") ? Webhook.requireUrl("webhook", body.text("webhook")) : null,
             ofWebhook(
@@ -96,7 +103,14 @@ public record WatchEndpoints(ClusterApi cluster) {
             body.has("expires") ? body.times("expires") : Map.of(),
             format == null ? null : Watch.Format.valueOf(format.toUpperCase(Locale.ROOT)),
             OwnerField.of(body),
-            body.has("follows") ? body.textsByKey("follows") : Map.of());
+            body.has("follows") ? body.textsByKey("follows") : Map.of(),
+            body.has("group_of")
+                ? StrictDecoding.label("group_of", body.text("group_of"), 1, Link.MAX_NAME_BYTES)
+                : null,
+            body.has("every_seconds")
+                ? (int) body.whole("every_seconds", 0, Watch.MAX_EVERY_SECONDS)
+                : null,
+            body.has("min_size") ? body.whole("min_size", 1, StrictDecoding.MAX_WHOLE) : null);
     requireListed(watch);
     if (!watch.expires().isEmpty()
         && !new HashSet<>(watch.a()).containsAll(watch.expires().keySet())) {
@@ -122,7 +136,10 @@ public record WatchEndpoints(ClusterApi cluster) {
                     watch.view(),
                     watch.eachNeighbor(),
                     watch.maxAlerts(),
-                    watch.expires()));
+                    watch.expires(),
+                    watch.groupOf(),
+                    watch.everySeconds(),
+                    watch.minSize()));
   }
 
   public CompletableFuture<Watch.Definition> definition(AdmittedRequest call) {
@@ -165,6 +182,26 @@ public record WatchEndpoints(ClusterApi cluster) {
     return cluster.watches().setPrefixes(prefixes, call.author()).thenApply(Prefixes::new);
   }
 
+  /** Whether it is a watch on groups, whose fields must then fit together. */
+  private boolean isOnGroups(JsonBody body) {
+    if (body.has("every_seconds") && !body.has("group_of")) {
+      throw StrictDecoding.invalid("every_seconds", "needs 'group_of'");
+    } else if (!body.has("group_of") && !body.has("min_size")) {
+      return false;
+    }
+    String field = body.has("group_of") ? "group_of" : "min_size";
+    // The libraries and backups state an empty list.
+    boolean hasNames = body.has("a") && !body.texts("a", Watch.MAX_NAMES).isEmpty();
+    if (body.has("group_of") && body.has("min_size")) {
+      throw StrictDecoding.invalid("min_size", "cannot go with 'group_of'. Set two watches");
+    } else if (hasNames || body.has("b") || body.has("expires") || body.isOn("each_neighbor")) {
+      throw StrictDecoding.invalid(field, "cannot go with 'a', 'b', 'expires' or 'each_neighbor'");
+    } else if (cluster.featureLevel() < FeatureLevels.THIRD) {
+      throw StrictDecoding.invalid(field, "must wait until the upgrade is finalized");
+    }
+    return true;
+  }
+
   private void requireListed(Watch.Definition watch) {
     if (watch.follows().isEmpty()) {
       return;
@@ -172,6 +209,12 @@ public record WatchEndpoints(ClusterApi cluster) {
       throw StrictDecoding.invalid("follows", "must wait until the upgrade is finalized");
     }
     var a = new HashSet<>(watch.a());
+    if (watch.groupOf() != null) {
+      a.add(watch.groupOf());
+      for (List<String> names : watch.follows().values()) {
+        names.forEach(name -> a.add(StrictDecoding.label("follows", name, 1, Link.MAX_NAME_BYTES)));
+      }
+    }
     var b = new HashSet<>(Objects.requireNonNullElse(watch.b(), List.<String>of()));
     watch
         .follows()

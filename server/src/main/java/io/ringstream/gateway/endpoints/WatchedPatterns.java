@@ -3,6 +3,8 @@ package io.ringstream.gateway.endpoints;
 import io.ringstream.api.Watch;
 import io.ringstream.gateway.request.StrictDecoding;
 import io.ringstream.model.search.NamePattern;
+import io.ringstream.watch.PackedNameList;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /** Refuses the networks and suffixes that would never match in a watch. */
@@ -15,6 +17,12 @@ final class WatchedPatterns {
   private WatchedPatterns() {}
 
   static void requireMatchable(Watch.Definition watch) {
+    if (watch.groupOf() != null
+        && PackedNameList.of(List.of(watch.groupOf())).likePatterns().findAny().isPresent()) {
+      throw StrictDecoding.invalid(
+          "group_of",
+          "must be one entity, and not a pattern. If an entity has that name, add verbatim=true");
+    }
     watch.a().forEach(name -> require("a", name));
     if (watch.b() != null) {
       watch.b().forEach(name -> require("b", name));

@@ -43,7 +43,8 @@ public interface ForestReader {
 
   CompletableFuture<Answer.Histogram> histogram(Attempt attempt);
 
-  CompletableFuture<Answer.Groups> largestGroups(int limit, Attempt attempt);
+  /** The largest of the groups that have at least {@code minSize} members. */
+  CompletableFuture<Answer.Groups> largestGroups(long minSize, int limit, Attempt attempt);
 
   CompletableFuture<Answer.Groups> smallGroups(
       long maxSize, int limit, @Nullable String cursor, Attempt attempt);

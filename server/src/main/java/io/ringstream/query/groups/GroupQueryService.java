@@ -148,7 +148,7 @@ public final class GroupQueryService implements ClusterApi.Questions {
 
   @Override
   public CompletableFuture<Answer.Groups> largestGroups(int limit, Freshness freshness) {
-    return ask(freshness, attempt -> forest.largestGroups(limit, attempt));
+    return ask(freshness, attempt -> forest.largestGroups(1, limit, attempt));
   }
 
   @Override

@@ -28,15 +28,18 @@ final class LargestGroupsQuery {
 
   private final GroupListingScan groupScan;
   private final long[] counted;
+  private final long floor;
   private final int wanted;
   private final BooleanSupplier hasTime;
   private List<Found> best = List.of();
   private int nextStage;
   private int stagesLeft;
 
+  /** Groups smaller than {@code floor} are left out. */
   LargestGroupsQuery(
       StageAndShardReader queryContext,
       GroupSizeHistogram histogram,
+      long floor,
       int limit,
       BooleanSupplier hasTime) {
     this.groupScan =
@@ -46,7 +49,9 @@ final class LargestGroupsQuery {
             histogram.moment(),
             () -> Refusal.unavailable("The groups changed too fast to be listed. Ask again."));
     this.counted = histogram.groups();
-    this.wanted = (int) Math.min(limit, LongStream.of(counted).sum());
+    this.floor = floor;
+    long candidates = LongStream.of(counted).skip(GroupSizeHistogram.bucket(floor)).sum();
+    this.wanted = (int) Math.min(limit, candidates);
     this.hasTime = hasTime;
     this.nextStage = histogram.builder();
     this.stagesLeft = histogram.builder() + 1;
@@ -59,7 +64,12 @@ final class LargestGroupsQuery {
         .thenApply(
             groups ->
                 new Answer.Groups(
-                    at.watermark(), at.stale(), at.mutes(), groups, groups.size() < wanted, null));
+                    at.watermark(),
+                    at.stale(),
+                    at.mutes(),
+                    groups,
+                    stagesLeft > 0 && groups.size() < wanted,
+                    null));
   }
 
   private CompletableFuture<Done> takeStage() {
@@ -99,7 +109,7 @@ final class LargestGroupsQuery {
     for (long larger = 0; larger < wanted; ) {
       larger += counted[--bucket];
     }
-    return GroupSizeHistogram.minSize(bucket);
+    return Math.max(floor, GroupSizeHistogram.minSize(bucket));
   }
 
   /** No group that has yet to be found is larger than this. */

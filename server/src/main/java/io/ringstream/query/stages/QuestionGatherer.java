@@ -48,7 +48,7 @@ public final class QuestionGatherer {
     endpoint.serve(PassQuestion.class, pass -> gather(pass.question()));
   }
 
-  CompletableFuture<LookupResponse> ask(LookupRequest question, long timeoutMillis) {
+  public CompletableFuture<LookupResponse> ask(LookupRequest question, long timeoutMillis) {
     ForestGeneration serving = metadataCache.metadata().forests().serving();
     HomeAssignment homes = serving.ring().homes();
     CompletableFuture<LookupResponse> reply =

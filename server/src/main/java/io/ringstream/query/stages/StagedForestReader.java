@@ -25,22 +25,37 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Asks the head of a forest's ring, and then reads the stages that its answer points to.
- *
- * @param viewGeneration the one generation of a view that it reads, or null for the main forest
- */
-public record StagedForestReader(
-    LoopRpc endpoint,
-    MetadataCache metadataCache,
-    QuestionGatherer servingHead,
-    @Nullable Long viewGeneration)
+/** Asks the head of a forest's ring, and then reads the stages that its answer points to. */
+public record StagedForestReader(LoopRpc endpoint, MetadataCache metadataCache, Head head)
     implements ForestReader {
   /** The head gives up this much sooner than the asker, so that its reason gets back. */
   private static final long MARGIN_MILLIS = 400;
 
   /** A search for groups ends this long before time is up, to put names to what it has found. */
   private static final long NAMING_MILLIS = 1_200;
+
+  /** The way to the head of the generation that it reads. */
+  public interface Head {
+    CompletableFuture<LookupResponse> ask(LookupRequest request, long timeoutMillis);
+  }
+
+  /** Reads one generation of a view, for as long as that serves. */
+  public static StagedForestReader ofView(
+      LoopRpc endpoint, MetadataCache metadataCache, long generation) {
+    return new StagedForestReader(
+        endpoint,
+        metadataCache,
+        (request, timeoutMillis) -> {
+          int node =
+              metadataCache
+                  .metadata()
+                  .forests()
+                  .generation(generation)
+                  .orElseThrow(() -> Refusal.unavailable("The view has just changed. Ask again."))
+                  .head();
+          return endpoint.call(node, new LookUpInView(generation, request), timeoutMillis);
+        });
+  }
 
   @Override
   public CompletableFuture<QuerySnapshot> resolve(List<String> names, Attempt attempt) {
@@ -84,13 +99,17 @@ public record StagedForestReader(
   }
 
   @Override
-  public CompletableFuture<Answer.Groups> largestGroups(int limit, Attempt attempt) {
+  public CompletableFuture<Answer.Groups> largestGroups(long minSize, int limit, Attempt attempt) {
     BooleanSupplier hasTime = searchTime(attempt.timeoutMillis());
     return askShape(attempt)
         .thenCompose(
             seen ->
                 new LargestGroupsQuery(
-                        queryContext(seen, attempt), shape(seen).histogram(), limit, hasTime)
+                        queryContext(seen, attempt),
+                        shape(seen).histogram(),
+                        minSize,
+                        limit,
+                        hasTime)
                     .find());
   }
 
@@ -195,26 +214,12 @@ public record StagedForestReader(
             freshness,
             attempt.timeoutMillis() - MARGIN_MILLIS,
             attempt.token());
-    return callHead(metadata, request, attempt.timeoutMillis())
+    return head.ask(request, attempt.timeoutMillis())
         .thenApply(
             seen -> {
               Optional.ofNullable(seen.timeline()).ifPresent(attempt.timed());
               return seen;
             });
-  }
-
-  private CompletableFuture<LookupResponse> callHead(
-      ClusterMetadata metadata, LookupRequest request, long timeoutMillis) {
-    if (viewGeneration == null) {
-      return servingHead.ask(request, timeoutMillis);
-    }
-    int head =
-        metadata
-            .forests()
-            .generation(viewGeneration)
-            .orElseThrow(() -> Refusal.unavailable("The view has just changed. Ask again."))
-            .head();
-    return endpoint.call(head, new LookUpInView(viewGeneration, request), timeoutMillis);
   }
 
   /**

@@ -64,6 +64,13 @@ class QuestionsOverHttpTest extends GatewayFixture {
   }
 
   @Test
+  void watchesOnGroupsWaitUntilTheUpgradeIsFinalized() throws IOException {
+    assertInvalid(wire.call("PUT /v1/watches/w", "{\"group_of\":\"a\"}"), "group_of");
+    assertInvalid(wire.call("PUT /v1/watches/w", "{\"min_size\":5}"), "min_size");
+    assertThat(cluster.calls).isEmpty();
+  }
+
+  @Test
   void aBadQueryIsRefusedAndSaysWhere() throws IOException {
     assertInvalid(wire.get("/v1/group"), "entity");
     for (String name : List.of("", "%", "%4", "%zz", "%FF", "%ED%A0%80", "%C0%80", "a&entity=b")) {

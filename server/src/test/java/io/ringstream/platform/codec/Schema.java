@@ -27,23 +27,21 @@ final class Schema {
    * or false.
    */
   private static final Map<String, Integer> LEVELS_IN_THE_API =
-      Map.of(
-          "Policy.Aging maxLinks",
-          FeatureLevels.THIRD,
-          "Policy.Aging maxLinksByToken",
-          FeatureLevels.THIRD,
-          "Policy.Aging everySeconds",
-          FeatureLevels.THIRD,
-          "Token facts",
-          FeatureLevels.THIRD,
-          "Watch.Definition follows",
-          FeatureLevels.THIRD,
-          "Backup safeguards",
-          FeatureLevels.SECOND,
-          "Restore.Report stoppedAtHold",
-          FeatureLevels.SECOND,
-          "Restore.Report safeguards",
-          FeatureLevels.SECOND);
+      Map.ofEntries(
+          Map.entry("Policy.Aging maxLinks", FeatureLevels.THIRD),
+          Map.entry("Policy.Aging maxLinksByToken", FeatureLevels.THIRD),
+          Map.entry("Policy.Aging everySeconds", FeatureLevels.THIRD),
+          Map.entry("Token facts", FeatureLevels.THIRD),
+          Map.entry("Watch.Definition follows", FeatureLevels.THIRD),
+          Map.entry("Backup safeguards", FeatureLevels.SECOND),
+          Map.entry("Restore.Report stoppedAtHold", FeatureLevels.SECOND),
+          Map.entry("Restore.Report safeguards", FeatureLevels.SECOND),
+          Map.entry("Watch groupOf", FeatureLevels.THIRD),
+          Map.entry("Watch everySeconds", FeatureLevels.THIRD),
+          Map.entry("Watch minSize", FeatureLevels.THIRD),
+          Map.entry("Watch.Definition groupOf", FeatureLevels.THIRD),
+          Map.entry("Watch.Definition everySeconds", FeatureLevels.THIRD),
+          Map.entry("Watch.Definition minSize", FeatureLevels.THIRD));
 
   private static final ObjectMapper MAPPER = CborCodec.newMapper();
 

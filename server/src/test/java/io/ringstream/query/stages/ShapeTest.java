@@ -85,12 +85,27 @@ class ShapeTest {
     try (TinyRing ring = story.ring()) {
       Answer.Groups largest =
           ring.await(
-              new LargestGroupsQuery(ring.queryContext(), ring.histogram(), limit, () -> true)
+              new LargestGroupsQuery(ring.queryContext(), ring.histogram(), 1, limit, () -> true)
                   .find());
 
       assertThat(largest.truncated()).isFalse();
       assertThat(sizesOf(largest.groups(), story))
           .isEqualTo(sizes(story).stream().limit(limit).toList());
+    }
+  }
+
+  @Property
+  void groupsBelowTheFloorAreLeftOutAndNotMissed(
+      @ForAll("stories") Story story, @ForAll @IntRange(min = 1, max = 12) int floor)
+      throws IOException {
+    try (TinyRing ring = story.ring()) {
+      var search =
+          new LargestGroupsQuery(ring.queryContext(), ring.histogram(), floor, 5, () -> true);
+      Answer.Groups largest = ring.await(search.find());
+
+      assertThat(largest.truncated()).isFalse();
+      assertThat(sizesOf(largest.groups(), story))
+          .isEqualTo(sizes(story).stream().filter(size -> size >= floor).limit(5).toList());
     }
   }
 
@@ -101,7 +116,7 @@ class ShapeTest {
       var left = new AtomicInteger(visits);
       var search =
           new LargestGroupsQuery(
-              ring.queryContext(), ring.histogram(), 5, () -> left.getAndDecrement() > 0);
+              ring.queryContext(), ring.histogram(), 1, 5, () -> left.getAndDecrement() > 0);
       Answer.Groups largest = ring.await(search.find());
 
       int given = largest.groups().size();

@@ -9,6 +9,9 @@ import { count, disarm, time } from "../text.js";
  * @property {number | null} targets
  * @property {string | null} view
  * @property {boolean} each_neighbor
+ * @property {string} [group_of]
+ * @property {number} [every_seconds]
+ * @property {number} [min_size]
  *
  * @typedef {{id: string, set_by: string, set_at: string, webhook: {origin: string} | null}} Setting
  */
@@ -17,13 +20,23 @@ import { count, disarm, time } from "../text.js";
  * @param {Scope} watch
  * @returns {string} such as "3 names, when seen"
  */
-export function scopeOf({ names, targets, view, each_neighbor }) {
+export function scopeOf(watch) {
+  const { names, targets, view, each_neighbor } = watch;
+  const when = targets === null ? "when seen" : `when connected to ${count(targets, "target")}`;
   return [
-    count(names, "name"),
-    targets === null ? ", when seen" : `, when connected to ${count(targets, "target")}`,
+    groupRuleOf(watch) ?? `${count(names, "name")}, ${when}`,
     view ? ` in the view ${disarm(view)}` : "",
     each_neighbor ? ", for each neighbour" : "",
   ].join("");
+}
+
+/**
+ * @param {{group_of?: string, every_seconds?: number, min_size?: number}} watch
+ * @returns {string | null} what a watch on groups looks for
+ */
+export function groupRuleOf({ group_of, every_seconds, min_size }) {
+  if (min_size) return `groups of ${count(min_size, "member")} or more`;
+  return group_of ? `the group of ${disarm(group_of)}, at most every ${every_seconds} s` : null;
 }
 
 /**
@@ -33,6 +46,7 @@ export function scopeOf({ names, targets, view, each_neighbor }) {
  */
 export function confirmReplacing(old, next) {
   const losses = [
+    groupRuleOf(old) && "It will no longer watch groups.",
     old.view && !next.view && `It leaves the view ${old.view}, so links outside it will alert too.`,
     old.webhook && !next.webhook && `Alerts will no longer be posted to ${old.webhook.origin}.`,
   ];

@@ -11,7 +11,7 @@ import { count, disarm, number, time } from "../text.js";
 import { evidenceOf, watchedName } from "./evidence.js";
 import { findWatch, watchForm } from "./form.js";
 import { showNames } from "./names.js";
-import { scopeOf } from "./replace.js";
+import { groupRuleOf, scopeOf } from "./replace.js";
 import { markSeen } from "./unseen.js";
 
 const PERIOD_MILLIS = 700;
@@ -54,7 +54,7 @@ function alertsPanel({ alerts, oldest, newest, after, last }) {
     ["#", (alert) => number(alert.number), "number"],
     ["Raised (UTC)", (alert) => time(alert.at), "tight"],
     ["Watch", (alert) => el("span.watch-id", { title: alert.watch }, alert.watch), "tight"],
-    ["Name", (alert) => [watchedName(alert), alert.link && linkOf(alert.link)]],
+    ["Name", (alert) => [watchedName(alert), alert.link && linkOf(alert.link), groupOf(alert)]],
     [
       "Connected to",
       (alert) => (alert.b === null ? el("span.hint", {}, "–") : entity(alert.b)),
@@ -85,6 +85,13 @@ function alertsPanel({ alerts, oldest, newest, after, last }) {
 function linkOf({ src, dst, time: at, kind, sensor }) {
   const facts = [`${src} → ${dst}`, `${time(at)} UTC`, kind, sensor];
   return el("div.hint", {}, facts.filter(Boolean).map(disarm).join(" · "));
+}
+
+/** @param {{size?: number, was?: {size: number} | null}} alert */
+function groupOf({ size, was }) {
+  if (size === undefined) return null;
+  const now = size === 0 ? "In no group" : `In a group of ${number(size)}`;
+  return el("div.hint", {}, now, was && `, after ${number(was.size)}`);
 }
 
 function evidence(alert) {
@@ -126,7 +133,7 @@ function watchesTable(watches) {
     [
       "",
       (watch) => [
-        button("Names", () => showNames(watch.id), { "aria-label": `Names of watch ${watch.id}` }),
+        !groupRuleOf(watch) && button("Names", () => showNames(watch.id), { "aria-label": `Names of watch ${watch.id}` }),
         " ",
         mayChange("watch", watch.owner) && removeButton(watch),
       ],
@@ -141,9 +148,14 @@ function describe(watch) {
     el("strong", {}, watch.id),
     ` · ${scopeOf(watch)}`,
     watch.suspended && el("div", {}, badge("warn", "suspended until its view is ready")),
-    watch.limited && el("div", {}, badge("bad", `stopped at ${count(watch.max_alerts, "alert")}`)),
+    watch.limited && el("div", {}, badge("bad", limitOf(watch))),
     el("div.hint", {}, `Set by ${disarm(watch.set_by)} · ${time(watch.set_at)} UTC`),
   ];
+}
+
+function limitOf({ max_alerts, min_size }) {
+  if (max_alerts) return `stopped at ${count(max_alerts, "alert")}`;
+  return min_size ? "misses some groups" : "misses some entities";
 }
 
 function delivery(webhook) {
