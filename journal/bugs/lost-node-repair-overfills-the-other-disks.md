@@ -16,6 +16,10 @@ Shards' leaders get the rest as credit (`DiskCredit`), in bytes and in links.
 On each node, `shard.LocalDiskRoom` holds back the filling of gaps and the index when only half the margin is left. That covers a node that returns with a smaller disk, and
 makes the index respect `disk-limit`. A replica that waits for room still purges, so a cut ends the wait.
 
+**That left too little.** A repair could stop exactly where a disk counts as full: four nodes at 61% went to 90%, and links were refused. So a third copy must now leave a node's replicas room to grow by a quarter, which is a week of a store that keeps four.
+A limit on the disk's fill was the rival. It would stop every repair on a large disk that other programs have filled to 80%, however small the replica.
+Three tests had called a replica fitting that left next to nothing beyond the margin. They now have disks with room, and the old case must wait.
+
 **Test.** `DiskRoomTest`, `LocalDiskRoomTest`, and `DirectoryReconcilerTest.neitherARepairNorACutGivesALostNodesShareToADiskWithoutRoom`.
 
 **Cost.** A shard stays at two replicas while no disk has room for a third. Heartbeats and progress reports have new fields.

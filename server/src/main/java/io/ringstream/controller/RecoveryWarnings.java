@@ -49,7 +49,7 @@ record RecoveryWarnings(ControllerState state, NodeLiveness liveness, DiskRoom r
     }
     room.whoseLossLeavesTooLittle()
         .map(
-            "If node %d were lost, its replicas would fill the other disks beyond four fifths, and links could soon be refused: order a cut, free some space or add a node."
+            "If node %d were lost, its replicas would fill the other disks beyond four fifths, or would have to wait for room: order a cut, free some space or add a node."
                 ::formatted)
         .ifPresent(warnings::add);
     whoHasTooManyReplicas().ifPresent(warnings::add);

@@ -61,8 +61,31 @@ class DiskRoomTest {
   }
 
   @Test
-  void aLostReplicaThatFitsIsMadeElsewhere() {
+  void aLostReplicaWaitsIfItWouldLeaveNoRoomForNewLinks() {
+    loseNode3(2_000 * MB);
+
+    assertThat(shardsOf(3)).hasSize(3);
+    assertThat(warnings()).anyMatch(it -> it.startsWith("No other disk has room"));
+    assertThat(room().credit(0, DiskCredit.NONE).covers(300 * MB, 0)).isTrue();
+  }
+
+  @Test
+  void aSecondCopyMayTakeTheRoomForNewLinks() {
+    int shard = shardsOf(3).getFirst();
+    List<Integer> holders = metadata.placements().placement(shard).holders();
+    int other = IntStream.range(0, 3).filter(it -> !holders.contains(it)).findAny().orElseThrow();
     loseNode3(1_200 * MB);
+    assertThat(room().fitsShard(other, shard)).isFalse();
+
+    nowMillis += 60_000;
+    beat(1_200 * MB, other, holders.getFirst());
+
+    assertThat(room().fitsShard(other, shard)).isTrue();
+  }
+
+  @Test
+  void aLostReplicaThatFitsIsMadeElsewhere() {
+    loseNode3(2_200 * MB);
 
     assertThat(shardsOf(3)).isEmpty();
     assertThat(warnings()).noneMatch(it -> it.contains("room"));
@@ -80,12 +103,12 @@ class DiskRoomTest {
 
   @Test
   void aCopyUnderWayLeavesOnlyTheRestOfTheDiskToBatches() {
-    beat(1_200 * MB, 0, 1, 2, 3);
-    assertThat(room().credit(0, DiskCredit.NONE).covers(100 * MB, 0)).isTrue();
+    beat(2_200 * MB, 0, 1, 2, 3);
+    assertThat(room().credit(0, DiskCredit.NONE).covers(300 * MB, 0)).isTrue();
 
-    loseNode3(1_200 * MB);
+    loseNode3(2_200 * MB);
 
-    assertThat(room().credit(0, DiskCredit.NONE).covers(100 * MB, 0)).isFalse();
+    assertThat(room().credit(0, DiskCredit.NONE).covers(150 * MB, 0)).isFalse();
     assertThat(room().credit(0, DiskCredit.NONE).covers(MB, 0)).isTrue();
   }
 

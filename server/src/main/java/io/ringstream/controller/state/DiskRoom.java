@@ -35,6 +35,9 @@ public final class DiskRoom {
   /** A generous size for one replica of a stored link, with its index. */
   private static final long STORED_LINK_BYTES = 64;
 
+  /** What a node's replicas gain in the week before a cut takes a fifth of them. */
+  private static final double GROWTH = 0.25;
+
   private static final double SHARE_TOLERANCE = 1e-9;
 
   private static final long LEAST_LINKS_TO_ESTIMATE = 10_000;
@@ -251,8 +254,8 @@ public final class DiskRoom {
 
   /** Whether the node could take a replica of that shard, and then still take links. */
   public boolean fitsShard(int node, int shard) {
-    return metadata.placements().placement(shard).holders().contains(node)
-        || fits(node, withLog(shardSizes[shard].bytes()));
+    List<Integer> holders = metadata.placements().placement(shard).holders();
+    return holders.contains(node) || fitsReplica(node, withLog(shardSizes[shard].bytes()), holders);
   }
 
   /**
@@ -292,7 +295,10 @@ public final class DiskRoom {
       return !sharesTheWait || fitsPartition(node, metadata.forests().serving(), partition);
     }
     return serving.replicas(partition).contains(node)
-        || fits(node, (long) (FOREST_WITH_RESERVE * partitionBytes(generation, partition)));
+        || fitsReplica(
+            node,
+            (long) (FOREST_WITH_RESERVE * partitionBytes(generation, partition)),
+            serving.replicas(partition));
   }
 
   /**
@@ -306,7 +312,7 @@ public final class DiskRoom {
             .mapToLong(partition -> partitionBytes(serving, partition))
             .sum();
     double more = account == null ? 0 : Math.max(0, share - account.forestShare - SHARE_TOLERANCE);
-    return fits(node, (long) (FOREST_WITH_RESERVE * more * bytes));
+    return fitsAndCanGrow(node, (long) (FOREST_WITH_RESERVE * more * bytes));
   }
 
   /** Counts a replica of a partition that has been assigned since this object was made. */
@@ -323,6 +329,20 @@ public final class DiskRoom {
     return account != null
         && !account.disk.full()
         && account.promisedBytes > account.disk.usableBytes();
+  }
+
+  /**
+   * The repair of a third copy must leave room for new links. A second is worth more than those.
+   */
+  private boolean fitsReplica(int node, long bytes, List<Integer> holders) {
+    long up = holders.stream().filter(liveness::isUp).count();
+    return (up >= 2 && up < holders.size()) ? fitsAndCanGrow(node, bytes) : fits(node, bytes);
+  }
+
+  private boolean fitsAndCanGrow(int node, long bytes) {
+    Account account = accounts.get(node);
+    double held = account == null || bytes == 0 ? 0 : linkBytes(account) + account.promisedBytes;
+    return fits(node, bytes + (long) (GROWTH * (held + bytes)));
   }
 
   private boolean fits(int node, long bytes) {
