@@ -1,5 +1,6 @@
 package io.ringstream.forest.bulk;
 
+import com.google.common.primitives.UnsignedLongs;
 import io.ringstream.forest.file.ForestFileId.Kind;
 import io.ringstream.forest.pairs.AnchorFile;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,9 @@ final class Anchors {
   private final RecordSorter added;
   private AnchorFile.@Nullable Reader earlier;
 
+  /** No anchor that may still be asked about has a smaller low half, unsigned. */
+  private long nextLow;
+
   Anchors(PartitionTask task, double eighths) {
     context = task.context;
     added = task.collectSorted(Channel.ANCHORS, eighths);
@@ -17,10 +21,18 @@ final class Anchors {
 
   /** Names must be asked about in order. */
   boolean contains(long low, long high) {
+    return Long.compareUnsigned(low, nextLow) >= 0 && seek(low, high);
+  }
+
+  private boolean seek(long low, long high) {
     while (added.isBefore(low, high)) {
       added.advance();
     }
-    return added.isAt(low, high) || wasAnchor(low, high);
+    boolean was = wasAnchor(low, high);
+    nextLow =
+        UnsignedLongs.min(
+            added.hasRecord() ? added.get(0) : -1, earlier == null ? -1 : earlier.nextLow());
+    return was || added.isAt(low, high);
   }
 
   private boolean wasAnchor(long low, long high) {

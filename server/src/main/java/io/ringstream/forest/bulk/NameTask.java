@@ -2,6 +2,7 @@ package io.ringstream.forest.bulk;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.ringstream.forest.pairs.PairBlock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,8 @@ abstract class NameTask extends PartitionTask {
   private final int maxSmallGroup =
       Math.clamp(context.spec.memoryBytes() / 1024, 2, MAX_SMALL_GROUP);
 
+  private boolean hasTableEnded;
+
   // The current name.
   long low;
   long high;
@@ -46,8 +49,8 @@ abstract class NameTask extends PartitionTask {
       satelliteLabels = null;
       collect(Channel.LABELS, labels::add);
     } else {
-      hooks = collectSorted(Channel.HOOKS, 0.5);
-      table = new TableRows(this, 1, writesTable);
+      hooks = collectSorted(Channel.HOOKS, 0.25);
+      table = new TableRows(this, 0.5, writesTable);
       var others = new SatelliteLabels(context, table);
       satelliteLabels = others;
       collect(Channel.LABELS, (block, length) -> labels.add(block, others.takeOwn(block, length)));
@@ -83,8 +86,7 @@ abstract class NameTask extends PartitionTask {
   }
 
   /** Returns false if no satellite is left before the streamed name. */
-  private boolean takeSatellites(SatelliteLabels groups) {
-    SatelliteReader satellites = groups.satellites;
+  private boolean takeSatellites(SatelliteLabels satellites) {
     for (; satellites.hasSatellite(); satellites.advance()) {
       low = satellites.low();
       high = satellites.high();
@@ -95,16 +97,16 @@ abstract class NameTask extends PartitionTask {
       treeLink = nameLink;
       isLeaf = true;
       hasHook = false;
-      int anchor = groups.anchor();
-      groupLow = groups.get(anchor, SatelliteLabels.GROUP_LOW);
-      groupHigh = groups.get(anchor, SatelliteLabels.GROUP_HIGH);
-      groupSize = groups.get(anchor, SatelliteLabels.GROUP_SIZE);
+      groupLow = satellites.groupLow();
+      groupHigh = satellites.groupHigh();
+      groupSize = satellites.groupSize();
       takeName();
     }
-    if (satellites.hasEnded()) {
+    if (hasTableEnded) {
       return false;
     }
-    spend(satellites.readSome());
+    hasTableEnded = !satellites.readBlock();
+    spend(PairBlock.MAX_ENTRIES);
     return true;
   }
 

@@ -1,38 +1,63 @@
 package io.ringstream.forest.bulk;
 
+import io.ringstream.forest.pairs.PairBlock;
+
 /**
  * The first pass over a partition of the table of pairs, which leaves only the anchors' graph for
- * the later steps. It adds up the satellites of each anchor, pins every anchor that a pair has, and
- * passes on the edges between anchors unless they close a cycle.
+ * the later steps. A <i>satellite</i> is a name that is no anchor. It is a leaf of the base, and
+ * gives its weight to the anchor of its first entry. Every other entry is an edge between two
+ * anchors, unless it closes a cycle. The task pins every anchor that it meets.
  */
 final class WeighTask extends PartitionTask {
-  private final SatelliteReader satellites =
-      new SatelliteReader(context, new TableRows(this, 2, false), this::addEdge);
-  private final WeightBatch weights = new WeightBatch(context, satellites.anchors);
+  private static final int NO_NUMBER = -1;
+
+  /** Marks a waiting edge whose link has the first vertex itself, and not one of its satellites. */
+  private static final long AT_ANCHOR = LinkEnd.LEAF;
+
+  private final TableRows table = new TableRows(this, 2, false);
+  private final PairBlock block = table.block;
+  private final VertexBatch anchors = table.batch;
+  private final SatelliteWeights weights = new SatelliteWeights(context, anchors);
   private final RecordSender pins = context.newSender(Channel.PINS);
   private final RecordSender edges = context.newSender(Channel.EDGES);
   private final EdgeBuffer unfiltered = new EdgeBuffer();
   private final CycleFilter filter;
+
+  /** Satellites' edges pass this first, as it needs no fingerprints. */
+  private final DisjointSets setsOfBatch = new DisjointSets(context, anchors.room());
+
+  private boolean hasEnded;
   private long satelliteCount;
   private long edgeCount;
+
+  // The anchor that stands for the current row: its number, or else its fingerprint.
+  private int vertex = NO_NUMBER;
+  private long vertexLow;
+  private long vertexHigh;
+  private boolean isRowOfAnchor;
 
   WeighTask(TaskContext context) {
     super(context);
     long links = context.spec.positions().stream().mapToLong(position -> position).sum();
-    filter = new CycleFilter(context, context.spec.eighthsOfMemory(4), links / 2);
+    filter = new CycleFilter(context, context.spec.eighthsOfMemory(2.5), links / 2);
   }
 
   @Override
   boolean advance() {
-    if (satellites.anchors.room() == 0 || satellites.hasEnded()) {
+    if (hasEnded || anchors.room() == 0) {
       endSlice();
-      return weights.sendSome() || !satellites.hasEnded();
+      return weights.sendSome() || !hasEnded;
     }
-    if (!satellites.hasSatellite()) {
-      spend(satellites.readSome());
+    hasEnded = !table.read();
+    spend(PairBlock.MAX_ENTRIES);
+    weights.prefetch(block);
+    for (int at = 0; at < block.size; at++) {
+      take(at);
     }
-    for (; satellites.hasSatellite() && satellites.anchors.room() > 0; satellites.advance()) {
-      addSatellite();
+    if (anchors.room() == 0) {
+      findVertex();
+      vertex = NO_NUMBER;
+      setsOfBatch.clear(anchors.size());
     }
     return true;
   }
@@ -43,25 +68,44 @@ final class WeighTask extends PartitionTask {
     return TaskSummary.ofRound(satelliteCount, 0, weights.sent(), edgeCount);
   }
 
-  private void addSatellite() {
-    long low = satellites.anchorLow();
-    long high = satellites.anchorHigh();
-    int known = satellites.anchors.size();
-    if (weights.add(low, high, 1, satellites.low(), satellites.high()) == known) {
-      pins.send(context.home(low), low, high, LinkEnd.opposite(satellites.link()));
+  private void take(int at) {
+    int other = block.anchor[at];
+    byte role = table.roles[at];
+    if (role == TableRows.STARTS_SATELLITE) {
+      vertex = other;
+      isRowOfAnchor = false;
+      satelliteCount++;
+      if (weights.add(other, block.low[at], block.high[at])) {
+        long low = anchors.low(other);
+        pins.send(context.home(low), low, anchors.high(other), LinkEnd.opposite(block.witness[at]));
+      }
+      return;
     }
-    satelliteCount++;
+    if (role == TableRows.STARTS_ANCHOR) {
+      vertex = NO_NUMBER;
+      vertexLow = block.low[at];
+      vertexHigh = block.high[at];
+      isRowOfAnchor = true;
+    }
+    if (vertex == NO_NUMBER || setsOfBatch.join(vertex, other)) {
+      findVertex();
+      long link = isRowOfAnchor ? block.witness[at] | AT_ANCHOR : block.witness[at];
+      if (unfiltered.add(vertexLow, vertexHigh, link, anchors.low(other), anchors.high(other))) {
+        unfiltered.drain(filter.cache, this::filterEdge);
+      }
+    }
   }
 
-  private void addEdge(long low, long high, long link, long otherLow, long otherHigh) {
-    if (unfiltered.add(low, high, link, otherLow, otherHigh)) {
-      unfiltered.drain(filter.cache, this::filterEdge);
+  private void findVertex() {
+    if (vertex != NO_NUMBER) {
+      vertexLow = anchors.low(vertex);
+      vertexHigh = anchors.high(vertex);
     }
   }
 
   /** Both ends of an edge that closes a cycle have been in another, and so have their pins. */
   private void filterEdge(long low, long high, long marked, long otherLow, long otherHigh) {
-    long link = marked & ~TableRows.ANCHOR;
+    long link = marked & ~AT_ANCHOR;
     if (low == otherLow && high == otherHigh) {
       filter.addName(low, high);
     } else if (filter.add(low, high, otherLow, otherHigh) != CycleFilter.Outcome.CYCLE) {
@@ -71,8 +115,8 @@ final class WeighTask extends PartitionTask {
       return;
     }
     pin(otherLow, otherHigh, LinkEnd.opposite(link));
-    // A satellite's link does not have the anchor that stands for it, which its weight has pinned.
-    if (SatelliteReader.isAtAnchor(marked)) {
+    // Otherwise the satellite's weight has pinned it.
+    if (marked != link) {
       pin(low, high, link);
     }
   }

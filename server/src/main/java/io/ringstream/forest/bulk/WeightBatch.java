@@ -28,6 +28,10 @@ final class WeightBatch {
   boolean sendSome() {
     int end = Math.min(vertices.size(), nextToSend + PartitionTask.RECORDS_PER_SLICE);
     for (int number = nextToSend; number < end; number++) {
+      if (weights.count(number) == 0) {
+        continue;
+      }
+      sent++;
       long low = vertices.low(number);
       sender.send(
           context.home(low),
@@ -38,7 +42,6 @@ final class WeightBatch {
           weights.smallestLow(number),
           weights.smallestHigh(number));
     }
-    sent += end - nextToSend;
     nextToSend = end < vertices.size() ? end : 0;
     if (nextToSend == 0) {
       vertices.startNextBatch();

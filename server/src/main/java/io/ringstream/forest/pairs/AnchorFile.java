@@ -37,6 +37,11 @@ public final class AnchorFile {
       return hasAnchor && anchorLow == low && anchorHigh == high;
     }
 
+    /** Of the first anchor that no search has passed, or the greatest if there is none. */
+    public long nextLow() {
+      return hasAnchor ? anchorLow : -1;
+    }
+
     private void advance() {
       ByteBuffer bytes = input.next(ANCHOR_BYTES);
       hasAnchor = bytes.hasRemaining();
@@ -52,7 +57,7 @@ public final class AnchorFile {
     private final SequentialOutput output;
 
     public Writer(PagedFileWriter file) {
-      output = new SequentialOutput(file);
+      output = new SequentialOutput(file, PagedFile.PAGE_BYTES);
     }
 
     public void add(long low, long high) {

@@ -1,23 +1,22 @@
 package io.ringstream.forest.pairs;
 
+import com.google.common.primitives.Longs;
 import io.ringstream.forest.file.PagedFile;
 import io.ringstream.forest.file.PagedFileWriter;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /**
- * Writes little-endian records to a paged file, from its second page on. The header's one field is
- * the offset after the last record.
+ * Writes little-endian records to a paged file, from its second page on. The header's first field
+ * is the offset after the last record.
  */
 final class SequentialOutput {
-  private static final int BUFFER_BYTES = 8192;
-
   private final PagedFileWriter file;
   private final PagedFileWriter.Section section;
-  private final ByteBuffer buffer =
-      ByteBuffer.allocate(BUFFER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+  private final ByteBuffer buffer;
 
-  SequentialOutput(PagedFileWriter file) {
+  SequentialOutput(PagedFileWriter file, int bufferBytes) {
+    buffer = ByteBuffer.allocate(bufferBytes).order(ByteOrder.LITTLE_ENDIAN);
     this.file = file;
     section = file.section(PagedFile.PAYLOAD_BYTES);
   }
@@ -30,11 +29,11 @@ final class SequentialOutput {
     return buffer;
   }
 
-  void commit() {
+  void commit(long... laterFields) {
     flush();
     long end = section.offset();
     section.finish();
-    file.commitWithHeader(end);
+    file.commitWithHeader(Longs.concat(new long[] {end}, laterFields));
   }
 
   private void flush() {
