@@ -2218,6 +2218,134 @@ paths:
         "429": {$ref: "#/components/responses/Backpressure"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/exports:
+    get:
+      operationId: listExports
+      tags: [cluster]
+      summary: The exports of all groups
+      responses:
+        "200":
+          description: The last 50 exports, oldest first.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Exports"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/exports/{id}:
+    put:
+      operationId: startExport
+      tags: [cluster]
+      summary: Have the nodes write every entity's group to a store
+      description: |
+        The files go to the folder `id` in the store, and `manifest.json` comes last. The same request again returns the same export.
+        Exports run one at a time, and ten may be unfinished.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [to]
+              additionalProperties: false
+              properties:
+                to: {$ref: "#/components/schemas/BackupStore"}
+                view: {type: string, description: Export this view's groups.}
+                format: {enum: [parquet, csv], default: parquet}
+            example: {"to": "s3://bucket/lake"}
+      responses:
+        "202":
+          description: The export.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Export"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    delete:
+      operationId: deleteExport
+      tags: [cluster]
+      summary: Cancel an export, or take it off the list
+      description: Its files stay in the store.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "200":
+          description: The other exports.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Exports"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: findExport
+      tags: [cluster]
+      summary: One export
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/RevisionOnly"
+      responses:
+        "200":
+          description: The export.
+          headers:
+            ETag: {$ref: "#/components/headers/ETag"}
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - {$ref: "#/components/schemas/Export"}
+                  - {$ref: "#/components/schemas/Revision"}
+        "404": {$ref: "#/components/responses/NoSuchSubject"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/changes/links:
+    get:
+      operationId: linksAfterExport
+      tags: [questions]
+      summary: The links that follow an export
+      description: |
+        Join them into the export's groups. After a page with a `watermark`, you have exactly the groups at that watermark.
+        After a cut, a mute or its lifting, the cursor gets 409 `cursor_expired`. In a view it also does after a tagging or a refresh.
+      parameters:
+        - name: cursor
+          in: query
+          required: true
+          description: An export's `cursor`, or the `next` of the page before.
+          schema: {type: string}
+        - name: limit
+          in: query
+          schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}
+        - name: view
+          in: query
+          description: The view of the export.
+          schema: {type: string}
+      responses:
+        "200":
+          description: The next links, which may be none.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/NewLinks"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/backup-adoption:
     put:
       operationId: adoptBackups
@@ -3876,6 +4004,45 @@ components:
         uploaded_bytes: {type: integer, description: The size of those that no earlier backup had written.}
         dropped_links: {type: integer, description: Links that cuts have dropped and that its shared files still hold. It never restores them.}
         problem: {type: string, description: "Why it failed, or what it is waiting for."}
+
+    Export:
+      description: The watermark, the count and the cursor are present once it is done.
+      type: object
+      required: [id, to, format, state, by]
+      properties:
+        id: {type: string}
+        to: {$ref: "#/components/schemas/BackupStore"}
+        view: {type: string}
+        format: {enum: [parquet, csv]}
+        state: {enum: [running, done, failed]}
+        by: {type: string}
+        watermark: {type: integer}
+        entities: {type: integer}
+        cursor: {type: string, description: For `/v1/changes/links`.}
+        problem: {type: string, description: Why it failed.}
+
+    Exports:
+      type: object
+      required: [exports]
+      properties:
+        exports: {type: array, items: {$ref: "#/components/schemas/Export"}}
+
+    NewLinks:
+      type: object
+      required: [links, watermark, next]
+      properties:
+        links:
+          type: array
+          items:
+            type: object
+            required: [src, dst, src_key, dst_key]
+            properties:
+              src: {type: string}
+              dst: {type: string}
+              src_key: {type: string, description: The id of a group that has only this name.}
+              dst_key: {type: string}
+        watermark: {type: [integer, "null"]}
+        next: {type: string}
 
     StoredBackups:
       type: object

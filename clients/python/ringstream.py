@@ -21,8 +21,9 @@ import time
 import urllib.parse
 import warnings
 import weakref
+from collections.abc import Iterable
 
-__all__ = ["Client", "Listing", "MissedAlerts", "Refusal", "UnknownEntity", "to_networkx"]
+__all__ = ["Client", "Listing", "Mirror", "MissedAlerts", "Refusal", "UnknownEntity", "to_networkx"]
 
 _BATCH_BYTES = 1 << 20
 _MAX_BODY_BYTES = 16 << 20
@@ -54,6 +55,7 @@ _MEMBERS = {
     "holds": ("holds",),
     "watches": ("watches",),
     "alerts": ("alerts",),
+    "changes": ("links", "next"),
 }
 _JOBS = ("cuts", "mutes", "taggings")
 _CHANGES = ("PUT", "DELETE")
@@ -388,12 +390,7 @@ class Client:
 
         It waits up to `wait` seconds for the end, so look at its "state". It needs an admin's token.
         """
-        deadline = time.monotonic() + wait
-        backup = self._call("PUT", _path("backups", id), body=_encode({"to": to, "full": full}))
-        while backup["state"] == "running" and time.monotonic() < deadline:
-            time.sleep(_POLL_SECONDS)
-            backup = self._call("GET", _path("backups", id))
-        return backup
+        return self._write("backups", id, {"to": to, "full": full}, wait)
 
     def backups(self) -> "list[dict]":
         return self._call("GET", "/v1/backups")["backups"]
@@ -408,6 +405,26 @@ class Client:
         It returns the backups. Never call it in a copy: deleting them there deletes them for both clusters.
         """
         return list(self._call("PUT", "/v1/backup-adoption", body=_encode({}))["backups"])
+
+    def export_all(
+        self, id: str, to: str, *, view: "str | None" = None, format: str = "parquet", wait: float = 3600
+    ) -> dict:
+        """Has the nodes write every entity's group to a store, as "parquet" or "csv", and returns the export.
+
+        It waits up to `wait` seconds for the end, so look at its "state". It needs an admin's token.
+        """
+        return self._write("exports", id, {"to": to, "format": format} | ({"view": view} if view else {}), wait)
+
+    def exports(self) -> "list[dict]":
+        return self._call("GET", "/v1/exports")["exports"]
+
+    def delete_export(self, id: str) -> None:
+        """Cancels an export, or takes it off the list. Its files stay."""
+        self._call("DELETE", _path("exports", id))
+
+    def links_after(self, cursor: str, *, view: "str | None" = None, limit: int = 10_000) -> dict:
+        """A page of the links that follow an export. `cursor` is the export's, or the last page's "next"."""
+        return self._call("GET", "/v1/changes/links", {"cursor": cursor, "view": view, "limit": limit})
 
     def whoami(self) -> dict:
         """This client's "name" and "role", and the list of what it "may" do."""
@@ -661,6 +678,14 @@ class Client:
             return []
         return [entity for entity in found["entities"] if "/" in entity]
 
+    def _write(self, collection: str, id: str, terms: dict, wait: float) -> dict:
+        deadline = time.monotonic() + wait
+        written = self._call("PUT", _path(collection, id), body=_encode(terms))
+        while written["state"] == "running" and time.monotonic() < deadline:
+            time.sleep(_POLL_SECONDS)
+            written = self._call("GET", _path(collection, id))
+        return written
+
     def _order(self, method, kind, id, terms, wait):
         deadline = time.monotonic() + wait
         order = self._call(method, _path(kind, id), body=terms and _encode(terms))
@@ -728,6 +753,59 @@ class Client:
     def _see(self, watermark):
         with self._seeing:
             self.watermark = max(self.watermark, watermark)
+
+
+class Mirror:
+    """Every entity's group, in memory: an export, and the links that have arrived since.
+
+    `export` is what `Client.export_all` returned, and `rows` are its files' (entity, group, size).
+    """
+
+    def __init__(self, client: Client, export: dict, rows: "Iterable[tuple[str, str, int | str]]") -> None:
+        self.watermark: "int | None" = export["watermark"]
+        self._client = client
+        self._view = export.get("view")
+        self._cursor = export["cursor"]
+        self._first_ids: dict[str, str] = {}
+        self._sizes: dict[str, int] = {}
+        self._joined: dict[str, str] = {}
+        for entity, group, size in rows:
+            self._first_ids[entity] = group
+            self._sizes[group] = int(size)
+
+    def catch_up(self) -> int:
+        """Reads links up to a watermark, and returns it. After a job, the Refusal says to export again."""
+        while True:
+            page = self._client.links_after(self._cursor, view=self._view)
+            for link in page["links"]:
+                self._join(self._enter(link["src"], link["src_key"]), self._enter(link["dst"], link["dst_key"]))
+            self._cursor, self.watermark = page["next"], page["watermark"]
+            if self.watermark is not None:
+                return self.watermark
+
+    def group(self, entity: str) -> "tuple[str, int] | None":
+        """The id and the size of its group, or None for an unknown name."""
+        if entity not in self._first_ids:
+            return None
+        id = self._root(self._first_ids[entity])
+        return id, self._sizes[id]
+
+    def _enter(self, entity: str, key: str) -> str:
+        if entity not in self._first_ids:
+            self._first_ids[entity], self._sizes[key] = key, 1
+        return self._root(self._first_ids[entity])
+
+    def _root(self, id: str) -> str:
+        while id in self._joined:
+            parent = self._joined[id]
+            self._joined[id] = id = self._joined.get(parent, parent)
+        return id
+
+    def _join(self, one: str, other: str) -> None:
+        if one != other:
+            kept, gone = sorted((one, other), key=lambda id: struct.unpack(">q", bytes.fromhex(id[:16])))
+            self._joined[gone] = kept
+            self._sizes[kept] += self._sizes.pop(gone)
 
 
 def _after_fork():
@@ -1053,8 +1131,8 @@ def _members_of(method, target):
         return ("text",) if id and method != "DELETE" else ("stored",)
     if collection == "views":
         return ("state", "where") if id and method != "DELETE" else ("views",)
-    if collection == "backups":
-        return ("state", "to") if id and method != "DELETE" else ("backups",)
+    if collection in ("backups", "exports"):
+        return ("state", "to") if id and method != "DELETE" else (collection,)
     if collection == "assets":
         return ("csv",) if method == "GET" else ("rows",)
     if (method, collection) == ("PUT", "watches"):

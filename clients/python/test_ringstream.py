@@ -4,12 +4,14 @@ Needs openssl, pandas and networkx.
 """
 
 import contextlib
+import csv
 import datetime
 import gzip
 import http.client
 import http.server
 import multiprocessing
 import os
+import pathlib
 import pickle
 import secrets
 import socket
@@ -25,7 +27,7 @@ import unittest.mock
 import networkx
 import pandas
 
-from ringstream import Client, Listing, MissedAlerts, Refusal, UnknownEntity, to_networkx
+from ringstream import Client, Listing, Mirror, MissedAlerts, Refusal, UnknownEntity, to_networkx
 
 NODE = os.environ["RINGSTREAM_URL"].split(",")[0]
 
@@ -179,6 +181,26 @@ class ClientTest(unittest.TestCase):
         self.assertIn(id, [each["id"] for each in self.client.adopt_backups()])
         self.client.delete_backup(id)
         self.assertNotIn(id, [each["id"] for each in self.client.backups()])
+
+    def test_a_mirror_follows_the_groups_from_an_export(self) -> None:
+        id = "python-" + secrets.token_hex(4)
+        names = [self.hub + end for end in ("a", 'b,"x', "c", "d", "e", "f")]
+        self.client.send([{"src": names[0], "dst": names[1]}, {"src": names[2], "dst": names[3]}])
+        with tempfile.TemporaryDirectory() as store:
+            export = self.client.export_all(id, "file://" + store, format="csv")
+            rows = []
+            for path in pathlib.Path(store).glob("*/*/*.csv.gz"):
+                with gzip.open(path, "rt", encoding="utf-8", newline="") as file:
+                    rows += [(row["entity"], row["group"], row["size"]) for row in csv.DictReader(file)]
+        mirror = Mirror(self.client, export, rows)
+
+        self.client.send([{"src": names[i], "dst": names[i + 1]} for i in (1, 4, 3)])
+        mirror.catch_up()
+
+        self.assertEqual({mirror.group(name) for name in names}, {(self.client.group(names[0])["group"], 6)})
+        self.assertIn(id, [each["id"] for each in self.client.exports()])
+        self.client.delete_export(id)
+        self.assertNotIn(id, [each["id"] for each in self.client.exports()])
 
     def test_a_policy_is_set_and_removed(self):
         policy = {"kind": "aging", "max_links": 10**9, "except_tags": [], "min_age_seconds": 86_400}

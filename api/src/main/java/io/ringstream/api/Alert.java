@@ -89,7 +89,7 @@ public record Alert(
 
   /** An alert about a group states these fields even if they are null, and no other alert does. */
   @JsonAnyGetter
-  private Map<String, @Nullable Object> nullsOfAGroup() {
+  Map<String, @Nullable Object> nullsOfAGroup() {
     var nulls = new LinkedHashMap<String, @Nullable Object>();
     if (size != null && group == null) {
       nulls.put("group", null);

@@ -29,6 +29,7 @@ import io.ringstream.cli.local.NodeCommand;
 import io.ringstream.cli.local.TrainCommand;
 import io.ringstream.cli.query.ConnectedCommand;
 import io.ringstream.cli.query.ExportCommand;
+import io.ringstream.cli.query.ExportsCommand;
 import io.ringstream.cli.query.GroupCommand;
 import io.ringstream.cli.query.GroupsCommand;
 import io.ringstream.cli.query.HubsCommand;
@@ -111,6 +112,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       GroupsCommand.class,
       HubsCommand.class,
       ExportCommand.class,
+      ExportsCommand.class,
       ViewCommand.class,
       ConsoleCommand.class,
       WatchCommand.class,

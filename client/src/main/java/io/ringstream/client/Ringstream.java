@@ -444,6 +444,10 @@ public final class Ringstream implements AutoCloseable {
     return new Backups(transport, timeout);
   }
 
+  public GraphExports exports() {
+    return new GraphExports(transport, timeout);
+  }
+
   public Restores restores() {
     return new Restores(transport, timeout);
   }

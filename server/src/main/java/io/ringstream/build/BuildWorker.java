@@ -13,11 +13,13 @@ import io.ringstream.controller.protocol.BuildMessages.TaskStatus;
 import io.ringstream.directory.DirectoryServer;
 import io.ringstream.directory.ForestFolders;
 import io.ringstream.forest.bulk.BuildTask;
+import io.ringstream.forest.bulk.ExportTask;
 import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.DirectoryAssignment;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.StoredExport;
 import io.ringstream.platform.disk.DiskLedger;
 import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.loop.LoopRpc;
@@ -56,6 +58,7 @@ public final class BuildWorker {
   private final GenerationLinks.Reader links;
   private final DirectoryServer directory;
   private final DiskLedger ledger;
+  private final ExportOutput.Factory exports;
   private final ForestFolders folders;
   private final OutputStore store;
   private final BuildMemory memory;
@@ -74,7 +77,9 @@ public final class BuildWorker {
       long memoryBytes,
       GenerationLinks.Reader links,
       DirectoryServer directory,
-      DiskLedger ledger) {
+      DiskLedger ledger,
+      ExportOutput.Factory exports) {
+    this.exports = exports;
     this.endpoint = new LoopRpc(peers, loops.build());
     this.metadataCache = metadataCache;
     this.memoryBytes = memoryBytes;
@@ -145,11 +150,29 @@ public final class BuildWorker {
         output,
         directory::discard,
         onArrival ->
-            id.step() == 0
-                ? readLinks(request, output, onArrival)
-                : new BlockTaskDriver(
-                    BuildTask.create(request.spec(), request.step(), id.task(), output),
-                    new BlockFetcher(endpoint, request, replySize(request), onArrival)));
+            switch (request.step().kind()) {
+              case CONTRACT -> readLinks(request, output, onArrival);
+              case EXPORT -> export(request, output, onArrival);
+              default ->
+                  new BlockTaskDriver(
+                      BuildTask.create(request.spec(), request.step(), id.task(), output),
+                      new BlockFetcher(endpoint, request, replySize(request), onArrival));
+            });
+  }
+
+  private TaskDriver export(RunTask request, OutputWriter output, Runnable wake) {
+    TaskId id = request.id();
+    StoredExport export =
+        metadataCache
+            .metadata()
+            .forests()
+            .exportWithBuild(id.generation())
+            .orElseThrow(BuildWorker::noSuchBuild);
+    return new ExportTaskDriver(
+        new ExportTask(request.spec(), id.task(), output),
+        new BlockFetcher(endpoint, request, replySize(request), wake),
+        span -> links.read(id.generation(), id.task(), span, ExportTaskDriver.SLICE_LINKS),
+        exports.open(export, id, () -> endpoint.loop().execute(wake)));
   }
 
   private ReplySize replySize(RunTask request) {
@@ -188,7 +211,7 @@ public final class BuildWorker {
     return store
         .find(request.id())
         .filter(output -> output.channels().size() == output.result().sent().size())
-        .filter(output -> output.hasBaseFiles() || !request.step().isLast());
+        .filter(output -> output.hasBaseFiles() || !request.step().writesBase());
   }
 
   private CompletableFuture<RpcRequest.Done> handOver(HandOverBase request) {
@@ -215,9 +238,13 @@ public final class BuildWorker {
     return metadataCache
         .metadata()
         .forests()
-        .generation(id.generation())
-        .orElseThrow(() -> RpcException.declined("this node's metadata has no such build"))
+        .build(id.generation())
+        .orElseThrow(BuildWorker::noSuchBuild)
         .directory();
+  }
+
+  private static RpcException noSuchBuild() {
+    return RpcException.declined("this node's metadata has no such build");
   }
 
   private Optional<TaskAttempt> running(long generation) {
@@ -226,7 +253,7 @@ public final class BuildWorker {
 
   private void requireBuilding(long generation) {
     if (!arrange(metadataCache.metadata()).contains(generation)) {
-      throw RpcException.declined("this node's metadata has no such build");
+      throw noSuchBuild();
     }
   }
 
@@ -235,10 +262,7 @@ public final class BuildWorker {
    */
   private Set<Long> arrange(ClusterMetadata metadata) {
     Set<Long> building =
-        metadata.forests().generations().stream()
-            .filter(generation -> generation.directory().awaitsBase())
-            .map(ForestGeneration::id)
-            .collect(Collectors.toSet());
+        metadata.forests().builds().stream().map(ForestGeneration::id).collect(Collectors.toSet());
     for (TaskAttempt attempt : attempts.values()) {
       if (!attempt.hasEnded() && !building.contains(attempt.id().generation())) {
         attempt.abandon();

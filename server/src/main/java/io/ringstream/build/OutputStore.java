@@ -79,7 +79,14 @@ final class OutputStore {
   boolean hasOnlyGenerationsOf(ClusterMetadata metadata) {
     Set<Long> onDisk = generations;
     return onDisk != null
-        && onDisk.stream().allMatch(id -> metadata.forests().generation(id).isPresent());
+        && onDisk.stream()
+            .allMatch(
+                id ->
+                    metadata
+                        .forests()
+                        .generation(id)
+                        .or(() -> metadata.forests().build(id))
+                        .isPresent());
   }
 
   /** Durably deletes the files of all other generations, and loads what a restart has left. */

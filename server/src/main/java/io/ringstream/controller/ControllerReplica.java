@@ -137,6 +137,7 @@ public final class ControllerReplica {
     TokenRequests.serve(leader);
     HistoryRequests.serve(leader);
     ViewRequests.serve(leader);
+    ExportRequests.serve(leader);
     new IngestFileUpdater(this::activeController).serve(endpoint);
     new RestoreUpdater(this::activeController).serve(endpoint);
     new BackupUpdater(this::activeController).serve(endpoint);

@@ -2,6 +2,7 @@ package io.ringstream.controller;
 
 import io.ringstream.controller.build.BackgroundFolds;
 import io.ringstream.controller.build.BuildReconciler;
+import io.ringstream.controller.build.ExportReconciler;
 import io.ringstream.controller.build.FoldPlanner;
 import io.ringstream.controller.job.JobScheduler;
 import io.ringstream.controller.reconcile.BusyNodeDetector;
@@ -116,6 +117,7 @@ final class Reconcilers {
   /** A ring starts above a base, so builds come first. Only committed builds are given tasks. */
   private void runGenerations(NextControllerState pendingState, ClusterMetadata committed) {
     builds.reconcile(pendingState);
+    new ExportReconciler(builds).reconcile(pendingState);
     builds.drive(committed);
     ring.reconcile(pendingState);
   }

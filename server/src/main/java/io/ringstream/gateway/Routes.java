@@ -32,6 +32,7 @@ import io.ringstream.api.Revision;
 import io.ringstream.gateway.admission.AdmissionControl;
 import io.ringstream.gateway.endpoints.AuditEndpoint;
 import io.ringstream.gateway.endpoints.BackupEndpoints;
+import io.ringstream.gateway.endpoints.ExportEndpoints;
 import io.ringstream.gateway.endpoints.GroupQueryEndpoints;
 import io.ringstream.gateway.endpoints.IngestEndpoint;
 import io.ringstream.gateway.endpoints.IngestFileEndpoints;
@@ -267,6 +268,20 @@ public final class Routes {
     addSubject("/v1/backups/{id}", ADMINISTER, LISTING, stored::find);
     add(DELETE, "/v1/backups/{id}", ADMINISTER, 202, LISTING, List.of("forget"), stored::delete);
     add(PUT, "/v1/backup-adoption", ADMINISTER, 200, LISTING, NONE, stored::adopt);
+
+    var exports = new ExportEndpoints(cluster);
+    add(GET, "/v1/exports", ADMINISTER, 200, LISTING, NONE, _ -> cluster.exports().list());
+    add(PUT, "/v1/exports/{id}", ADMINISTER, 202, LISTING, NONE, exports::start);
+    addSubject("/v1/exports/{id}", ADMINISTER, LISTING, exports::find);
+    add(DELETE, "/v1/exports/{id}", ADMINISTER, 200, LISTING, NONE, exports::delete);
+    add(
+        GET,
+        "/v1/changes/links",
+        ASK,
+        200,
+        COSTLY,
+        List.of("view", "cursor", "limit"),
+        exports::links);
 
     BackupEndpoints backups = new BackupEndpoints(cluster);
     add(GET, "/v1/backup", ADMINISTER, 200, LIGHT, NONE, backups::begin);

@@ -108,7 +108,8 @@ public record ClusterMetadata(
         new Forests(
             Map.of(Forest.MAIN_VIEW, new Forest(ForestGeneration.empty(1, 0, shards.size()), null)),
             Map.of(),
-            1),
+            1,
+            List.of()),
         new JobList(List.of(), 0, List.of(), List.of()),
         new Retention(Map.of(), Map.of(), List.of()),
         new Naming(Map.of(), Map.of()),
@@ -239,7 +240,8 @@ public record ClusterMetadata(
   /**
    * Returns this metadata without the first {@code through} jobs, except those that are still
    * needed: the mutes in force, the failed taggings, the last job that took effect (by number, and
-   * by watermark), the last purged cut, and each policy's latest cuts.
+   * by watermark, and of those that are no taggings), the last purged cut, and each policy's latest
+   * cuts.
    */
   public ClusterMetadata retiring(int through) {
     var needed = new HashSet<Integer>(Set.of(jobs.lastPurgedCut()));
@@ -251,6 +253,10 @@ public record ClusterMetadata(
         .max(
             Comparator.comparingLong(
                 job -> job.state() instanceof JobRecord.Done done ? done.watermark() : 0))
+        .ifPresent(job -> needed.add(job.number()));
+    jobs.between(0, through).reversed().stream()
+        .filter(job -> job.counts() && job.kind() != Job.Kind.TAGGING)
+        .findFirst()
         .ifPresent(job -> needed.add(job.number()));
     for (String name : retention.policies().keySet()) {
       jobs.cutsOfPolicy(name).reversed().stream()
@@ -285,6 +291,7 @@ public record ClusterMetadata(
           copy.realms = Map.of();
           copy.ingestFiles = Map.of();
           copy.backups = BackupCatalog.EMPTY;
+          copy.exports = List.of();
         });
   }
 
@@ -487,6 +494,20 @@ public record ClusterMetadata(
 
   public ClusterMetadata withBackups(BackupCatalog catalog) {
     return edit(copy -> copy.backups = catalog);
+  }
+
+  public ClusterMetadata withExports(List<StoredExport> all) {
+    return edit(copy -> copy.exports = List.copyOf(all));
+  }
+
+  /** Replaces the export that has the same id. */
+  public ClusterMetadata with(StoredExport changed) {
+    long build = changed.attempt() == null ? 0 : changed.begun().build();
+    return withExports(
+            forests.exports().stream()
+                .map(it -> it.id().equals(changed.id()) ? changed : it)
+                .toList())
+        .edit(copy -> copy.lastGenerationId = Math.max(copy.lastGenerationId, build));
   }
 
   public ClusterMetadata withRealms(Map<String, StoredRealm> all) {

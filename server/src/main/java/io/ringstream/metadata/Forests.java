@@ -4,16 +4,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The main forest and those of the views, each with its generations.
  *
  * @param views the definitions of all forests but the main one, by id
- * @param lastGenerationId how many generations all forests have had
+ * @param lastGenerationId how many generations all forests have had, and builds of exports
+ * @param exports oldest first
  */
 public record Forests(
-    Map<String, Forest> byView, Map<String, StoredView> views, long lastGenerationId) {
+    Map<String, Forest> byView,
+    Map<String, StoredView> views,
+    long lastGenerationId,
+    List<StoredExport> exports) {
 
   public Forest forest(String view) {
     return Objects.requireNonNull(byView.get(view), view);
@@ -73,6 +78,30 @@ public record Forests(
 
   public Optional<ForestGeneration> generation(long id) {
     return generations().stream().filter(generation -> generation.id() == id).findFirst();
+  }
+
+  /** The one export that is being built. */
+  public Optional<StoredExport> exporting() {
+    return exports.stream().filter(it -> it.phase() == StoredExport.Phase.BUILDING).findFirst();
+  }
+
+  public Optional<StoredExport> exportWithBuild(long id) {
+    return exporting().filter(export -> export.begun().build() == id);
+  }
+
+  /** The generations that await a base, and a stand-in for the export that may run. */
+  public List<ForestGeneration> builds() {
+    Optional<ForestGeneration> ofExport =
+        exporting()
+            .filter(_ -> building() == null)
+            .flatMap(export -> generation(export.begun().source()).map(export::asGeneration));
+    return Stream.concat(generations().stream(), ofExport.stream())
+        .filter(generation -> generation.directory().awaitsBase())
+        .toList();
+  }
+
+  public Optional<ForestGeneration> build(long id) {
+    return builds().stream().filter(build -> build.id() == id).findFirst();
   }
 
   /** Returns the generation of that ring epoch, if the epoch is still current. */

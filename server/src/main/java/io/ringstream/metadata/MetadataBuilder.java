@@ -23,6 +23,7 @@ final class MetadataBuilder {
   Map<String, Forest> forests;
   Map<String, StoredView> views;
   long lastGenerationId;
+  List<StoredExport> exports;
   List<JobRecord> jobs;
   int retiredJobs;
   Map<String, StoredHold> holds;
@@ -60,6 +61,7 @@ final class MetadataBuilder {
     forests = from.forests().byView();
     views = from.forests().views();
     lastGenerationId = from.forests().lastGenerationId();
+    exports = from.forests().exports();
     jobs = from.jobs().all();
     retiredJobs = from.jobs().retired();
     holds = from.retention().holds();
@@ -114,7 +116,7 @@ final class MetadataBuilder {
         key,
         new Membership(members, draining, removed, slow, busy, stopping, zones, certificates),
         new Placements(control, shards, routing),
-        new Forests(forests, views, lastGenerationId),
+        new Forests(forests, views, lastGenerationId, exports),
         new JobList(jobs, retiredJobs, failedTaggings, retiredFailures),
         new Retention(holds, policies, knownTags),
         new Naming(realms, ingestFiles),

@@ -69,6 +69,8 @@ public sealed interface MetadataChange {
 
   record IngestFileOfKey(String key, @Nullable IngestFile file) implements MetadataChange {}
 
+  record Exports(List<StoredExport> all) implements MetadataChange {}
+
   record Backups(BackupCatalog catalog) implements MetadataChange {}
 
   record Tokens(AccessTokens tokens) implements MetadataChange {}

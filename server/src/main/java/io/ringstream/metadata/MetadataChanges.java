@@ -98,6 +98,7 @@ public final class MetadataChanges {
       case MetadataChange.RealmName it -> next.realms = with(next.realms, it.realm(), it.entry());
       case MetadataChange.IngestFileOfKey it ->
           next.ingestFiles = with(next.ingestFiles, it.key(), it.file());
+      case MetadataChange.Exports it -> next.exports = it.all();
       case MetadataChange.Backups it -> next.backups = it.catalog();
       case MetadataChange.Tokens it -> next.accessTokens = it.tokens();
       case MetadataChange.SignOnRegistration it ->
@@ -151,6 +152,7 @@ public final class MetadataChanges {
     compareById(each -> each.retention().policies(), MetadataChange.Policy::new);
     compareById(each -> each.naming().realms(), MetadataChange.RealmName::new);
     compareById(each -> each.naming().ingestFiles(), MetadataChange.IngestFileOfKey::new);
+    compareWhole(it -> new MetadataChange.Exports(it.forests().exports()));
     compareWhole(it -> new MetadataChange.Backups(it.backups()));
     compareWhole(it -> new MetadataChange.Tokens(it.access().tokens()));
     compareWhole(it -> new MetadataChange.SignOnRegistration(it.access().signOn().registration()));

@@ -54,7 +54,9 @@ record StoredMetadata(
     @Since(FeatureLevels.SECOND) List<ClockJump> clockJumps,
     @Since(FeatureLevels.SECOND) @Nullable NodeCertificates certificates,
     @Since(FeatureLevels.THIRD) List<BusyNode> busy,
-    @Since(FeatureLevels.THIRD) List<String> knownTags) {
+    @Since(FeatureLevels.THIRD) List<String> knownTags,
+    @Since(FeatureLevels.THIRD) List<StoredExport> exports) {
+
   StoredMetadata {
     // Metadata versions saved by version 0.1 lack this field.
     slow = slow == null ? List.of() : slow;
@@ -62,6 +64,7 @@ record StoredMetadata(
     clockJumps = Objects.requireNonNullElse(clockJumps, List.of());
     busy = Objects.requireNonNullElse(busy, List.of());
     knownTags = Objects.requireNonNullElse(knownTags, List.of());
+    exports = Objects.requireNonNullElse(exports, List.of());
     signOn = Objects.requireNonNullElse(signOn, SignOnState.OFF);
     backups = Objects.requireNonNullElse(backups, BackupCatalog.EMPTY);
     featureLevel = Math.max(featureLevel, FeatureLevels.FIRST);
@@ -106,7 +109,8 @@ record StoredMetadata(
         from.clockJumps(),
         from.membership().certificates(),
         from.membership().busy(),
-        from.retention().knownTags());
+        from.retention().knownTags(),
+        from.forests().exports());
   }
 
   ClusterMetadata inParts() {
@@ -116,7 +120,7 @@ record StoredMetadata(
         key,
         new Membership(members, draining, removed, slow, busy, stopping, zones, certificates),
         new Placements(control, shards, routing),
-        new Forests(forests, views, lastGenerationId),
+        new Forests(forests, views, lastGenerationId, exports),
         new JobList(jobs, retiredJobs, failedTaggings, retiredFailures),
         new Retention(holds, policies, knownTags),
         new Naming(realms, ingestFiles),

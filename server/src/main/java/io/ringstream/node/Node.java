@@ -41,6 +41,11 @@ import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.protocol.WatchMessages.Watches;
 import io.ringstream.controller.rename.HoldCheck;
 import io.ringstream.directory.DirectoryServer;
+import io.ringstream.export.ExportContext;
+import io.ringstream.export.ExportCoordinator;
+import io.ringstream.export.ExportService;
+import io.ringstream.export.LinkFeed;
+import io.ringstream.export.ShardFiles;
 import io.ringstream.home.HomeServer;
 import io.ringstream.ingest.BatchRouter;
 import io.ringstream.ingest.RefusedBatchTable;
@@ -71,6 +76,7 @@ import io.ringstream.ring.RingNode;
 import io.ringstream.ring.protocol.RingMessages.LookupRequest;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ClusterApi.LinkQueries;
+import io.ringstream.service.Exports;
 import io.ringstream.service.FencingToken;
 import io.ringstream.service.SeenHistory;
 import io.ringstream.service.SignOnApi;
@@ -222,6 +228,13 @@ public final class Node implements ClusterApi {
             world.ledger(),
             world.counters());
     new HomeServer(config, incarnation, world.peers(), loops, metadataCache, directory);
+    var exporting =
+        new ExportContext(
+            config.id(),
+            controller,
+            world.backupStores(),
+            Suppliers.memoize(() -> world.newBlockingLoop().apply("export")));
+    new ExportCoordinator(exporting, metadataCache, replicaHandle::isActive).start();
     this.builds =
         new BuildWorker(
             config.data(),
@@ -231,7 +244,8 @@ public final class Node implements ClusterApi {
             world.forest().buildBytes(),
             shards.generationLinks(),
             directory,
-            world.ledger());
+            world.ledger(),
+            (export, task, wake) -> new ShardFiles(exporting, export, task, wake));
     this.dispatch =
         new BatchRouter(main, metadataCache, new SplittableRandom(random.nextLong()), clock);
     this.refusedBatches = new RefusedBatchTable(main, metadataCache::ready);
@@ -439,6 +453,14 @@ public final class Node implements ClusterApi {
   @Override
   public StoredBackups storedBackups() {
     return asMember(new StoredBackupService(controller, this::nowMillis));
+  }
+
+  @Override
+  public Exports exports() {
+    var feed =
+        new LinkFeed(
+            new LoopRpc(world.peers(), world.loops().query()), metadataCache, groupQueries);
+    return asMember(new ExportService(controller, metadataCache, feed));
   }
 
   @Override

@@ -58,6 +58,8 @@ public interface ClusterApi extends GraphQueries {
 
   StoredBackups storedBackups();
 
+  Exports exports();
+
   Restores restores();
 
   Tokens tokens();

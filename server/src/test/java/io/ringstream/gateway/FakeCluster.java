@@ -36,6 +36,7 @@ import io.ringstream.service.Author;
 import io.ringstream.service.ClusterApi;
 import io.ringstream.service.ClusterApi.LinkQueries;
 import io.ringstream.service.ClusterApi.LinkQueries.Options;
+import io.ringstream.service.Exports;
 import io.ringstream.service.FencingToken;
 import io.ringstream.service.ReplyMemory;
 import io.ringstream.service.SeenHistory;
@@ -743,6 +744,11 @@ public final class FakeCluster
         return answer(restore, "findRestore");
       }
     };
+  }
+
+  @Override
+  public Exports exports() {
+    return new FakeExports(() -> answer(true, "exports"));
   }
 
   @Override

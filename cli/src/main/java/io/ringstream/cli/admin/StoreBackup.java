@@ -4,27 +4,22 @@ import io.ringstream.api.StoredBackup;
 import io.ringstream.backup.store.BackupLocation;
 import io.ringstream.cli.remote.Remote;
 import io.ringstream.cli.terminal.Exit;
+import io.ringstream.cli.terminal.Formatting;
 import io.ringstream.cli.terminal.Terminal;
 import io.ringstream.client.Ringstream;
 import java.io.IOException;
 import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Has the nodes write a backup to a store, and waits for it. */
 final class StoreBackup {
-  private static final DateTimeFormatter TIME_AS_ID =
-      DateTimeFormatter.ofPattern("uuuuMMdd-HHmmss-SSS", Locale.ROOT).withZone(ZoneOffset.UTC);
-
   private StoreBackup() {}
 
   /** Returns the exit status. */
   static int run(Remote remote, String store, @Nullable String chosenId, boolean full)
       throws IOException {
     String to = BackupLocation.parse(store).url();
-    String id = chosenId == null ? TIME_AS_ID.format(Instant.now()) : chosenId;
+    String id = chosenId == null ? Formatting.timeAsId(Instant.now()) : chosenId;
     Terminal terminal = remote.terminal();
     StoredBackup ended;
     try (Ringstream cluster = remote.locate(BackupCommand.TIMEOUT).connect()) {

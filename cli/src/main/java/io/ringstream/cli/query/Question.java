@@ -46,6 +46,10 @@ abstract class Question implements Callable<Integer> {
     }
   }
 
+  @Nullable String view() {
+    return view;
+  }
+
   void show(Answer answer, Consumer<Terminal> readably) {
     showPart(answer, readably.andThen(terminal -> terminal.note(standing(answer))));
   }

@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.joining;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.function.IntFunction;
@@ -103,6 +105,13 @@ public final class Formatting {
   public static String bar(double share) {
     int filled = (int) Math.round(Math.clamp(share, 0, 1) * BAR_WIDTH);
     return "[" + "#".repeat(filled) + ".".repeat(BAR_WIDTH - filled) + "] " + percent(share);
+  }
+
+  /** An id that sorts by time. */
+  public static String timeAsId(Instant time) {
+    return DateTimeFormatter.ofPattern("uuuuMMdd-HHmmss-SSS", Locale.ROOT)
+        .withZone(ZoneOffset.UTC)
+        .format(time);
   }
 
   public static String time(Instant time) {

@@ -9,6 +9,7 @@ import io.ringstream.controller.state.PausedForests;
 import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestBase;
 import io.ringstream.metadata.ForestGeneration;
+import io.ringstream.metadata.StoredExport;
 import io.ringstream.metadata.TableFold;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -106,6 +107,7 @@ public final class BackgroundFolds {
     ForestGeneration serving = metadata.forests().serving();
     return planner.mayKeepTable(metadata)
         && metadata.jobs().current().isEmpty()
+        && metadata.forests().exports().stream().allMatch(StoredExport::hasEnded)
         && !isBurst
         && !isLost.test(serving)
         && !metadata.hasOutgrown(serving);

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -105,6 +106,10 @@ final class BuildCoordinator {
     return Optional.ofNullable(plan).flatMap(BuildPlan::base);
   }
 
+  Optional<BuildPlan.Exported> exported() {
+    return Optional.ofNullable(plan).flatMap(BuildPlan::exported);
+  }
+
   Optional<BuildStatus> status() {
     return estimate().map(estimate -> new BuildStatus(estimate.progress(), estimate.counts()));
   }
@@ -143,7 +148,11 @@ final class BuildCoordinator {
       return;
     }
     observeNodes();
-    if (due.stream().allMatch(id -> id.step() == 0 || !ableReplicas(id.task()).isEmpty())) {
+    if (due.stream()
+        .allMatch(
+            id ->
+                requireNonNull(plan).shardOf(id).isPresent()
+                    || !ableReplicas(id.task()).isEmpty())) {
       lacksTableSinceMillis = Long.MAX_VALUE;
     } else {
       lacksTableSinceMillis = Math.min(lacksTableSinceMillis, endpoint.loop().nowMillis());
@@ -190,7 +199,13 @@ final class BuildCoordinator {
     if (plan == null || memoryBytes < plan.spec().memoryBytes()) {
       List<Long> positions = LongStream.of(committedBase().positions()).boxed().toList();
       int partitions = generation.directory().partitions().size();
-      var spec = new BuildSpec(positions, partitions, memoryBytes, tableSource());
+      var spec =
+          new BuildSpec(
+              positions,
+              partitions,
+              memoryBytes,
+              tableSource(),
+              metadata.forests().exportWithBuild(generation.id()).isPresent());
       plan =
           new BuildPlan(
               generation.id(),
@@ -235,7 +250,10 @@ final class BuildCoordinator {
         IntStream.range(0, current.spec().partitions()).allMatch(this::isStored)
             ? Optional.empty()
             : current.dueTasks(
-                result -> fileHolder(result).isEmpty() && !(isCommitted && isHandedOver(result)));
+                result ->
+                    !current.spec().exports()
+                        && fileHolder(result).isEmpty()
+                        && !(isCommitted && isHandedOver(result)));
     due = next.map(BuildPlan.DueTasks::tasks).orElse(List.of());
     if (next.isPresent() && !next.get().step().equals(loggedStep)) {
       loggedStep = next.get().step();
@@ -277,15 +295,18 @@ final class BuildCoordinator {
   }
 
   private List<Integer> candidates(BuildPlan current, TaskId id) {
-    int shard = current.part(id.task()).shard();
+    OptionalInt shard = current.shardOf(id);
     List<Integer> replicas =
-        id.step() == 0 ? metadata.placements().placement(shard).holders() : ableReplicas(id.task());
+        shard.isPresent()
+            ? metadata.placements().placement(shard.getAsInt()).holders()
+            : ableReplicas(id.task());
     Map<Boolean, List<Integer>> byHavingInput =
         metadata.fittestFirst(replicas).stream()
             .filter(node -> workers.containsKey(node) && workers.get(node).isUsable())
             .collect(
                 Collectors.partitioningBy(
-                    node -> id.step() > 0 || liveness.hasCompleteReplica(node, shard)));
+                    node ->
+                        shard.isEmpty() || liveness.hasCompleteReplica(node, shard.getAsInt())));
     List<Integer> able =
         Stream.concat(
                 locations.reliableAmong(requireNonNull(byHavingInput.get(true))).stream(),
@@ -299,7 +320,10 @@ final class BuildCoordinator {
     return requireNonNull(workers.get(node))
         .status()
         .filter(task -> task.id().equals(id))
-        .filter(task -> task.lacksRoom() || (id.step() == 0 && task.stalledMillis() > 0))
+        .filter(
+            task ->
+                task.lacksRoom()
+                    || (requireNonNull(plan).shardOf(id).isPresent() && task.stalledMillis() > 0))
         .isPresent();
   }
 

@@ -92,8 +92,8 @@ final class BuildEstimate {
       case OFFER, CHOOSE, HOOK, RENAME, CORE ->
           between(JOINING, LABELLING, 1 - Math.pow(LEFT_BY_A_STEP, step.number() + ofStep));
       case LABEL -> LABELLING;
-      case SCATTER -> between(SCATTERING, WRITING, ofStep);
-      case WRITE -> between(WRITING, COPYING, ofStep);
+      case SCATTER, ADDRESS -> between(SCATTERING, WRITING, ofStep);
+      case WRITE, EXPORT -> between(WRITING, COPYING, ofStep);
     };
   }
 
@@ -102,7 +102,8 @@ final class BuildEstimate {
       case CONTRACT -> JobStep.READING;
       case ORIENT, WEIGH, SETTLE -> JobStep.SETTLING;
       case OFFER, CHOOSE, HOOK, RENAME, CORE, LABEL -> JobStep.JOINING;
-      case SCATTER, WRITE -> plan.base().isPresent() ? JobStep.COPYING : JobStep.WRITING;
+      case SCATTER, WRITE, ADDRESS, EXPORT ->
+          plan.base().isPresent() ? JobStep.COPYING : JobStep.WRITING;
     };
   }
 

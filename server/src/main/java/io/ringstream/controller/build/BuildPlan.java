@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -45,6 +46,9 @@ final class BuildPlan {
 
   /** Tasks of one step that must run, and whose inputs can all be read. */
   record DueTasks(BuildStep step, List<TaskId> tasks) {}
+
+  /** The files of an export are named by the digest of all that they were made from. */
+  record Exported(long digest, long entities) {}
 
   private record PlannedStep(BuildStep step, long inputs, SortedMap<Integer, TaskResult> results) {
     long digest() {
@@ -84,6 +88,23 @@ final class BuildPlan {
   /** What that task of the first step reads. */
   ShardPart part(int task) {
     return ShardPart.of(spec, splits, task);
+  }
+
+  /** The shard whose links that task reads, if it reads any. */
+  OptionalInt shardOf(TaskId id) {
+    if (id.step() == 0) {
+      return OptionalInt.of(part(id.task()).shard());
+    }
+    return id.step() < steps.size() && steps.get(id.step()).step().kind() == BuildStep.Kind.EXPORT
+        ? OptionalInt.of(id.task())
+        : OptionalInt.empty();
+  }
+
+  Optional<Exported> exported() {
+    PlannedStep last = steps.getLast();
+    return last.step().kind() == BuildStep.Kind.EXPORT && isFinished(last)
+        ? Optional.of(new Exported(last.inputs(), last.step().left().entities()))
+        : Optional.empty();
   }
 
   /** The furthest step that has begun. */
@@ -140,7 +161,7 @@ final class BuildPlan {
   /** What the build has found, once every task of its last step has run. */
   Optional<ForestBase> base() {
     PlannedStep last = steps.getLast();
-    if (!last.step().isLast() || !isFinished(last)) {
+    if (!last.step().writesBase() || !isFinished(last)) {
       return Optional.empty();
     }
     Collection<TaskResult> read = results(0).values();

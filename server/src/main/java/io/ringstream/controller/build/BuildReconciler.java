@@ -90,7 +90,7 @@ public final class BuildReconciler implements BuildStatus.Source {
   /** Acts on committed metadata. It must be called after each change, and regularly. */
   public void drive(ClusterMetadata metadata) {
     var ended = new HashSet<>(coordinators.keySet());
-    for (ForestGeneration next : metadata.forests().generations()) {
+    for (ForestGeneration next : metadata.forests().builds()) {
       GenerationState state = next.state();
       if (state == GenerationState.BUILDING_BASE || state == GenerationState.COPYING_BASE) {
         ended.remove(next.id());
@@ -107,6 +107,10 @@ public final class BuildReconciler implements BuildStatus.Source {
   /** A node that has no room for the spill files of that generation's build. */
   public Optional<Integer> nodeWithoutRoom(ForestGeneration generation) {
     return of(generation).flatMap(BuildCoordinator::nodeWithoutRoom);
+  }
+
+  Optional<BuildPlan.Exported> exported(ForestGeneration build) {
+    return of(build).flatMap(BuildCoordinator::exported);
   }
 
   /** An estimate for all nodes together, or 0 if the generation has no build. */

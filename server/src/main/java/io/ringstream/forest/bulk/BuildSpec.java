@@ -13,9 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param memoryBytes what one task may use outside the heap. On the heap it uses at most 40 MB, and
  *     less with a smaller budget.
  * @param table null unless the build keeps a table of pairs
+ * @param exports it ends in the rows of an export, and not in a base
  */
 public record BuildSpec(
-    List<Long> positions, int partitions, long memoryBytes, @Since(3) @Nullable TableSource table) {
+    List<Long> positions,
+    int partitions,
+    long memoryBytes,
+    @Since(3) @Nullable TableSource table,
+    @Since(3) boolean exports) {
   private static final int MAX_CACHE_ENTRIES = 1 << 15;
 
   /** One task takes about as long over that many as the barriers of another round would. */
@@ -27,6 +32,11 @@ public record BuildSpec(
   /** A build that keeps no table. */
   public BuildSpec(List<Long> positions, int partitions, long memoryBytes) {
     this(positions, partitions, memoryBytes, null);
+  }
+
+  public BuildSpec(
+      List<Long> positions, int partitions, long memoryBytes, @Nullable TableSource table) {
+    this(positions, partitions, memoryBytes, table, false);
   }
 
   public int shards() {

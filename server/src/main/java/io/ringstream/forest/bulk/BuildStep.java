@@ -16,6 +16,8 @@ import java.util.stream.Stream;
  * <p>A build that has a table of pairs runs {@code ORIENT ORIENT WEIGH} before {@code SETTLE}, and
  * only its anchors take part from there until the names are written.
  *
+ * <p>An export ends with {@code ADDRESS EXPORT} in place of {@code SCATTER? WRITE}.
+ *
  * @param number counts the steps from 0
  * @param rounds the highest round so far
  * @param left the newest count of the entities, and of what the rounds have left
@@ -39,16 +41,21 @@ public record BuildStep(int number, Kind kind, int round, int rounds, TaskSummar
     CORE,
     LABEL,
     SCATTER,
-    WRITE
+    WRITE,
+    ADDRESS,
+    EXPORT
   }
 
   /** What the tasks of the step with that number sent on one channel. */
   public record Input(int step, Channel channel) {}
 
-  /** Task n belongs to partition n, or in the first step to shard n, unless shards are split. */
+  /**
+   * Task n belongs to partition n. If it reads links it belongs to shard n, unless shards are
+   * split.
+   */
   public int tasks(BuildSpec spec) {
     return switch (kind) {
-      case CONTRACT -> spec.shards();
+      case CONTRACT, EXPORT -> spec.shards();
       case CORE -> 1;
       default -> spec.partitions();
     };
@@ -59,8 +66,12 @@ public record BuildStep(int number, Kind kind, int round, int rounds, TaskSummar
     return kind == Kind.CORE;
   }
 
-  /** Only the last step writes files of the base. Each task writes all those of its partition. */
   public boolean isLast() {
+    return writesBase() || kind == Kind.EXPORT;
+  }
+
+  /** Each of its tasks writes all files of its partition. */
+  public boolean writesBase() {
     return kind == Kind.WRITE;
   }
 
@@ -87,7 +98,8 @@ public record BuildStep(int number, Kind kind, int round, int rounds, TaskSummar
       case LABEL ->
           withWeights(
               spec, round - 1, back(1, Channel.LABELS), ofRound(spec, round, Channel.VERTICES));
-      case SCATTER, WRITE -> inputsAboutNames(spec);
+      case SCATTER, WRITE, ADDRESS -> inputsAboutNames(spec);
+      case EXPORT -> List.of(back(1, Channel.ROWS));
     };
   }
 
@@ -128,9 +140,10 @@ public record BuildStep(int number, Kind kind, int round, int rounds, TaskSummar
       case CORE, LABEL ->
           nextLabelRound() > 0
               ? then(Kind.LABEL, nextLabelRound(), left)
-              : then(scatters(spec) ? Kind.SCATTER : Kind.WRITE, 0, left);
+              : then(afterLabels(spec), 0, left);
       case SCATTER -> then(Kind.WRITE, 0, left);
-      case WRITE -> throw new IllegalStateException("the build has ended");
+      case ADDRESS -> then(Kind.EXPORT, 0, left);
+      case WRITE, EXPORT -> throw new IllegalStateException("the build has ended");
     };
   }
 
@@ -142,6 +155,13 @@ public record BuildStep(int number, Kind kind, int round, int rounds, TaskSummar
 
   private int nextLabelRound() {
     return kind == Kind.CORE ? round : round - 1;
+  }
+
+  private static Kind afterLabels(BuildSpec spec) {
+    if (spec.exports()) {
+      return Kind.ADDRESS;
+    }
+    return scatters(spec) ? Kind.SCATTER : Kind.WRITE;
   }
 
   private static boolean scatters(BuildSpec spec) {

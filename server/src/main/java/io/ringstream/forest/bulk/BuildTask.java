@@ -20,7 +20,8 @@ public interface BuildTask extends AutoCloseable {
   static BuildTask create(BuildSpec spec, BuildStep step, int task, TaskOutput output) {
     var context = new TaskContext(spec, task, output);
     return switch (step.kind()) {
-      case CONTRACT -> throw new IllegalArgumentException("the first step reads links");
+      case CONTRACT, EXPORT -> throw new IllegalArgumentException("that step reads links");
+      case ADDRESS -> new AddressTask(context);
       case ORIENT -> new OrientTask(context, step.number());
       case WEIGH -> new WeighTask(context);
       case SETTLE -> new SettleTask(context);

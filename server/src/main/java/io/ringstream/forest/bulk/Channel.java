@@ -60,7 +60,10 @@ public enum Channel {
   ENTRIES(6),
 
   /** vertex. It has become an anchor. */
-  ANCHORS(2);
+  ANCHORS(2),
+
+  /** a link with the name at its end | the group's label, as a vertex | the group's size */
+  ROWS(4);
 
   final int width;
 

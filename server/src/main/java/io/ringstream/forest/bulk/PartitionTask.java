@@ -57,7 +57,10 @@ abstract class PartitionTask implements BuildTask {
 
   /** The same by that many first words. */
   final RecordSorter collectSorted(Channel channel, int keyWords, double eighths) {
-    RecordSorter sorter = context.newVertexSorter(channel, keyWords, eighths);
+    return collectSorted(channel, context.newVertexSorter(channel, keyWords, eighths));
+  }
+
+  final RecordSorter collectSorted(Channel channel, RecordSorter sorter) {
     collect(channel, sorter::add);
     sorters = ObjectArrays.concat(sorters, sorter);
     return sorter;

@@ -20,11 +20,12 @@ final class RecordSender {
   RecordSender(Channel channel, BuildSpec spec, TaskOutput output) {
     this.channel = channel;
     this.output = output;
-    long share = Math.min(MAX_BUFFERED_BYTES, spec.memoryBytes()) / spec.partitions();
+    int tasks = channel == Channel.ROWS ? spec.shards() : spec.partitions();
+    long share = Math.min(MAX_BUFFERED_BYTES, spec.memoryBytes()) / tasks;
     int records = Math.clamp(share, channel.recordBytes(), MAX_BLOCK_BYTES) / channel.recordBytes();
     blockLongs = records * channel.width;
-    blocks = new long[spec.partitions()][0];
-    ends = new int[spec.partitions()];
+    blocks = new long[tasks][0];
+    ends = new int[tasks];
     bytes = ByteBuffer.allocate(blockLongs * Long.BYTES).order(BYTE_ORDER);
   }
 

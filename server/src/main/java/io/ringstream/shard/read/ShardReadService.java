@@ -10,6 +10,7 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.MetadataCache;
+import io.ringstream.metadata.StoredExport;
 import io.ringstream.metadata.TableFold;
 import io.ringstream.model.Chunk;
 import io.ringstream.model.LinkAddress;
@@ -95,6 +96,7 @@ public final class ShardReadService {
     query.serveReadOnly(Fetch.class, request -> fetch(query.loop(), request));
     scan.answerReadOnly(
         Export.class, new BackupReader(scan.loop(), metadataCache, replicas)::export);
+    scan.answerReadOnly(FeedPairs.class, request -> request.answer(this::readAll, scan.loop()));
     scan.serveReadOnly(CountMatches.class, request -> countMatches(scan.loop(), request));
     metadataCache.watch(feed.loop(), this::forgetOutdated);
   }
@@ -109,7 +111,7 @@ public final class ShardReadService {
     if (metadata.forests().views().isEmpty()) {
       sharedByFeeds.clear();
     }
-    if (metadata.forests().generations().stream().noneMatch(it -> it.directory().awaitsBase())) {
+    if (metadata.forests().builds().isEmpty()) {
       sharedByBuilds.clear();
     }
   }
@@ -124,16 +126,30 @@ public final class ShardReadService {
 
   /** See {@link GenerationLinks.Reader}. */
   public GenerationLinks readFor(long generation, int shard, PositionRange span, int maxLinks) {
-    return readFor(generation, shard, span, maxLinks, sharedByBuilds);
+    StoredExport export =
+        metadataCache.metadata().forests().exportWithBuild(generation).orElse(null);
+    return export == null
+        ? readFor(generation, shard, span, maxLinks, sharedByBuilds, true)
+        : readAll(export.begun().source(), shard, span, maxLinks);
+  }
+
+  /** Also the links that the generation has taken from a table of pairs. */
+  private GenerationLinks readAll(long generation, int shard, PositionRange span, int maxLinks) {
+    return readFor(generation, shard, span, maxLinks, sharedByBuilds, false);
   }
 
   private GenerationLinks readFor(
-      long generation, int shard, PositionRange asked, int maxLinks, SharedChunks shared) {
+      long generation,
+      int shard,
+      PositionRange asked,
+      int maxLinks,
+      SharedChunks shared,
+      boolean skipsFolded) {
     ClusterMetadata metadata = metadataCache.metadata();
     ShardStateMachine replica = replicas.apply(shard);
     ForestGeneration reader = generation(metadata, generation);
     LinkStore store = replica.store();
-    TableFold fold = reader.directory().fold();
+    TableFold fold = skipsFolded ? reader.directory().fold() : null;
     boolean isRefolded = fold != null && asked.from() < fold.firstNew(shard);
     PositionRange span =
         isRefolded
@@ -231,7 +247,8 @@ public final class ShardReadService {
         request.shard(),
         span,
         maxLinksOf(request),
-        sharedByFeeds);
+        sharedByFeeds,
+        true);
   }
 
   private BundleBuilder beginBundle(Feed request, int links) {
