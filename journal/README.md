@@ -250,3 +250,9 @@ result was measured alone, *tests* if failures were reproduced, *simulated* if t
 | [Reading only what a predicate can match](pushdown.md) | Yes | Before and after |
 | [A cut that drops nothing builds nothing](empty-cuts.md) | Yes | Before and after |
 | [What rounds that can be done again still need](redoing-rounds.md) | Not built | Reasoned |
+
+## The feed of 0.4
+
+| Decision | Stands | Evidence |
+|---|---|---|
+| [An export is a build without a generation](exports.md) | Yes | Tests, and single runs |
