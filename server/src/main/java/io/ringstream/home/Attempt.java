@@ -1,5 +1,6 @@
 package io.ringstream.home;
 
+import io.ringstream.metadata.StageAssignment;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.codec.Since;
 import java.util.List;
@@ -11,8 +12,10 @@ import org.jspecify.annotations.Nullable;
  * entered} it. So a home that hears of a later attempt can tell what became of its last one,
  * however many rounds have passed it by.
  *
- * @param number counts from 1 in each ring epoch
- * @param kept the last attempt that ended. All between that one and this were abandoned.
+ * @param number counts from 1 in each ring epoch. A head that takes over begins above all earlier
+ *     heads.
+ * @param kept the last attempt that ended, and for a new head the last that the ring has. All
+ *     between that one and this were abandoned.
  * @param out the nodes that it does without
  * @param lineup the version of the head's lineup
  * @param wholeFrom every home has had all its names from this era on. For earlier ones it must look
@@ -46,6 +49,10 @@ public record Attempt(
   /** Below feature level 3 there is no attempt, and no node is out. */
   public static List<Integer> outOf(@Nullable Attempt attempt) {
     return attempt == null ? List.of() : attempt.out;
+  }
+
+  boolean isOfLaterHeadThan(long other) {
+    return StageAssignment.termOf(number) > StageAssignment.termOf(other);
   }
 
   public boolean isRepeat() {

@@ -58,8 +58,7 @@ final class FeederCache implements AutoCloseable {
    */
   void follow(long newestEpoch, int newestRetired) {
     if (newestEpoch > ringEpoch) {
-      lapsedMarks.set(Math.min(retired + markOffset, lastMark + 1), lastMark + 1);
-      markOffset = lastMark + 1 - newestRetired;
+      lapseUnretired(newestRetired);
       attempt = 0;
     }
     ringEpoch = newestEpoch;
@@ -83,8 +82,14 @@ final class FeederCache implements AutoCloseable {
     return !closed && id.ringEpoch() == ringEpoch;
   }
 
-  /** Notes an attempt of this ring epoch, and returns whether no later one is known. */
+  /**
+   * Notes an attempt of this ring epoch, and returns whether no later one is known. A new head may
+   * undo rounds that had ended, so their names lapse.
+   */
   boolean enter(@Nullable Attempt next) {
+    if (next != null && next.isOfLaterHeadThan(attempt)) {
+      lapseUnretired(retired);
+    }
     attempt = Math.max(attempt, next == null ? 0 : next.number());
     return next == null || next.number() == attempt;
   }
@@ -94,6 +99,11 @@ final class FeederCache implements AutoCloseable {
     closed = true;
     names.close();
     sets.close();
+  }
+
+  private void lapseUnretired(int newestRetired) {
+    lapsedMarks.set(Math.min(retired + markOffset, lastMark + 1), lastMark + 1);
+    markOffset = lastMark + 1 - newestRetired;
   }
 
   static boolean fits(int stage, long size) {

@@ -59,20 +59,25 @@ final class Home {
 
   /**
    * Call this before anything that is done for an attempt. If that is a later one, the home first
-   * keeps or drops the names of its last. Returns false if the attempt is over.
+   * drops the names of all that were not kept. Returns false if the attempt is over.
    */
   boolean enter(@Nullable Attempt next) {
     if (next == null || next.number() <= attempt) {
       return next == null || next.number() == attempt;
     }
     if (attempt > next.kept()) {
-      memtable.dropProvisional();
+      if (!memtable.canUndoAfter(next.kept())) {
+        return false;
+      }
+      memtable.undoAfter(next.kept());
+      claimedEra = Math.min(claimedEra, memtable.newestEra());
+      claimedWatermark = Long.MIN_VALUE;
       unbound = 0;
       failWaiters("that attempt was abandoned");
     }
     checkState(unbound == 0, "attempt %s ended with %s unbound names", attempt, unbound);
     attempt = next.number();
-    memtable.beginAttempt();
+    memtable.beginAttempt(attempt);
     return true;
   }
 
@@ -192,7 +197,7 @@ final class Home {
 
   /** Notes that the runs have one more era, and returns its number. */
   int retireOldest() {
-    memtable.begin(erasOnDisk + 1);
+    memtable.end(erasOnDisk);
     return erasOnDisk++;
   }
 

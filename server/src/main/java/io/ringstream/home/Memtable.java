@@ -48,7 +48,13 @@ final class Memtable implements AutoCloseable {
   /** More than the head has messages in the ring. */
   private static final int MAX_WATERMARKS = 1024;
 
+  /** The same holds for the rounds that a head has ended and the builder lacks. */
+  private static final int MAX_ATTEMPTS = 1024;
+
   private final int budget;
+
+  /** The table as each of the latest attempts found it. One that changed nothing is left out. */
+  private final TreeMap<Long, AttemptStart> attemptStarts = new TreeMap<>();
 
   /** For each watermark towards which windows were fed, the first entry that they could add. */
   private final TreeMap<Long, Long> firstEntries = new TreeMap<>();
@@ -64,6 +70,8 @@ final class Memtable implements AutoCloseable {
 
   private int firstEra;
   private int releasedEras;
+  private int endedEras;
+  private long lastForgottenAttempt;
   private long next = 1;
 
   /** The first entry of the attempt under way, if that can be abandoned. */
@@ -75,6 +83,8 @@ final class Memtable implements AutoCloseable {
   // This field only keeps the compiler from removing the reads that prefetch.
   @SuppressWarnings("UnusedVariable")
   private long prefetched;
+
+  private record AttemptStart(long entry, int newestEra) {}
 
   /** A smaller buffer, which the writers of the eras before that one may still be reading. */
   private record Outgrown(OffHeapMemory memory, int endEra) {}
@@ -114,6 +124,7 @@ final class Memtable implements AutoCloseable {
 
   /** Ends an era. Any thread may read the result, until the era is released. */
   Era end(int era) {
+    endedEras = Math.max(endedEras, era + 1);
     return new Era(era, begin(era), begin(era + 1));
   }
 
@@ -162,13 +173,32 @@ final class Memtable implements AutoCloseable {
     return found;
   }
 
-  /** Keeps all entries so far. Those that follow are provisional. */
-  void beginAttempt() {
+  /** The entries that follow are provisional. */
+  void beginAttempt(long attempt) {
     firstProvisional = next;
+    var start = new AttemptStart(next, newestEra());
+    if (!attemptStarts.isEmpty() && attemptStarts.lastEntry().getValue().equals(start)) {
+      attemptStarts.pollLastEntry();
+    }
+    attemptStarts.put(attempt, start);
+    if (attemptStarts.size() > MAX_ATTEMPTS) {
+      lastForgottenAttempt = attemptStarts.pollFirstEntry().getKey();
+    }
   }
 
-  /** Removes the provisional entries. A bucket's filter keeps their bits, which does no harm. */
-  void dropProvisional() {
+  boolean canUndoAfter(long attempt) {
+    return attempt >= lastForgottenAttempt;
+  }
+
+  /**
+   * Removes the entries of all later attempts, and an era that they began. A bucket's filter keeps
+   * their bits, which does no harm.
+   */
+  void undoAfter(long attempt) {
+    AttemptStart start = attemptStarts.higherEntry(attempt).getValue();
+    attemptStarts.tailMap(attempt, false).clear();
+    eraStarts = Arrays.copyOf(eraStarts, Math.max(start.newestEra(), endedEras) - firstEra + 1);
+    firstProvisional = start.entry();
     checkState(
         firstProvisional >= eraStarts[eraStarts.length - 1],
         "an era has ended with names of an abandoned attempt");

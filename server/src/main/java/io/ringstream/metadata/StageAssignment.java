@@ -24,4 +24,9 @@ public record StageAssignment(int host, long incarnation, @Since(FeatureLevels.T
   public long firstNumber() {
     return term << Integer.SIZE;
   }
+
+  /** The term in which the head took over that gave out this number. */
+  public static long termOf(long number) {
+    return number >>> Integer.SIZE;
+  }
 }

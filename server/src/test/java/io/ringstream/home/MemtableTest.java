@@ -50,17 +50,51 @@ class MemtableTest {
   void anAbandonedAttemptLeavesNothingWhereverTheBufferWrapsOrGrows() {
     try (var table = new Memtable(0, BUDGET)) {
       for (int era = 0; era < 200; era++) {
-        table.beginAttempt();
+        table.beginAttempt(2L * era + 1);
         fill(table, random.nextInt(BUDGET / 4));
-        table.beginAttempt();
+        table.beginAttempt(2L * era + 2);
         long[] abandoned = reserve(table, random.nextInt(era == 100 ? 2 * BUDGET : BUDGET / 4));
 
-        table.dropProvisional();
+        table.undoAfter(2L * era + 1);
 
         assertThat(LongStream.of(table.findAll(abandoned))).allMatch(it -> it == Memtable.NONE);
         assertHasExactlyItsEras(table);
         table.releaseBefore(Math.max(0, era - 1));
       }
+    }
+  }
+
+  @Test
+  void aNewHeadUndoesRoundsThatHadEndedAndTheEraThatTheyBegan() {
+    try (var table = new Memtable(0, BUDGET)) {
+      table.beginAttempt(1);
+      fill(table, 100);
+      table.beginAttempt(2);
+      table.beginAttempt(3);
+      long[] ofSameEra = reserve(table, 50);
+      table.beginAttempt(4);
+      table.begin(1);
+      long[] ofNextEra = reserve(table, 50);
+
+      table.undoAfter(1);
+
+      assertThat(table.newestEra()).isZero();
+      assertThat(table.findAll(ofSameEra)).containsOnly(Memtable.NONE);
+      assertThat(table.findAll(ofNextEra)).containsOnly(Memtable.NONE);
+      assertHasExactlyItsEras(table);
+    }
+  }
+
+  @Test
+  void itKnowsWhenItHasForgottenAnAttempt() {
+    try (var table = new Memtable(0, BUDGET)) {
+      for (int attempt = 1; attempt <= 2_000; attempt++) {
+        table.beginAttempt(attempt);
+        reserve(table, 1);
+      }
+
+      assertThat(table.canUndoAfter(1)).isFalse();
+      assertThat(table.canUndoAfter(1_000)).isTrue();
     }
   }
 

@@ -54,6 +54,7 @@ final class EventCounts {
     ERA_FED_AGAIN,
     NEW_TERM,
     STAGE_TAKEN_OVER,
+    HEAD_TAKEN_OVER,
     ROUND_THROUGH_HUBS,
     ROUND_OVER_GRID,
     ROLL_CALLED,

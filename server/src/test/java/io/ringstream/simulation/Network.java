@@ -16,6 +16,7 @@ import io.ringstream.home.HomeMessages.ClaimNames;
 import io.ringstream.home.HomeMessages.EnterAttempt;
 import io.ringstream.home.HomeMessages.LookUpAtHome;
 import io.ringstream.metadata.RingEpochId;
+import io.ringstream.metadata.StageAssignment;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.ring.protocol.RingMessages.RingMessage;
 import io.ringstream.ring.protocol.StageReadMessages.FindPath;
@@ -52,6 +53,7 @@ final class Network {
   private final Set<List<?>> buildStepsSeen = new HashSet<>();
   private final SetMultimap<List<?>, RingEpochId> ringEpochsByEra = HashMultimap.create();
   private final SetMultimap<RingEpochId, Attempt> repeats = HashMultimap.create();
+  private final SetMultimap<RingEpochId, Long> headsSeen = HashMultimap.create();
   private List<Integer> headAndLeader = List.of();
   private Predicate<RpcRequest<?>> doomed = _ -> false;
   private Listener listener = (_, _, _) -> {};
@@ -231,6 +233,13 @@ final class Network {
         && first.allStats().isEmpty()
         && first.term() > 0) {
       world.happened(Event.NEW_TERM, first.term());
+    }
+    if (request instanceof FeedWindow window
+        && window.attempt() != null
+        && StageAssignment.termOf(window.attempt().kept()) > 0
+        && headsSeen.put(
+            window.read().ringEpoch(), StageAssignment.termOf(window.attempt().kept()))) {
+      world.happened(Event.HEAD_TAKEN_OVER, window.attempt());
     }
   }
 

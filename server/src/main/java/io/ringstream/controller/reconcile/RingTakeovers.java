@@ -94,8 +94,7 @@ final class RingTakeovers {
       Predicate<StageAssignment> stageLeaves,
       String why) {
     ClusterMetadata metadata = pendingState.metadata();
-    if (headLeaves
-        || metadata.featureLevel() < FeatureLevels.THIRD
+    if (metadata.featureLevel() < FeatureLevels.THIRD
         || recentTerms(old.ringEpochId()) >= MAX_RECENT_TERMS) {
       return false;
     }

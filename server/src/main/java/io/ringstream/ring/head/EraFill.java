@@ -3,6 +3,8 @@ package io.ringstream.ring.head;
 import io.ringstream.forest.Stage;
 import io.ringstream.home.WindowOutcome;
 import io.ringstream.metadata.HomeAssignment;
+import io.ringstream.ring.protocol.TakeoverMessages.EraCounts;
+import java.util.List;
 import java.util.TreeMap;
 
 /**
@@ -56,6 +58,25 @@ final class EraFill {
     this.usualRoundLinks = homes.roundLinks();
     this.stretchedRoundLinks = homes.stretchedRoundLinks();
     this.nextRoundLinks = usualRoundLinks;
+  }
+
+  EraCounts counts() {
+    return new EraCounts(
+        links, names, blocks, bundleBytes, roundMillis, List.copyOf(ended.values()));
+  }
+
+  /** Goes on from an earlier head's counts of that era. */
+  void resume(int era, EraCounts counts) {
+    links = counts.links();
+    names = counts.names();
+    blocks = counts.blocks();
+    bundleBytes = counts.bundleBytes();
+    roundMillis = counts.roundMillis();
+    List<Long> earlier = counts.endedNames();
+    for (int i = 0; i < earlier.size(); i++) {
+      ended.put(era - earlier.size() + i, earlier.get(i));
+    }
+    unretiredNames = names + earlier.stream().mapToLong(Long::longValue).sum();
   }
 
   void add(long windowLinks, WindowOutcome outcome) {

@@ -143,7 +143,7 @@ public final class RingHead {
     this.resumedAt = standing == null ? 0 : standing.resume().watermark();
     this.logs =
         new StageLogs(
-            preparesTakeovers && !generation.isOfView() ? start.endStage() : StageLogs.NONE);
+            preparesTakeovers && !generation.isOfView() ? firstEmptyStage(start) : StageLogs.NONE);
     this.refeeder =
         new StageRefeeder(
             context, sender, logs, generation, standing == null ? 0 : generation.ring().term());
@@ -156,7 +156,7 @@ public final class RingHead {
     this.planner =
         new RoundPlanner(
             ringEpoch,
-            generation.base(),
+            start,
             requireNonNull(generation.ring().homes()),
             ReadPolicy.of(GenerationPurpose.of(generation, metadata)));
     this.runner =
@@ -168,11 +168,21 @@ public final class RingHead {
     this.lastSent = start;
     if (standing != null) {
       standing.eraEnds().forEach(end -> eraEnds.put(end.firstStage(), end));
+      planner.resume(standing.resume().rounds(), assignment().firstNumber());
+      runner.succeed(standing.resume().head());
     }
     // The first ring message is empty, and comes back when the stage has opened.
     send(List.of(), lastSent.firstStage());
     poll();
     tick();
+  }
+
+  private static int firstEmptyStage(RingCheckpoint start) {
+    boolean builderIsEmpty =
+        !start.stages().isEmpty()
+            && start.stages().getLast().blocks() == 0
+            && start.stages().getLast().entities() == 0;
+    return start.endStage() - (builderIsEmpty ? 1 : 0);
   }
 
   public StageAssignment assignment() {
@@ -331,7 +341,10 @@ public final class RingHead {
             lastSent,
             false,
             load.sealsBefore(),
-            preparesTakeovers ? new ResumePoint(lastSent, newestWatermark()) : null,
+            preparesTakeovers
+                ? new ResumePoint(
+                    lastSent, newestWatermark(), assignment().host(), planner.rounds())
+                : null,
             boarding,
             boarding.stream().anyMatch(question -> question.ask.wantsShape())),
         finalLookups(boarding, firstStage, load.point().watermark()));

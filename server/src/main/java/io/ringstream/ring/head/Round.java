@@ -72,7 +72,6 @@ final class Round {
       ReadPolicy policy,
       boolean answersQuestions,
       long nowMillis) {
-    checkState(!ranges.isEmpty(), "a round without windows would never end");
     this.number = number;
     this.shared = shared;
     this.goal = goal;
@@ -83,6 +82,7 @@ final class Round {
     this.beganMillis = nowMillis;
     this.start = start;
     this.awaitsHomes = shared.attempt() != null && shared.attempt().isRepeat();
+    checkState(awaitsHomes || !ranges.isEmpty(), "a round without windows would never end");
     this.ends = start.positions().clone();
     this.links = start.links();
     this.counts = start.counts();

@@ -42,6 +42,15 @@ final class RoundPace {
     return nextStartMillis;
   }
 
+  long bytesPerLink() {
+    return bytesPerLink;
+  }
+
+  /** Trusts an earlier head's measure. */
+  void resume(long measuredBytesPerLink) {
+    bytesPerLink = measuredBytesPerLink;
+  }
+
   long maxLinks() {
     return ROUND_BYTES / bytesPerLink;
   }

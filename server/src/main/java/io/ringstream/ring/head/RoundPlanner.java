@@ -13,6 +13,7 @@ import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.metadata.ShardPositions;
 import io.ringstream.ring.head.Round.Range;
+import io.ringstream.ring.protocol.TakeoverMessages.Rounds;
 import io.ringstream.shard.protocol.ShardMessages.Feed;
 import io.ringstream.shard.protocol.ShardMessages.WindowResponse;
 import java.util.ArrayDeque;
@@ -67,6 +68,10 @@ final class RoundPlanner {
 
   private long kept;
   private boolean homesKnowAttempts;
+
+  /** The homes may still have names from an earlier head, which the ring never got. */
+  private boolean homesMustUndo;
+
   private int era;
   private int lastRequestedStage;
   private final Deque<byte[]> bundles = new ArrayDeque<>();
@@ -127,6 +132,31 @@ final class RoundPlanner {
     this.taken = reached;
     this.era = base.firstStage();
     this.lastRequestedStage = era;
+  }
+
+  /**
+   * Goes on after an earlier head. The first round has no windows, and only makes all homes undo
+   * what the ring lacks. The era ends once the ring has caught up, since this head has no log of
+   * it.
+   *
+   * @param firstNumber above all attempts of earlier heads
+   */
+  void resume(Rounds earlier, long firstNumber) {
+    kept = earlier.kept();
+    begun = firstNumber;
+    homesKnowAttempts = true;
+    homesMustUndo = true;
+    era = earlier.era();
+    lastRequestedStage = era;
+    eraFill.resume(era, earlier.fill());
+    pace.resume(earlier.bytesPerLink());
+    earlyCheckpoint = EarlyCheckpoint.AFTER_CATCHING_UP;
+  }
+
+  /** What a later head needs, once all bundles have been taken. */
+  Rounds rounds() {
+    checkState(bundles.isEmpty(), "the ring lacks part of a round");
+    return new Rounds(kept, era, eraFill.counts(), pace.bytesPerLink());
   }
 
   RoundPace pace() {
@@ -215,14 +245,14 @@ final class RoundPlanner {
     }
     checkState(retired <= era, "era %s was retired before it ended", era);
     wait = eraFill.room() == 0 ? Wait.ERA : heldBytes >= freeBytes ? Wait.RING : Wait.NONE;
-    if (wait != Wait.NONE || nowMillis < pace.nextStartMillis()) {
+    if (!homesMustUndo && (wait != Wait.NONE || nowMillis < pace.nextStartMillis())) {
       return Optional.empty();
     }
     Attempt attempt = attempts.plan(++begun, kept);
     homesKnowAttempts = attempt != null;
     var shared = new WindowFeeder.Context(ringEpoch, era, target.watermark(), retired, attempt);
     long maxLinks = policy.givesWay() && !answersQuestions ? catchUp.beginRound() : Long.MAX_VALUE;
-    List<Range> ranges = rangesTowards(target.positions(), maxLinks);
+    List<Range> ranges = homesMustUndo ? List.of() : rangesTowards(target.positions(), maxLinks);
     var round =
         new Round(begun, shared, reached, target, ranges, policy, answersQuestions, nowMillis);
     state = new Feeding(target, round);
@@ -270,8 +300,11 @@ final class RoundPlanner {
       bundles.addAll(round.bundles());
       heldRetired = bundles.isEmpty() ? IDLE : Math.min(heldRetired, round.retired());
       heldBytes += round.bundleBytes();
-      pace.roundEnded(round, nowMillis);
-      eraFill.addRound(nowMillis - round.beganMillis());
+      if (!homesMustUndo) {
+        pace.roundEnded(round, nowMillis);
+        eraFill.addRound(nowMillis - round.beganMillis());
+      }
+      homesMustUndo = false;
       arriveAt(feeding().target(), round.ends(), round.links(), round.counts());
     }
   }
@@ -294,7 +327,7 @@ final class RoundPlanner {
    * @param endStage the first stage that the ring lacks
    */
   boolean endsEra(int endStage) {
-    return !(state instanceof Feeding) && eraIsDue() && era + 1 < endStage;
+    return !(state instanceof Feeding) && !homesMustUndo && eraIsDue() && era + 1 < endStage;
   }
 
   /**
@@ -355,7 +388,7 @@ final class RoundPlanner {
 
   private void arriveAt(
       WatermarkResponse target, long[] positions, long links, JobMatchCounts counts) {
-    boolean isThere = Arrays.equals(positions, target.positions());
+    boolean isThere = !homesMustUndo && Arrays.equals(positions, target.positions());
     state = isThere ? new AtRest() : new BetweenRounds(target);
     reached =
         point(

@@ -161,6 +161,13 @@ final class RoundRunner implements Lookout.Head {
     return planner.attempt(this::plan);
   }
 
+  /** The last head may have been a home too, and this one should not wait for it again. */
+  void succeed(int lastHead) {
+    if (avoided.contains(lastHead) && lastHead != context.endpoint().self()) {
+      doWithout(Set.of(lastHead));
+    }
+  }
+
   RoundTimes lastRound() {
     return lastRound;
   }
@@ -303,6 +310,7 @@ final class RoundRunner implements Lookout.Head {
     }
     List<Order> orders = round.ranges().stream().map(range -> order(round, range, 0)).toList();
     if (router != null
+        && !orders.isEmpty()
         && planner.pace().gainsFrom(router.grid(), round)
         && orders.stream().map(Order::source).noneMatch(absences::isSilent)) {
       feedByRows(router, round, orders);
@@ -440,7 +448,7 @@ final class RoundRunner implements Lookout.Head {
   }
 
   private void goOnWith(Round round) {
-    if (round.isComplete()) {
+    if (round.isComplete() && !round.fed().isEmpty()) {
       long now = context.loop().nowMillis();
       for (Round.Fed window : round.fed()) {
         log.windowEnded(window.positions(), window.outcome());

@@ -29,8 +29,30 @@ public final class TakeoverMessages {
    *
    * @param point it has the totals of the stages that the message skipped, and no statistics
    * @param watermark the newest that the head had heard of
+   * @param head the node that sent it
    */
-  public record ResumePoint(RingCheckpoint point, long watermark) {}
+  public record ResumePoint(RingCheckpoint point, long watermark, int head, Rounds rounds) {}
+
+  /**
+   * The state of the rounds, when the ring has the bundles of all that have ended.
+   *
+   * @param kept the last attempt that ended
+   * @param bytesPerLink what the next round's bundles are expected to take
+   */
+  public record Rounds(long kept, int era, EraCounts fill, long bytesPerLink) {}
+
+  /**
+   * What the present era has taken.
+   *
+   * @param endedNames the names of the eras just before it that had yet to retire, the oldest first
+   */
+  public record EraCounts(
+      long links,
+      long names,
+      long blocks,
+      long bundleBytes,
+      long roundMillis,
+      List<Long> endedNames) {}
 
   /**
    * Gives a stage's new host the next of its encoded {@link StageInput}s.
