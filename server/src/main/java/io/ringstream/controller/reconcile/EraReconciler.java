@@ -131,21 +131,11 @@ final class EraReconciler {
     if (slowHome != RpcException.NOBODY && !generation.isOfView()) {
       placer.heldUp(slowHome);
     }
-    boolean mayBalance = mayBalance(pendingState, generation);
-    if (!mayBalance) {
+    if (!mayBalance(pendingState, generation)) {
       placer.postponeBalancing(generation);
     }
     Optional<String> why =
-        placer
-            .whyMove(metadata, generation, replayIsShort || hasChokedHome(metadata, generation))
-            .or(
-                () ->
-                    Optional.of("its head belongs on a reserved node")
-                        .filter(
-                            _ ->
-                                mayBalance
-                                    && replayIsShort
-                                    && hasMisplacedHead(metadata, generation)));
+        placer.whyMove(metadata, generation, replayIsShort || hasChokedHome(metadata, generation));
     if (why.isPresent()) {
       // The head and the stages then leave a silent node at the same time as the homes.
       metadata.membership().workers().stream().filter(placer::isSilent).forEach(liveness::suspect);
@@ -166,16 +156,6 @@ final class EraReconciler {
         && pendingState.metadata().forests().building() == null
         && ringProgress.lagsAtMost(
             generation, pendingState.ringWatermark(), BALANCE_MAX_LAG_MILLIS);
-  }
-
-  /** The reserved nodes change one at a time, and the head should follow them only once. */
-  private boolean hasMisplacedHead(ClusterMetadata metadata, ForestGeneration generation) {
-    return generation.ring().hasLineup()
-        && !StagePlacer.suits(metadata, generation, generation.head())
-        && metadata.placements().control().isAtRest()
-        && StagePlacer.head(metadata, liveness, generation)
-            .filter(head -> StagePlacer.suits(metadata, generation, head.host()))
-            .isPresent();
   }
 
   /** No era would end or retire through such a home, so there is no short replay to wait for. */

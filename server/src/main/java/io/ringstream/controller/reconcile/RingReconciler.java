@@ -84,13 +84,12 @@ public final class RingReconciler {
       lost.stream().filter(takeovers::isSilent).forEach(role -> liveness.suspect(role.host()));
       takeovers.replace(pendingState, generation, isLost, "a node has left the ring");
     } else if (clock.getAsLong() >= keepSlowHostsUntilMillis && takeovers.isSettled(generation)) {
-      takeOverFromSlowHosts(pendingState, generation);
+      handOver(pendingState, generation);
     }
     return pendingState.metadata().forests().generation(generation.id()).orElseThrow();
   }
 
-  private void takeOverFromSlowHosts(
-      NextControllerState pendingState, ForestGeneration generation) {
+  private void handOver(NextControllerState pendingState, ForestGeneration generation) {
     ClusterMetadata metadata = pendingState.metadata();
     if (hasSlowHost(metadata, generation, _ -> true)) {
       takeovers.handOver(
@@ -98,7 +97,19 @@ public final class RingReconciler {
           generation,
           role -> hasSlowHost(metadata, generation, node -> node == role.host()),
           "a node in the ring is slow or stopping");
+    } else if (hasMisplacedHead(metadata, generation)) {
+      takeovers.moveHead(pendingState, generation, "its head belongs on a reserved node");
     }
+  }
+
+  /** The reserved nodes change one at a time, and the head should follow them only once. */
+  private boolean hasMisplacedHead(ClusterMetadata metadata, ForestGeneration generation) {
+    return !generation.isOfView()
+        && !StagePlacer.suits(metadata, generation, generation.head())
+        && metadata.placements().control().isAtRest()
+        && StagePlacer.head(metadata, liveness, generation)
+            .filter(head -> StagePlacer.suits(metadata, generation, head.host()))
+            .isPresent();
   }
 
   private Predicate<StageAssignment> isLost(ClusterMetadata metadata) {

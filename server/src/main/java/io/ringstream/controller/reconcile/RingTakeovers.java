@@ -73,6 +73,10 @@ final class RingTakeovers {
         why);
   }
 
+  void moveHead(NextControllerState pendingState, ForestGeneration generation, String why) {
+    begin(pendingState, generation, true, _ -> false, why);
+  }
+
   /**
    * Replaces the roles that are lost, which may be none if only a message is. Returns false, with
    * nothing changed, if that takes a new ring epoch.

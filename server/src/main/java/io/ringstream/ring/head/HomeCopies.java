@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The head's {@link HomeLineup}, which it changes only while no attempt is under way. It has no
@@ -29,6 +30,9 @@ final class HomeCopies {
   private final Set<Integer> leftOut = new HashSet<>();
   private final boolean isFixed;
   private HomeLineup lineup;
+
+  private long sentVersion = -1;
+  private HomeLineup safe;
   private int wholeFrom;
   private HomeRoutes routes;
   private List<Host> hosts;
@@ -43,6 +47,7 @@ final class HomeCopies {
   HomeCopies(HomeAssignment homes, int retired) {
     this.isFixed = homes.lineup() == null;
     this.lineup = homes.copies();
+    this.safe = lineup;
     this.routes = HomeRoutes.of(lineup);
     this.hosts = lineup.hosts();
     this.wanted = homes.wanted();
@@ -51,6 +56,38 @@ final class HomeCopies {
 
   HomeLineup lineup() {
     return lineup;
+  }
+
+  /** A new head goes on with the builder's lineup, under a version above all of earlier heads. */
+  void resume(HomeLineup ofBuilder, long version) {
+    safe = ofBuilder;
+    adopt(new HomeLineup(version, ofBuilder.partitions()));
+  }
+
+  /**
+   * No new head would go back before this lineup. Only such a one may enter the metadata, or have a
+   * host that it lacks emptied.
+   */
+  HomeLineup safeLineup() {
+    return safe;
+  }
+
+  boolean isUnsent() {
+    return !isFixed && lineup.version() > sentVersion;
+  }
+
+  /** The lineup for the next ring message, if that needs one. A new builder always does. */
+  @Nullable HomeLineup takeForRing(boolean opensBuilder) {
+    if (isFixed || !(opensBuilder || isUnsent())) {
+      return null;
+    }
+    sentVersion = lineup.version();
+    return lineup;
+  }
+
+  void builderHas(HomeLineup returned) {
+    hasNews |= returned.version() > safe.version();
+    safe = returned;
   }
 
   /** The same object for as long as the lineup stays. */
@@ -99,6 +136,9 @@ final class HomeCopies {
 
   /** The hosts that cannot join until they have been {@link #opened}. */
   List<Host> unopened() {
+    if (safe.version() < lineup.version()) {
+      return List.of();
+    }
     return wanted.stream()
         .flatMap(List::stream)
         .distinct()
@@ -177,13 +217,20 @@ final class HomeCopies {
     List<List<Copy>> next =
         IntStream.range(0, lineup.partitions().size()).mapToObj(copiesOf).toList();
     if (!next.equals(lineup.partitions())) {
-      lineup = new HomeLineup(lineup.version() + 1, next);
-      routes = HomeRoutes.of(lineup);
-      hosts = lineup.hosts();
-      hosts.forEach(opened::remove);
-      wholeFrom =
-          next.stream().mapToInt(copies -> copies.getFirst().firstEra()).max().orElseThrow();
-      hasNews = true;
+      adopt(new HomeLineup(lineup.version() + 1, next));
     }
+  }
+
+  private void adopt(HomeLineup next) {
+    lineup = next;
+    routes = HomeRoutes.of(lineup);
+    hosts = lineup.hosts();
+    hosts.forEach(opened::remove);
+    wholeFrom =
+        next.partitions().stream()
+            .mapToInt(copies -> copies.getFirst().firstEra())
+            .max()
+            .orElseThrow();
+    hasNews = true;
   }
 }

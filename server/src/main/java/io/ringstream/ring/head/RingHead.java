@@ -37,6 +37,7 @@ import io.ringstream.ring.protocol.RingSender;
 import io.ringstream.ring.protocol.TakeoverMessages.ResumePoint;
 import io.ringstream.service.QuestionTimeline;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -168,8 +169,7 @@ public final class RingHead {
     this.lastSent = start;
     if (standing != null) {
       standing.eraEnds().forEach(end -> eraEnds.put(end.firstStage(), end));
-      planner.resume(standing.resume().rounds(), assignment().firstNumber());
-      runner.succeed(standing.resume().head());
+      runner.resume(standing.resume(), assignment().firstNumber());
     }
     // The first ring message is empty, and comes back when the stage has opened.
     send(List.of(), lastSent.firstStage());
@@ -253,6 +253,9 @@ public final class RingHead {
     if (sent.sealsBefore() > 0) {
       eraEnds.put(sent.sealsBefore(), point.startingAt(sent.sealsBefore()).withStages(List.of()));
     }
+    Optional.ofNullable(sent.resume())
+        .map(ResumePoint::lineup)
+        .ifPresent(runner.copies()::builderHas);
     reply(sent.questions(), point, result);
   }
 
@@ -276,7 +279,8 @@ public final class RingHead {
       // room.
       if (planner.heldBytes() >= RoundPlanner.FULL_LOAD_BYTES
           || planner.endsEra(generation.ring().endStage())
-          || unsent > lastSent.firstStage()) {
+          || unsent > lastSent.firstStage()
+          || runner.copies().isUnsent()) {
         send(List.of(), first);
         continue;
       }
@@ -343,7 +347,11 @@ public final class RingHead {
             load.sealsBefore(),
             preparesTakeovers
                 ? new ResumePoint(
-                    lastSent, newestWatermark(), assignment().host(), planner.rounds())
+                    lastSent,
+                    newestWatermark(),
+                    assignment().host(),
+                    planner.rounds(),
+                    runner.copies().takeForRing(load.sealsBefore() > 0))
                 : null,
             boarding,
             boarding.stream().anyMatch(question -> question.ask.wantsShape())),

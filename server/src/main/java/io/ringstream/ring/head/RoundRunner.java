@@ -26,6 +26,7 @@ import io.ringstream.ring.head.NameResolver.Look;
 import io.ringstream.ring.head.Round.Range;
 import io.ringstream.ring.protocol.RingContext;
 import io.ringstream.ring.protocol.RingSender;
+import io.ringstream.ring.protocol.TakeoverMessages.ResumePoint;
 import io.ringstream.shard.protocol.ShardMessages.FeedRow;
 import io.ringstream.shard.protocol.ShardMessages.FeedWindow;
 import io.ringstream.shard.protocol.ShardMessages.RowResponse;
@@ -153,7 +154,7 @@ final class RoundRunner implements Lookout.Head {
 
   /** The lineup, unless the metadata has it already. */
   @Nullable HomeLineup unreportedLineup() {
-    return copies.lineup().version() > reportedLineup ? copies.lineup() : null;
+    return copies.safeLineup().version() > reportedLineup ? copies.safeLineup() : null;
   }
 
   /** It names the present homes. */
@@ -161,8 +162,19 @@ final class RoundRunner implements Lookout.Head {
     return planner.attempt(this::plan);
   }
 
-  /** The last head may have been a home too, and this one should not wait for it again. */
-  void succeed(int lastHead) {
+  HomeCopies copies() {
+    return copies;
+  }
+
+  /**
+   * Goes on after another head. That may have been a home too, and must not be waited for again.
+   */
+  void resume(ResumePoint from, long firstNumber) {
+    planner.resume(from.rounds(), firstNumber);
+    if (from.lineup() != null) {
+      copies.resume(from.lineup(), firstNumber);
+    }
+    int lastHead = from.head();
     if (avoided.contains(lastHead) && lastHead != context.endpoint().self()) {
       doWithout(Set.of(lastHead));
     }

@@ -53,7 +53,7 @@ final class StageLogs implements AutoCloseable {
       return;
     }
     Log log = logs.computeIfAbsent(stage, _ -> new Log());
-    log.resume = input.isPart() ? log.resume : resume;
+    log.resume = resume == null ? log.resume : resume.after(log.resume);
     // Most messages have only questions, and a second snapshot point in a row changes nothing.
     if (!input.bundles().isEmpty() || input.seals() || (input.marks() && !log.endsWithMark)) {
       byte[] encoded = CborCodec.encode(input);

@@ -1,6 +1,7 @@
 package io.ringstream.ring.protocol;
 
 import io.ringstream.forest.StageStats;
+import io.ringstream.metadata.HomeLineup;
 import io.ringstream.metadata.RingCheckpoint;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.platform.rpc.RpcRequest;
@@ -30,8 +31,17 @@ public final class TakeoverMessages {
    * @param point it has the totals of the stages that the message skipped, and no statistics
    * @param watermark the newest that the head had heard of
    * @param head the node that sent it
+   * @param lineup null if the builder has had it already, or the homes never change
    */
-  public record ResumePoint(RingCheckpoint point, long watermark, int head, Rounds rounds) {}
+  public record ResumePoint(
+      RingCheckpoint point, long watermark, int head, Rounds rounds, @Nullable HomeLineup lineup) {
+    /** The same, with the lineup of the point before it if it has none. */
+    public ResumePoint after(@Nullable ResumePoint earlier) {
+      return lineup != null || earlier == null
+          ? this
+          : new ResumePoint(point, watermark, head, rounds, earlier.lineup);
+    }
+  }
 
   /**
    * The state of the rounds, when the ring has the bundles of all that have ended.

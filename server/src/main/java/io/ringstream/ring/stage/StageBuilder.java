@@ -28,7 +28,7 @@ final class StageBuilder {
   }
 
   /** Returns the snapshot point, if the input is new and asks for one. */
-  @Nullable SnapshotPoint apply(StageInput input, @Nullable ResumePoint after) {
+  @Nullable SnapshotPoint apply(StageInput input, @Nullable ResumePoint point) {
     if (input.sequence() <= lastSequence) {
       return null;
     }
@@ -39,7 +39,7 @@ final class StageBuilder {
     }
     parts.forEach(stage::passWindow);
     parts.clear();
-    resume = after;
+    resume = point == null ? null : point.after(resume);
     if (input.seals()) {
       stage.seal();
     }
