@@ -17,7 +17,6 @@ class SimulationTest {
         EnumSet.of(
             Event.SEAL,
             Event.NEW_RING_EPOCH,
-            Event.STAGE_TAKEN_OVER,
             Event.ROUND_THROUGH_HUBS,
             Event.ROUND_OVER_GRID,
             Event.HELD_LOOKUP,
@@ -53,6 +52,15 @@ class SimulationTest {
 
     assertThat(seeds.failures()).isEmpty();
     assertThat(seeds.histogram().neverSeen()).doesNotContain(Event.BATCH_REPEATED);
+  }
+
+  @Test
+  void soItIsWhileHeadsAndStagesAreTakenOver() {
+    var seeds = new Seeds(World.FIRST_SEED_WITH_TAKEOVERS, World.FIRST_SEED_WITH_TAKEOVERS + 7);
+
+    assertThat(seeds.failures()).isEmpty();
+    assertThat(seeds.histogram().neverSeen())
+        .doesNotContain(Event.STAGE_TAKEN_OVER, Event.HEAD_TAKEN_OVER);
   }
 
   @Test
