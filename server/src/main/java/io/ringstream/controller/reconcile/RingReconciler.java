@@ -89,27 +89,18 @@ public final class RingReconciler {
     return pendingState.metadata().forests().generation(generation.id()).orElseThrow();
   }
 
+  /** The reserved nodes change one at a time, and the ring should follow them only once. */
   private void handOver(NextControllerState pendingState, ForestGeneration generation) {
     ClusterMetadata metadata = pendingState.metadata();
-    if (hasSlowHost(metadata, generation, _ -> true)) {
+    Predicate<Integer> isSlow = metadata.membership()::isSlow;
+    Predicate<Integer> isMisplaced = node -> !StagePlacer.suits(metadata, generation, node);
+    if (!takeovers.handOver(
+            pendingState, generation, isSlow, "a node in the ring is slow or stopping")
+        && !generation.isOfView()
+        && metadata.placements().control().isAtRest()) {
       takeovers.handOver(
-          pendingState,
-          generation,
-          role -> hasSlowHost(metadata, generation, node -> node == role.host()),
-          "a node in the ring is slow or stopping");
-    } else if (hasMisplacedHead(metadata, generation)) {
-      takeovers.moveHead(pendingState, generation, "its head belongs on a reserved node");
+          pendingState, generation, isMisplaced, "the ring belongs on the reserved nodes");
     }
-  }
-
-  /** The reserved nodes change one at a time, and the head should follow them only once. */
-  private boolean hasMisplacedHead(ClusterMetadata metadata, ForestGeneration generation) {
-    return !generation.isOfView()
-        && !StagePlacer.suits(metadata, generation, generation.head())
-        && metadata.placements().control().isAtRest()
-        && StagePlacer.head(metadata, liveness, generation)
-            .filter(head -> StagePlacer.suits(metadata, generation, head.host()))
-            .isPresent();
   }
 
   private Predicate<StageAssignment> isLost(ClusterMetadata metadata) {

@@ -1,6 +1,5 @@
 package io.ringstream.controller.reconcile;
 
-import io.ringstream.controller.protocol.ControllerMessages.EraReport;
 import io.ringstream.controller.state.HeadReportTracker;
 import io.ringstream.controller.state.NextControllerState;
 import io.ringstream.controller.state.NodeLiveness;
@@ -12,6 +11,7 @@ import io.ringstream.metadata.StageAssignment;
 import io.ringstream.platform.codec.FeatureLevels;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -58,23 +58,26 @@ final class RingTakeovers {
     return !isSettled(generation) && recentTerms(generation.ringEpochId()) > 0;
   }
 
-  /** Moves roles whose hosts still work: the stages in one term, and the head in the next. */
-  void handOver(
+  /**
+   * Moves the roles of unfit nodes that still work, where a fit node can take them: the stages in
+   * one term, and the head in the next. Returns whether it has begun a term.
+   */
+  boolean handOver(
       NextControllerState pendingState,
       ForestGeneration generation,
-      Predicate<StageAssignment> leaves,
+      Predicate<Integer> isUnfit,
       String why) {
-    boolean stagesGoFirst = generation.ring().stages().stream().anyMatch(leaves);
-    begin(
-        pendingState,
-        generation,
-        !stagesGoFirst && leaves.test(generation.ring().head()),
-        leaves,
-        why);
-  }
-
-  void moveHead(NextControllerState pendingState, ForestGeneration generation, String why) {
-    begin(pendingState, generation, true, _ -> false, why);
+    ClusterMetadata metadata = pendingState.metadata();
+    Predicate<StageAssignment> isFit = role -> !isUnfit.test(role.host());
+    ForestGeneration raised = inNextTerm(generation);
+    ForestGeneration next = raised;
+    for (int stage : stagesWhere(generation, isFit.negate())) {
+      next = withNewHost(metadata, next, stage, isFit).orElse(next);
+    }
+    if (next.equals(raised) && !isFit.test(generation.ring().head())) {
+      next = withNewHead(metadata, raised, isFit).orElse(raised);
+    }
+    return !next.equals(raised) && begin(pendingState, next, why);
   }
 
   /**
@@ -86,64 +89,66 @@ final class RingTakeovers {
       ForestGeneration generation,
       Predicate<StageAssignment> isLost,
       String why) {
-    boolean headIsLost = isLost.test(generation.ring().head());
-    return !(headIsLost && generation.ring().stages().stream().anyMatch(isLost))
-        && begin(pendingState, generation, headIsLost, isLost, why);
+    ClusterMetadata metadata = pendingState.metadata();
+    List<Integer> lostStages = stagesWhere(generation, isLost);
+    Optional<ForestGeneration> next = Optional.of(inNextTerm(generation));
+    if (isLost.test(generation.ring().head())) {
+      next =
+          next.filter(_ -> lostStages.isEmpty())
+              .flatMap(it -> withNewHead(metadata, it, _ -> true));
+    }
+    for (int stage : lostStages) {
+      next = next.flatMap(it -> withNewHost(metadata, it, stage, _ -> true));
+    }
+    return next.isPresent() && begin(pendingState, next.get(), why);
   }
 
-  private boolean begin(
-      NextControllerState pendingState,
-      ForestGeneration old,
-      boolean headLeaves,
-      Predicate<StageAssignment> stageLeaves,
-      String why) {
+  private boolean begin(NextControllerState pendingState, ForestGeneration next, String why) {
     ClusterMetadata metadata = pendingState.metadata();
     if (metadata.featureLevel() < FeatureLevels.THIRD
-        || recentTerms(old.ringEpochId()) >= MAX_RECENT_TERMS) {
+        || recentTerms(next.ringEpochId()) >= MAX_RECENT_TERMS) {
       return false;
     }
-    ForestGeneration raised = old.with(old.ring().inTerm(old.ring().term() + 1));
-    Optional<ForestGeneration> next =
-        headLeaves ? withNewHead(metadata, raised) : withNewHosts(metadata, raised, stageLeaves);
-    next.ifPresent(
-        generation -> {
-          RingAssignment ring = generation.ring();
-          LOG.info(
-              "Generation {} begins term {} of ring epoch {}, with its head on node {} and its stages on nodes {}: {}",
-              generation.id(),
-              ring.term(),
-              generation.ringEpoch(),
-              generation.head(),
-              ring.stages().stream().map(StageAssignment::host).toList(),
-              why);
-          recent.add(new Term(old.ringEpochId(), clock.getAsLong()));
-          pendingState.revise(metadata.with(generation));
-        });
-    return next.isPresent();
+    LOG.info(
+        "Generation {} begins term {} of ring epoch {}, with its head on node {} and its stages on nodes {}: {}",
+        next.id(),
+        next.ring().term(),
+        next.ringEpoch(),
+        next.head(),
+        next.ring().stages().stream().map(StageAssignment::host).toList(),
+        why);
+    recent.add(new Term(next.ringEpochId(), clock.getAsLong()));
+    pendingState.revise(metadata.with(next));
+    return true;
   }
 
-  private Optional<ForestGeneration> withNewHead(ClusterMetadata metadata, ForestGeneration next) {
+  private static ForestGeneration inNextTerm(ForestGeneration generation) {
+    return generation.with(generation.ring().inTerm(generation.ring().term() + 1));
+  }
+
+  private static List<Integer> stagesWhere(
+      ForestGeneration generation, Predicate<StageAssignment> condition) {
+    RingAssignment ring = generation.ring();
+    return ring.stageNumbers().filter(it -> condition.test(ring.assignment(it))).boxed().toList();
+  }
+
+  private Optional<ForestGeneration> withNewHead(
+      ClusterMetadata metadata, ForestGeneration next, Predicate<StageAssignment> isFit) {
     return StagePlacer.head(metadata, liveness, next)
-        .filter(head -> !isSilent(head))
+        .filter(head -> isFit.test(head) && !isSilent(head))
         .map(head -> next.with(next.ring().withHead(head.inTerm(next.ring().term()))));
   }
 
-  private Optional<ForestGeneration> withNewHosts(
-      ClusterMetadata metadata, ForestGeneration raised, Predicate<StageAssignment> leaves) {
-    EraReport report = ringProgress.eras(raised);
-    ForestGeneration next = raised;
-    for (int stage : raised.ring().stageNumbers().toArray()) {
-      if (leaves.test(raised.ring().assignment(stage))) {
-        Optional<StageAssignment> host =
-            StagePlacer.host(metadata.with(next), liveness, next, stage)
-                .filter(it -> !isSilent(it));
-        if (host.isEmpty() || stage < report.firstLoggedStage()) {
-          return Optional.empty();
-        }
-        next = next.with(next.ring().with(stage, host.get().inTerm(next.ring().term())));
-      }
-    }
-    return Optional.of(next);
+  /** A new controller may not know yet whether the head has the log, and lets it try. */
+  private Optional<ForestGeneration> withNewHost(
+      ClusterMetadata metadata,
+      ForestGeneration next,
+      int stage,
+      Predicate<StageAssignment> isFit) {
+    return StagePlacer.host(metadata.with(next), liveness, next, stage)
+        .filter(host -> isFit.test(host) && !isSilent(host))
+        .filter(_ -> stage >= ringProgress.eras(next).firstLoggedStage())
+        .map(host -> next.with(next.ring().with(stage, host.inTerm(next.ring().term()))));
   }
 
   private long recentTerms(RingEpochId ringEpoch) {
