@@ -1,6 +1,7 @@
 package io.ringstream.build;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.ringstream.controller.protocol.BuildMessages.HandOverBase;
@@ -26,6 +27,7 @@ import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.Rpc;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
+import io.ringstream.predicate.eval.Reach;
 import io.ringstream.shard.read.GenerationLinks;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -189,6 +191,7 @@ public final class BuildWorker {
         BuildMemory.ofFirstStep(request.spec(), id.generation(), metadata),
         request.splits(),
         directoryOf(id).fold(),
+        requireNonNullElse(request.reach(), Reach.NOTHING),
         metadata.key(),
         links,
         scan.join(id.task(), ForestGeneration.isOfView(id.generation()), wake),

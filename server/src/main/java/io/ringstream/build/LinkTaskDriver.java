@@ -14,6 +14,7 @@ import io.ringstream.metadata.TableFold;
 import io.ringstream.model.Label;
 import io.ringstream.model.NameHasher;
 import io.ringstream.platform.rpc.RpcException;
+import io.ringstream.predicate.eval.Reach;
 import io.ringstream.shard.read.GenerationLinks;
 import io.ringstream.shard.store.PositionRange;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ final class LinkTaskDriver implements TaskDriver {
   private final boolean readsOnlyChanges;
   private final int sliceLinks;
   private final GenerationLinks.Reader reader;
+  private final Reach reach;
   private final NameHasher hasher;
   private final LinkTask task;
   private final SharedScan.Member scan;
@@ -45,6 +47,7 @@ final class LinkTaskDriver implements TaskDriver {
       BuildSpec spec,
       int splits,
       @Nullable TableFold fold,
+      Reach reach,
       Label key,
       GenerationLinks.Reader reader,
       SharedScan.Member scan,
@@ -58,6 +61,7 @@ final class LinkTaskDriver implements TaskDriver {
     this.sliceLinks =
         Math.clamp(spec.memoryBytes() / MEMORY_BYTES_PER_SLICE_LINK, 1, MAX_SLICE_LINKS);
     this.reader = reader;
+    this.reach = reach;
     this.hasher = new NameHasher(key);
     this.task = LinkTask.create(spec, part, expectedLinks(part, fold), output);
   }
@@ -84,7 +88,8 @@ final class LinkTaskDriver implements TaskDriver {
                   id.generation(),
                   part.shard(),
                   new PositionRange(read.position(), part.to()),
-                  sliceLinks)
+                  sliceLinks,
+                  reach)
               .filterInto(
                   (chunk, rows, positions) ->
                       task.add(new HashedChunk(chunk, positions, hasher), rows));

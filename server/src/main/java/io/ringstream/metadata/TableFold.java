@@ -1,6 +1,5 @@
 package io.ringstream.metadata;
 
-import io.ringstream.predicate.eval.Reach;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,9 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param earlier null if it starts with no table, and reads all links
  */
-public record TableFold(@Nullable Earlier earlier, Reach reach) {
-  public static final TableFold OF_ALL_LINKS = new TableFold(null, Reach.NOTHING);
-
+public record TableFold(@Nullable Earlier earlier) {
   /** The base of the generation that served when the build began. */
   public record Earlier(long generation, long[] positions, long links) {}
 

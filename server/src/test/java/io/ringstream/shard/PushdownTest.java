@@ -31,6 +31,7 @@ import io.ringstream.predicate.Formula;
 import io.ringstream.predicate.Samples;
 import io.ringstream.predicate.compile.PredicateCompiler;
 import io.ringstream.predicate.eval.LinkPredicate;
+import io.ringstream.predicate.eval.Reach;
 import io.ringstream.shard.index.IndexFiles;
 import io.ringstream.shard.index.IndexPurge;
 import io.ringstream.shard.index.Indexer;
@@ -382,7 +383,8 @@ class PushdownTest {
       for (long at = 0, end = replica.store().end(); at < end; ) {
         at =
             service
-                .readFor(id, 0, new PositionRange(at, Math.min(end, at + 9_000)), 1_500)
+                .readFor(
+                    id, 0, new PositionRange(at, Math.min(end, at + 9_000)), 1_500, Reach.NOTHING)
                 .filterInto(
                     (_, rows, positions) -> rows.stream().forEach(row -> found.add(positions[row])))
                 .reached();

@@ -40,20 +40,23 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Nodes fail at the steps of one bulk build. Its links form long chains, so it takes many rounds.
  */
 class BuildRecoveryTest {
-  private static final Shape SHAPE =
-      new Shape(5, 5, 300, 100, 10_000, Duration.ofMinutes(2), Duration.ofHours(1), 200, 0);
-
   private static final int CHAIN_LINKS = 1_200;
-  private static final int BATCHES = 20;
+  static final int BATCHES = 20;
 
   private final FileSystem disks = Jimfs.newFileSystem(Configuration.unix());
-  private final World world = new World(1, null);
-  private final Fleet fleet = new Fleet(world, SHAPE, disks.getPath("/"));
+  final World world = new World(1, null);
+  private final Shape shape =
+      new Shape(
+          5, 5, 300, 100, 10_000, Duration.ofMinutes(2), Duration.ofHours(1), 200, 0, keepsPairs());
+  final Fleet fleet = new Fleet(world, shape, disks.getPath("/"));
 
   /** For each task, the nodes that were asked to run it. */
   private final Map<TaskId, List<Integer>> runners = new HashMap<>();
 
-  private RunTask furthest;
+  /** The generation that served when the cut was ordered. */
+  long before;
+
+  RunTask furthest;
   private Host furthestRunner;
   private Host controller;
 
@@ -68,13 +71,13 @@ class BuildRecoveryTest {
   void orderACut() {
     fleet.calm();
     world.runFor(20 * SECOND);
-    IntStream.range(0, BATCHES).forEach(this::saveScatteredLinks);
+    saveLinks();
     fleet.network().listen(this::noteRequest);
     world.runFor(5 * SECOND);
+    before = servingGeneration();
     fleet.ask(
         node ->
-            node.jobs()
-                .place(Job.Kind.CUT, "cut", "src == 'n400'", null, Author.cluster("operator")),
+            node.jobs().place(Job.Kind.CUT, "cut", predicate(), null, Author.cluster("operator")),
         _ -> {},
         _ -> {});
   }
@@ -138,7 +141,31 @@ class BuildRecoveryTest {
     fleet.hosts().forEach(host -> host.fillDisk(600 * SECOND));
     fleet.hosts().forEach(this::restart);
 
-    assertThatTheCutTakesEffectIn(3);
+    assertThatTheCutTakesEffectIn(before + buildsWithoutRoom() + 1);
+  }
+
+  boolean keepsPairs() {
+    return false;
+  }
+
+  String predicate() {
+    return "src == 'n400'";
+  }
+
+  void saveLinks() {
+    IntStream.range(0, BATCHES).forEach(this::saveScatteredLinks);
+  }
+
+  int copiesOfALink() {
+    return 1;
+  }
+
+  int buildsWithoutRoom() {
+    return 1;
+  }
+
+  private long servingGeneration() {
+    return ask(ClusterApi::status).generations().getFirst().id();
   }
 
   private void strike(Fault fault) {
@@ -162,12 +189,12 @@ class BuildRecoveryTest {
   }
 
   private void assertThatTheFirstBuildTakesEffect() {
-    assertThatTheCutTakesEffectIn(2);
+    assertThatTheCutTakesEffectIn(before + 1);
   }
 
-  private void assertThatTheCutTakesEffectIn(long generation) {
-    assertThat(awaitCut(Operators::hasEnded).dropped()).isEqualTo(1);
-    assertThat(ask(ClusterApi::status).generations().getFirst().id()).isEqualTo(generation);
+  void assertThatTheCutTakesEffectIn(long generation) {
+    assertThat(awaitCut(Operators::hasEnded).dropped()).isEqualTo(copiesOfALink());
+    assertThat(servingGeneration()).isEqualTo(generation);
     assertThat(ask(node -> node.questions().group("n0", Freshness.FRESH)).size()).isEqualTo(401);
     assertThat(ask(node -> node.questions().group("n401", Freshness.FRESH)).size())
         .isEqualTo(CHAIN_LINKS - 400);
@@ -184,21 +211,23 @@ class BuildRecoveryTest {
     }
   }
 
-  private void saveScatteredLinks(int batch) {
+  void saveScatteredLinks(int batch) {
     var links = new ChunkBuilder();
     for (int i = batch * 7 % BATCHES; i < CHAIN_LINKS; i += BATCHES) {
-      links.add(new Link("n" + i, "n" + (i + 1), Sensors.EPOCH, "", List.of()));
+      for (int copy = 0; copy < copiesOfALink(); copy++) {
+        links.add(new Link("n" + i, "n" + (i + 1), Sensors.EPOCH, "", List.of()));
+      }
     }
     var origin = new Batch.Origin("producer-" + batch, 0, 0);
     var saved = new Batch(origin, new ClientKey("", ""), List.of(PackedChunk.of(links.take())));
     ask(node -> node.links().save(saved));
   }
 
-  private void awaitStep(int step) {
+  void awaitStep(int step) {
     await(() -> furthest != null && furthest.id().step() >= step);
   }
 
-  private Job awaitCut(Predicate<Job> wanted) {
+  Job awaitCut(Predicate<Job> wanted) {
     return askUntil(node -> node.jobs().find(Job.Kind.CUT, "cut"), wanted);
   }
 

@@ -68,7 +68,7 @@ final class Host implements ReplicatedLog.Factory {
             shape.replaceAfter(),
             shape.scrubEvery(),
             world.hasZones() ? ZoneFaults.zoneOf(id, shape.nodes()) : "");
-    this.config = shape.keepsPairs() ? Configs.withFoldEvery(usual, Duration.ofSeconds(10)) : usual;
+    this.config = shape.keepsPairs() ? Configs.withFoldEvery(usual, Duration.ofSeconds(1)) : usual;
   }
 
   int id() {

@@ -10,7 +10,6 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestBase;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.StoredExport;
-import io.ringstream.metadata.TableFold;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -69,18 +68,18 @@ public final class BackgroundFolds {
       if (metadata.isFolding()) {
         advance(pendingState, building);
       }
-    } else if (isDue(metadata, positions) && mayRun(metadata) && isWhole(metadata)) {
+    } else if (isDue(metadata, positions) && mayRun(pendingState) && isWhole(metadata)) {
       ClusterMetadata next = metadata.building(metadata.forests().serving().jobsThrough());
       ForestGeneration fold = requireNonNull(next.forests().building());
       LOG.info("Generation {} folds the new links into the table of pairs", fold.id());
-      pendingState.revise(next.with(planner.withTable(next, fold, pendingState.positions())));
+      pendingState.revise(next.with(FoldPlanner.withTable(next, fold, pendingState.positions())));
     }
   }
 
   private void advance(NextControllerState pendingState, ForestGeneration fold) {
     ClusterMetadata metadata = pendingState.metadata();
     ForestGeneration serving = metadata.forests().serving();
-    if (!mayRun(metadata)
+    if (!mayRun(pendingState)
         || isLost.test(fold)
         || new PausedForests(liveness).blockingNode(fold).isPresent()) {
       LOG.info("The fold of generation {} gives way, and is tried again later", fold.id());
@@ -96,21 +95,23 @@ public final class BackgroundFolds {
       return false;
     }
     ForestGeneration serving = metadata.forests().serving();
-    TableFold fold = serving.directory().fold();
     ForestBase base = serving.directory().base();
-    long folded = fold == null || base == null ? 0 : LongStream.of(base.positions()).sum();
+    if (base == null || base.fold() == null) {
+      return positions > 0;
+    }
+    long folded = LongStream.of(base.positions()).sum();
     int copies = Math.min(ClusterMetadata.REPLICAS, metadata.membership().workers().size());
     return positions - folded > liveness.bytesOf(serving) / copies / FOREST_BYTES_PER_NEW_LINK;
   }
 
-  private boolean mayRun(ClusterMetadata metadata) {
+  private boolean mayRun(NextControllerState pendingState) {
+    ClusterMetadata metadata = pendingState.metadata();
     ForestGeneration serving = metadata.forests().serving();
-    return planner.mayKeepTable(metadata)
+    return planner.wantsTable(pendingState)
         && metadata.jobs().current().isEmpty()
         && metadata.forests().exports().stream().allMatch(StoredExport::hasEnded)
         && !isBurst
-        && !isLost.test(serving)
-        && !metadata.hasOutgrown(serving);
+        && !isLost.test(serving);
   }
 
   private boolean isWhole(ClusterMetadata metadata) {

@@ -20,6 +20,7 @@ import io.ringstream.metadata.TableFold;
 import io.ringstream.model.Label;
 import io.ringstream.model.NameHasher;
 import io.ringstream.platform.loop.LoopRpc;
+import io.ringstream.predicate.eval.Reach;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -60,6 +61,10 @@ final class BuildCoordinator {
   private final TaskTimes times = new TaskTimes();
   private final Map<Integer, WorkerClient> workers = new TreeMap<>();
   private final Map<TaskId, HandedOver> handedOver = new HashMap<>();
+
+  /** Null unless the build starts from an earlier table of pairs. */
+  private final @Nullable ReachSurvey survey;
+
   private ClusterMetadata metadata;
   private ForestGeneration generation;
   private @Nullable BuildPlan plan;
@@ -84,6 +89,16 @@ final class BuildCoordinator {
     this.metadata = metadata;
     this.generation = generation;
     this.startedMillis = endpoint.loop().nowMillis();
+    TableFold fold = generation.directory().fold();
+    this.survey =
+        fold == null || fold.earlier() == null
+            ? null
+            : new ReachSurvey(
+                endpoint,
+                () -> this.metadata,
+                fold.earlier(),
+                JobChanges.of(metadata, generation).orElse(null),
+                this::schedule);
   }
 
   long generationId() {
@@ -99,6 +114,9 @@ final class BuildCoordinator {
 
   void close() {
     closed = true;
+    if (survey != null) {
+      survey.close();
+    }
   }
 
   /** The finished base, which must be committed before its files are handed over. */
@@ -130,9 +148,13 @@ final class BuildCoordinator {
         .filter(_ -> working.stream().allMatch(worker -> worker.stalledMillis() >= NO_ROOM_MILLIS));
   }
 
-  /** Whether a task has long been waiting for a part of the earlier table of pairs. */
-  boolean hasLostItsTable() {
-    return lacksTableSinceMillis <= endpoint.loop().nowMillis() - NO_TABLE_MILLIS;
+  /** Why the build cannot start from the earlier table of pairs after all, if it cannot. */
+  Optional<String> obstacleToTable() {
+    if (survey != null && survey.hasFailed()) {
+      return Optional.of("its jobs touch too many names or links");
+    }
+    return Optional.of("a part of it is missing")
+        .filter(_ -> lacksTableSinceMillis <= endpoint.loop().nowMillis() - NO_TABLE_MILLIS);
   }
 
   private void schedule() {
@@ -157,7 +179,7 @@ final class BuildCoordinator {
     } else {
       lacksTableSinceMillis = Math.min(lacksTableSinceMillis, endpoint.loop().nowMillis());
     }
-    if (hasHeardFromAll()) {
+    if (hasHeardFromAll() && (survey == null || survey.reach().isPresent())) {
       BuildPlan current = currentPlan();
       current.advance();
       if (current.step().number() == 0 || current.base().isPresent() || takeTurn.getAsBoolean()) {
@@ -211,6 +233,7 @@ final class BuildCoordinator {
               generation.id(),
               spec,
               generation.directory().fold(),
+              reach(),
               metadata.isLarge() ? 1 : 0,
               locations);
     }
@@ -223,8 +246,12 @@ final class BuildCoordinator {
       return fold == null ? null : TableSource.NOTHING;
     }
     var hasher = new NameHasher(metadata.key());
-    List<Label> names = fold.reach().names().stream().map(hasher::of).toList();
-    return new TableSource(fold.earlier().generation(), names, fold.reach().hours());
+    List<Label> names = reach().names().stream().map(hasher::of).toList();
+    return new TableSource(fold.earlier().generation(), names, reach().hours());
+  }
+
+  private Reach reach() {
+    return survey == null ? Reach.NOTHING : survey.reach().orElseThrow();
   }
 
   /** The replicas of a partition that have all that its tasks read from the disk. */

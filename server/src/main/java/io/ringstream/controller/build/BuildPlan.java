@@ -14,6 +14,7 @@ import io.ringstream.metadata.ForestBase;
 import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.TableFold;
 import io.ringstream.platform.codec.CborCodec;
+import io.ringstream.predicate.eval.Reach;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -40,6 +41,7 @@ final class BuildPlan {
   private final long generation;
   private final BuildSpec spec;
   private final @Nullable TableFold fold;
+  private final Reach reach;
   private final int splits;
   private final OutputLocations locations;
   private final List<PlannedStep> steps = new ArrayList<>();
@@ -66,9 +68,11 @@ final class BuildPlan {
       long generation,
       BuildSpec spec,
       @Nullable TableFold fold,
+      Reach reach,
       int splits,
       OutputLocations locations) {
     this.fold = fold;
+    this.reach = reach;
     this.splits = splits;
     this.generation = generation;
     this.spec = spec;
@@ -237,7 +241,8 @@ final class BuildPlan {
         }
       }
     }
-    return new RunTask(id, spec, step, sources, replacing, splits);
+    boolean refolds = id.step() == 0 && !reach.equals(Reach.NOTHING);
+    return new RunTask(id, spec, step, sources, replacing, splits, refolds ? reach : null);
   }
 
   private List<Integer> holders(TaskResult sender, BuildStep.Input input) {

@@ -57,12 +57,15 @@ public final class BuildReconciler implements BuildStatus.Source {
   private void reconcile(NextControllerState pendingState, ForestGeneration building) {
     ClusterMetadata metadata = pendingState.metadata();
     Optional<Integer> full = nodeWithoutRoom(building);
-    boolean lacksTable = of(building).filter(BuildCoordinator::hasLostItsTable).isPresent();
-    if (building.directory().fold() != null && (full.isPresent() || lacksTable)) {
-      LOG.warn(
-          "Generation {} lacks {}, so it is built again from all links, without a table of pairs",
+    Optional<String> obstacle =
+        of(building)
+            .flatMap(BuildCoordinator::obstacleToTable)
+            .or(() -> full.map(node -> "node " + node + " has no room for it"));
+    if (building.directory().fold() != null && obstacle.isPresent()) {
+      LOG.info(
+          "Generation {} cannot keep the table of pairs, since {}. So all links are read",
           building.id(),
-          lacksTable ? "a part of the earlier table" : "room on node " + full.get());
+          obstacle.get());
       ClusterMetadata again = metadata.building(building.jobsThrough());
       ForestGeneration plain = requireNonNull(again.forests().building());
       pendingState.revise(again.with(FoldPlanner.withoutTable(plain, pendingState.positions())));
@@ -79,8 +82,7 @@ public final class BuildReconciler implements BuildStatus.Source {
     }
     DirectoryAssignment directory = building.directory();
     if (building.state() == GenerationState.NEW && directory.base() == null) {
-      pendingState.revise(
-          metadata.with(planner.plan(metadata, building, pendingState.positions())));
+      pendingState.revise(metadata.with(planner.plan(pendingState, building)));
     }
     of(building)
         .flatMap(BuildCoordinator::base)

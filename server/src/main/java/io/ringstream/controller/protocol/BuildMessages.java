@@ -9,6 +9,7 @@ import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.codec.Since;
 import io.ringstream.platform.rpc.RpcRequest;
+import io.ringstream.predicate.eval.Reach;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +88,7 @@ public final class BuildMessages {
    * @param replacing the only task that may be stopped for this one, so that a delayed request
    *     stops no later task
    * @param splits see {@link ShardPart#of}
+   * @param reach which of the links that an earlier table of pairs covers the task reads, if any
    */
   public record RunTask(
       TaskId id,
@@ -94,7 +96,8 @@ public final class BuildMessages {
       BuildStep step,
       List<BlockSource> sources,
       @Nullable TaskId replacing,
-      @Since(FeatureLevels.THIRD) int splits)
+      @Since(FeatureLevels.THIRD) int splits,
+      @Since(FeatureLevels.THIRD) @Nullable Reach reach)
       implements RpcRequest<TaskStatus> {}
 
   /** The task that the node runs now, and the output of the one that was asked for. */

@@ -3,6 +3,7 @@ package io.ringstream.shard.read;
 import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.model.Chunk;
 import io.ringstream.platform.loop.EventLoop;
+import io.ringstream.predicate.eval.Reach;
 import io.ringstream.shard.store.PositionRange;
 import io.ringstream.shard.store.StoredChunk;
 import java.util.ArrayList;
@@ -22,8 +23,18 @@ public final class GenerationLinks {
 
   /** Reads this node's replicas. Any thread may call. */
   public interface Reader {
-    /** The start of the span. It declines if this node lacks the generation or those links. */
-    GenerationLinks read(long generation, int shard, PositionRange span, int maxLinks);
+    /**
+     * The start of the span. It declines if this node lacks the generation or those links.
+     *
+     * @param reach of the links that an earlier table of pairs covers, only these are passed on.
+     *     Null stands for all.
+     */
+    GenerationLinks read(
+        long generation, int shard, PositionRange span, int maxLinks, @Nullable Reach reach);
+
+    default GenerationLinks read(long generation, int shard, PositionRange span, int maxLinks) {
+      return read(generation, shard, span, maxLinks, null);
+    }
   }
 
   /** Takes the rows of a chunk that are part of the graph, with the positions of all its rows. */

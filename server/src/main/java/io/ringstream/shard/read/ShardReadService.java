@@ -2,6 +2,7 @@ package io.ringstream.shard.read;
 
 import static java.util.Objects.requireNonNull;
 
+import io.ringstream.controller.protocol.ListSources;
 import io.ringstream.forest.BundleBuilder;
 import io.ringstream.forest.ForestMemoryLimits;
 import io.ringstream.home.WindowFeeder;
@@ -18,6 +19,7 @@ import io.ringstream.platform.loop.EventLoop;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.predicate.Formula;
+import io.ringstream.predicate.eval.Reach;
 import io.ringstream.shard.index.LinkIndex;
 import io.ringstream.shard.protocol.ShardMessages.CountMatches;
 import io.ringstream.shard.protocol.ShardMessages.CountedMatches;
@@ -68,7 +70,11 @@ public final class ShardReadService {
   private record Selection(CandidateReads reads, @Nullable RefoldedLinks refolded) {}
 
   private record SelectionKey(
-      long metadataVersion, LinkStore store, long generation, int purgedThrough) {}
+      long metadataVersion,
+      LinkStore store,
+      long generation,
+      int purgedThrough,
+      @Nullable Reach reach) {}
 
   /**
    * Live feeds have the feed loop and its workers, and questions the query loop. Whatever goes
@@ -96,8 +102,9 @@ public final class ShardReadService {
     query.serveReadOnly(Fetch.class, request -> fetch(query.loop(), request));
     scan.answerReadOnly(
         Export.class, new BackupReader(scan.loop(), metadataCache, replicas)::export);
-    scan.answerReadOnly(FeedPairs.class, request -> request.answer(this::readAll, scan.loop()));
+    scan.answerReadOnly(FeedPairs.class, request -> request.answer(this::readFor, scan.loop()));
     scan.serveReadOnly(CountMatches.class, request -> countMatches(scan.loop(), request));
+    scan.answerReadOnly(ListSources.class, request -> listSources(scan.loop(), request));
     metadataCache.watch(feed.loop(), this::forgetOutdated);
   }
 
@@ -125,17 +132,13 @@ public final class ShardReadService {
   }
 
   /** See {@link GenerationLinks.Reader}. */
-  public GenerationLinks readFor(long generation, int shard, PositionRange span, int maxLinks) {
+  public GenerationLinks readFor(
+      long generation, int shard, PositionRange span, int maxLinks, @Nullable Reach reach) {
     StoredExport export =
         metadataCache.metadata().forests().exportWithBuild(generation).orElse(null);
     return export == null
-        ? readFor(generation, shard, span, maxLinks, sharedByBuilds, true)
-        : readAll(export.begun().source(), shard, span, maxLinks);
-  }
-
-  /** Also the links that the generation has taken from a table of pairs. */
-  private GenerationLinks readAll(long generation, int shard, PositionRange span, int maxLinks) {
-    return readFor(generation, shard, span, maxLinks, sharedByBuilds, false);
+        ? readFor(generation, shard, span, maxLinks, reach, sharedByBuilds)
+        : readFor(export.begun().source(), shard, span, maxLinks, null, sharedByBuilds);
   }
 
   private GenerationLinks readFor(
@@ -143,13 +146,13 @@ public final class ShardReadService {
       int shard,
       PositionRange asked,
       int maxLinks,
-      SharedChunks shared,
-      boolean skipsFolded) {
+      @Nullable Reach reach,
+      SharedChunks shared) {
     ClusterMetadata metadata = metadataCache.metadata();
     ShardStateMachine replica = replicas.apply(shard);
     ForestGeneration reader = generation(metadata, generation);
     LinkStore store = replica.store();
-    TableFold fold = skipsFolded ? reader.directory().fold() : null;
+    TableFold fold = reach != null ? reader.directory().fold() : null;
     boolean isRefolded = fold != null && asked.from() < fold.firstNew(shard);
     PositionRange span =
         isRefolded
@@ -159,7 +162,8 @@ public final class ShardReadService {
     Selection selection =
         reader.isOfView() || isRefolded
             ? selections.computeIfAbsent(
-                new SelectionKey(metadata.version(), store, generation, replica.purgedThrough()),
+                new SelectionKey(
+                    metadata.version(), store, generation, replica.purgedThrough(), reach),
                 key -> select(metadata, shard, reader, key, replica.index()))
             : null;
     ReadFilter rules =
@@ -168,11 +172,7 @@ public final class ShardReadService {
             : rules(metadata, shard, reader.appliedJobs(), replica);
     ChunkSource source = metadata.forests().views().isEmpty() ? ChunkSource.DIRECT : shared;
     // This comes after the rules, so that no chunk is from before a purge that they count on.
-    var origin =
-        new ChunkSource.Origin(
-            store,
-            metadata.placements().placement(shard).epoch().number(),
-            replica.purgedThrough());
+    ChunkSource.Origin origin = originOf(metadata, shard, replica, store);
     List<StoredChunk> chunks =
         selection != null
             ? selection.reads().read(source, origin, span, maxLinks)
@@ -182,6 +182,25 @@ public final class ShardReadService {
     generation(metadataCache.metadata(), generation);
     return new GenerationLinks(
         clock, rules, span, chunks, source, selection == null ? null : selection.refolded());
+  }
+
+  private static ChunkSource.Origin originOf(
+      ClusterMetadata metadata, int shard, ShardStateMachine replica, LinkStore store) {
+    return new ChunkSource.Origin(
+        store, metadata.placements().placement(shard).epoch().number(), replica.purgedThrough());
+  }
+
+  private ListSources.Sources listSources(EventLoop loop, ListSources request) {
+    ClusterMetadata metadata = metadataCache.metadata();
+    int shard = request.shard();
+    ShardStateMachine replica = replicas.apply(shard);
+    ReadFilter rules =
+        rules(metadata, shard, generation(metadata, request.generation()).appliedJobs(), replica);
+    LinkStore store = replica.store();
+    var reads =
+        new CandidateReads(
+            rules, store, () -> rules.matchesIn(store, replica.index(), request.formula(), false));
+    return new SourceLister(loop, request).list(reads, originOf(metadata, shard, replica, store));
   }
 
   private static Selection select(
@@ -197,7 +216,7 @@ public final class ShardReadService {
           new CandidateReads(rules, store, () -> rules.viewIn(store, index)), null);
     }
     var rules = new ReadFilter(metadata, shard, reader.appliedJobs(), key.purgedThrough());
-    Formula reach = requireNonNull(reader.directory().fold()).reach().formula();
+    Formula reach = requireNonNull(key.reach()).formula();
     return new Selection(
         new CandidateReads(rules, store, () -> rules.matchesIn(store, index, reach, false)),
         RefoldedLinks.of(metadata, reader, reach));
@@ -247,8 +266,8 @@ public final class ShardReadService {
         request.shard(),
         span,
         maxLinksOf(request),
-        sharedByFeeds,
-        true);
+        null,
+        sharedByFeeds);
   }
 
   private BundleBuilder beginBundle(Feed request, int links) {

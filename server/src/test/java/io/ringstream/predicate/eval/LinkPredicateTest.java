@@ -61,6 +61,29 @@ class LinkPredicateTest {
   }
 
   @Property(tries = 2_000, edgeCases = EdgeCasesMode.NONE)
+  void matchesNoLinkBeyondItsReach(
+      @ForAll("expressions") String cel, @ForAll("links") List<Link> links) {
+    BitSet matched = unlessTagLoopsAreTooMuch(cel).matches(Chunks.of(links));
+    Reach reach = Reach.of(PredicateCompiler.compile(cel, NOW)).orElse(null);
+    Statistics.label("has a reach and a match")
+        .collect(reach != null && !matched.isEmpty())
+        .coverage(coverage -> coverage.check(true).count(count -> count > 10));
+    if (reach != null) {
+      BitSet reached = LinkPredicate.of(reach.formula()).matches(Chunks.of(links));
+      assertThat(matched.stream()).allMatch(reached::get);
+      // The table must forget exactly the entries whose links are read again.
+      for (int row = 0; row < links.size(); row++) {
+        Link link = links.get(row);
+        assertThat(reached.get(row))
+            .isEqualTo(
+                Reach.hourOf(link.time().toEpochMilli()) < reach.hours()
+                    || reach.names().contains(link.src())
+                    || reach.names().contains(link.dst()));
+      }
+    }
+  }
+
+  @Property(tries = 2_000, edgeCases = EdgeCasesMode.NONE)
   void verdictHoldsForEveryLinkInItsRange(
       @ForAll("expressions") String cel,
       @ForAll("links") List<Link> links,

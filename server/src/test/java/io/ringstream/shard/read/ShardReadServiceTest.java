@@ -22,6 +22,7 @@ import io.ringstream.platform.loop.ManualEventLoop;
 import io.ringstream.platform.rpc.ManualRpc;
 import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.predicate.Formula;
+import io.ringstream.predicate.eval.Reach;
 import io.ringstream.shard.protocol.Arrivals;
 import io.ringstream.shard.protocol.MatchTally;
 import io.ringstream.shard.protocol.ShardMessages.CountMatches;
@@ -140,7 +141,7 @@ class ShardReadServiceTest {
             .withGenerations(founding.forests().serving(), ForestGeneration.empty(2, 1, 1)));
     assertThat(
             service
-                .readFor(2, 0, new PositionRange(0, LINKS), 1_000)
+                .readFor(2, 0, new PositionRange(0, LINKS), 1_000, Reach.NOTHING)
                 .filterInto((_, _, _) -> {})
                 .links())
         .isZero();
