@@ -236,6 +236,10 @@ paths:
       parameters:
         - $ref: "#/components/parameters/A"
         - $ref: "#/components/parameters/B"
+        - name: when
+          in: query
+          description: Also search the links for the earliest time by which they join the two. That can take 3 s.
+          schema: {type: boolean, default: false}
         - $ref: "#/components/parameters/AllowStale"
         - $ref: "#/components/parameters/MinWatermark"
         - $ref: "#/components/parameters/View"
@@ -245,6 +249,35 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Connected"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Backpressure"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/history:
+    get:
+      operationId: history
+      tags: [questions]
+      summary: How an entity's group grew
+      description: |
+        It goes by the `time` of the links in the graph at its watermark, as far as they pass `where`.
+      parameters:
+        - $ref: "#/components/parameters/Entity"
+        - name: max_size
+          in: query
+          description: The events stop before the group has more members.
+          schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}
+        - $ref: "#/components/parameters/Where"
+        - $ref: "#/components/parameters/Muted"
+        - $ref: "#/components/parameters/AllowStale"
+        - $ref: "#/components/parameters/MinWatermark"
+        - $ref: "#/components/parameters/View"
+      responses:
+        "200":
+          description: The oldest event first.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/History"}
         "404": {$ref: "#/components/responses/NotFound"}
         "422": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Backpressure"}
@@ -3604,6 +3637,40 @@ components:
       properties:
         unknown: {$ref: "#/components/schemas/Unknown"}
         connected: {type: boolean}
+        since:
+          type: [string, "null"]
+          format: date-time
+          description: With `when`, the earliest time by which links join them. It is null if they are not connected, if `a` is `b`, or if `complete` is false.
+        link:
+          description: With `when`, a link that has that time, and leaves the group that `a` or `b` had before.
+          oneOf: [{$ref: "#/components/schemas/Link"}, {type: "null"}]
+        complete:
+          type: boolean
+          description: With `when`. False if the time ran out, or both those groups were too large to read.
+    History:
+      allOf: [{$ref: "#/components/schemas/Answer"}]
+      required: [events, stopped_at, unknown]
+      properties:
+        unknown: {$ref: "#/components/schemas/Unknown"}
+        events: {type: array, items: {$ref: "#/components/schemas/HistoryEvent"}}
+        stopped_at:
+          type: [string, "null"]
+          format: date-time
+          description: The time of the first event that is left out, for passing `max_size`, or for lack of time or memory.
+    HistoryEvent:
+      type: object
+      required: [time, size, joined, link]
+      properties:
+        time: {type: string, format: date-time}
+        size: {type: integer, description: The group's size from that time on.}
+        joined:
+          type: array
+          maxItems: 100
+          items: {$ref: "#/components/schemas/Name"}
+          description: Some of the new members. The first event's include the entity itself.
+        link:
+          description: It has that time, and leaves the group as it was before. The first event's names the entity.
+          $ref: "#/components/schemas/Link"
     Group:
       allOf: [{$ref: "#/components/schemas/Answer"}]
       required: [group, size, unknown]

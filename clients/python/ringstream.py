@@ -256,6 +256,15 @@ class Client:
         """Whether a chain of links joins the two, as a bool. It warns of an UnknownEntity."""
         return self.ask("connected", a=a, b=b, view=view)["connected"]
 
+    def connected_since(self, a, b, **options):
+        """The answer to `connected`, with the earliest time "since" and its "link". Look at "complete"."""
+        return self.ask("connected", a=a, b=b, when=True, **options)
+
+    def history(self, entity, *, frame=False, **options):
+        """The "events" by which its group grew, up to `max_size` members. Look at "stopped_at"."""
+        answer = self.ask("history", entity=entity, **options)
+        return _rows(answer, "events", frame, ("time", "size", "joined", "link"))
+
     def group(self, entity, **options):
         return self.ask("group", entity=entity, **options)
 

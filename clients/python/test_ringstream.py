@@ -256,6 +256,12 @@ class ClientTest(unittest.TestCase):
         self.client.unwatch(watch)
         self.assertNotIn(watch, [each["id"] for each in self.client.watches()])
 
+    def test_a_history_ends_with_the_group_and_agrees_with_since(self) -> None:
+        self.client.send([{"src": self.hub, "dst": self.hub + n, "time": 1767225600000 + int(n)} for n in "12"])
+        last = self.client.history(self.hub, max_size=10_000)["events"][-1]
+        self.assertEqual(last["size"], self.client.group(self.hub)["size"])
+        self.assertEqual(self.client.connected_since(self.hub, last["joined"][-1])["since"], last["time"])
+
     def test_a_watch_on_a_group_alerts_with_its_size(self) -> None:
         watch = "w" + secrets.token_hex(4)
         self.assertEqual(self.client.watch_groups(watch, group_of=self.hub)["watch"]["every_seconds"], 60)

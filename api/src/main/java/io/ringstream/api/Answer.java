@@ -47,6 +47,47 @@ public sealed interface Answer {
       long watermark, boolean stale, List<String> mutes, boolean connected, List<String> unknown)
       implements Answer {}
 
+  /**
+   * Like {@link Connected}, and since when, by the times of the links.
+   *
+   * @param since the earliest time by which links join the two. It is null if they are not
+   *     connected, if they are the same, or if the answer is not complete.
+   * @param link has that time, and leaves the group that one of the two had before
+   * @param complete false if the search ran out of time, or both those groups were too large
+   */
+  record When(
+      long watermark,
+      boolean stale,
+      List<String> mutes,
+      boolean connected,
+      List<String> unknown,
+      @Nullable Instant since,
+      @Nullable Link link,
+      boolean complete)
+      implements Answer {}
+
+  /**
+   * How an entity's group grew, by the times of the links, oldest first.
+   *
+   * @param stoppedAt the time of the first event that is left out, if any is
+   */
+  record History(
+      long watermark,
+      boolean stale,
+      List<String> mutes,
+      List<Event> events,
+      @Nullable Instant stoppedAt,
+      List<String> unknown)
+      implements Answer {}
+
+  /**
+   * A time at which a group grew to that size.
+   *
+   * @param joined up to 100 of the new members. The first event's include the entity itself.
+   * @param link has that time, and leaves the group as it was before. The first names the entity.
+   */
+  record Event(Instant time, long size, List<String> joined, Link link) {}
+
   record Group(
       long watermark,
       boolean stale,

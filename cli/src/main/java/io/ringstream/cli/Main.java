@@ -32,6 +32,7 @@ import io.ringstream.cli.query.ExportCommand;
 import io.ringstream.cli.query.ExportsCommand;
 import io.ringstream.cli.query.GroupCommand;
 import io.ringstream.cli.query.GroupsCommand;
+import io.ringstream.cli.query.HistoryCommand;
 import io.ringstream.cli.query.HubsCommand;
 import io.ringstream.cli.query.LinksCommand;
 import io.ringstream.cli.query.LookupCommand;
@@ -107,6 +108,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       NeighborsCommand.class,
       LinksCommand.class,
       ReachCommand.class,
+      HistoryCommand.class,
       PathCommand.class,
       SummaryCommand.class,
       GroupsCommand.class,

@@ -95,6 +95,15 @@ public final class LinkQueries {
     return cluster.ask(request("path", rule, limit).query("a", a).query("b", b), Answer.Path.class);
   }
 
+  /**
+   * How the entity's group grew, by the times of the links, as long as it had at most that size.
+   */
+  public Answer.History history(String entity, int maxSize) {
+    return cluster.ask(
+        request("history").query("entity", entity).query("max_size", maxSize),
+        Answer.History.class);
+  }
+
   /** The entities with most distinct neighbours. The answer says whether it is an estimate. */
   public Answer.Hubs hubs(int limit) {
     return cluster.ask(request("hubs", limit), Answer.Hubs.class);
@@ -118,8 +127,11 @@ public final class LinkQueries {
   }
 
   private Request request(String question, int limit) {
+    return request(question).query("limit", limit);
+  }
+
+  private Request request(String question) {
     return new Request("GET", "/v1/" + question)
-        .query("limit", limit)
         .queryIfGiven("where", filter.where())
         .queryIfGiven("muted", filter.muted() ? "true" : null);
   }

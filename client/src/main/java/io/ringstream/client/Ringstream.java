@@ -215,6 +215,12 @@ public final class Ringstream implements AutoCloseable {
     return ask(get("/v1/connected").query("a", a).query("b", b), Answer.Connected.class);
   }
 
+  /** Like {@link #connected}, and since when, by the times of the links. */
+  public Answer.When connectedSince(String a, String b) {
+    return ask(
+        get("/v1/connected").query("a", a).query("b", b).query("when", "true"), Answer.When.class);
+  }
+
   public Answer.Group group(String entity) {
     return ask(get("/v1/group").query("entity", entity), Answer.Group.class);
   }

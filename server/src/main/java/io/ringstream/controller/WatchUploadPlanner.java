@@ -49,6 +49,11 @@ record WatchUploadPlanner(InstantSource calendar, RandomGenerator random, long m
    * the watch.
    */
   List<WatchLogRecord> changesFor(PutWatch request, WatchState state, int featureLevel) {
+    if (request.lists().isOnGroups() && featureLevel < FeatureLevels.THIRD) {
+      // A restore sets its watches without the gateway's checks.
+      throw new Refusal(
+          Code.CONFLICT, "A watch on groups must wait until the upgrade is finalized.");
+    }
     StoredWatch old = state.watches().get(request.id());
     String owner =
         request

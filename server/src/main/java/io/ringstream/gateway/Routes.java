@@ -81,14 +81,15 @@ public final class Routes {
     addSubject("/v1/views/{id}", ASK, LISTING, views::find);
     add(DELETE, "/v1/views/{id}", CREATE_VIEWS, 200, LISTING, NONE, views::delete);
 
+    add(GET, "/v1/connected", ASK, 200, LIGHT, asking("a", "b", "when"), views::connected);
     add(
         GET,
-        "/v1/connected",
+        "/v1/history",
         ASK,
         200,
-        LIGHT,
-        asking("a", "b"),
-        views.groups(GroupQueryEndpoints::connected));
+        COSTLY,
+        asking("entity", "max_size", "where", "muted"),
+        views.links(LinkQueryEndpoints::history));
     add(
         GET,
         "/v1/group",

@@ -215,6 +215,12 @@ public interface ClusterApi extends GraphQueries {
 
     CompletableFuture<Answer.Path> path(String a, String b, ChainRule rule, Options options);
 
+    /** The options must have no filter, and their limit has no meaning. */
+    CompletableFuture<Answer.When> when(String a, String b, Options options);
+
+    /** It stops before the group has more members than the options' limit. */
+    CompletableFuture<Answer.History> history(String entity, Options options);
+
     CompletableFuture<Answer.Hubs> hubs(Options options);
   }
 

@@ -26,6 +26,7 @@ import io.ringstream.model.Label;
 import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.predicate.compile.PredicateCompiler;
 import io.ringstream.service.Spelling;
+import io.ringstream.watch.GroupRule;
 import io.ringstream.watch.PackedNameList;
 import io.ringstream.watch.WatchLists;
 import java.time.Instant;
@@ -67,6 +68,17 @@ class RenamingGuardTest extends WatchCoordinatorFixture {
     assertThat(names("after")).isEqualTo(names("before"));
     assertThat(rounds.state().watches().watches().get("after").summary(null, false).names())
         .isOne();
+  }
+
+  @Test
+  void watchOnAGroupFollowsItsEntityAndKeepsThatWhenSetAgain() {
+    var rule = new GroupRule("host:10.0.0.7", 60, 0);
+    put("case", WatchLists.onGroups(rule, null));
+    rename(assets(DB1));
+    put("case", WatchLists.onGroups(rule, null));
+
+    assertThat(names("case")).containsExactly("host:10.0.0.7", "host:db1.corp.example");
+    assertThat(rounds.state().watches().watches().get("case").lists().groups()).isEqualTo(rule);
   }
 
   @Test

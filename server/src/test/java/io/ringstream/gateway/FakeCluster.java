@@ -373,6 +373,27 @@ public final class FakeCluster
   }
 
   @Override
+  public CompletableFuture<Answer.When> when(String a, String b, Options options) {
+    var link = new Link(a, b, Instant.EPOCH, "", List.of(), "", "", Instant.EPOCH);
+    return answer(
+        new Answer.When(WATERMARK, false, MUTES, true, List.of(), link.time(), link, true),
+        "when",
+        a,
+        b);
+  }
+
+  @Override
+  public CompletableFuture<Answer.History> history(String entity, Options options) {
+    var link = new Link(entity, entity, Instant.EPOCH, "", List.of(), "", "", Instant.EPOCH);
+    var events = List.of(new Answer.Event(link.time(), 1, List.of(entity), link));
+    return answer(
+        new Answer.History(WATERMARK, false, MUTES, events, null, List.of()),
+        "history",
+        entity,
+        options.limit());
+  }
+
+  @Override
   public CompletableFuture<Answer.Search> search(String pattern, Options options) {
     List<String> names = pattern.contains("/") ? List.of() : List.of("a");
     return answer(

@@ -20,7 +20,7 @@ final class Graph {
     this.links = links;
     this.unmuted = unmuted;
     this.mutes = mutes;
-    unmuted.forEach(this::join);
+    unmuted.forEach(link -> join(groups, link));
   }
 
   List<Link> links() {
@@ -68,7 +68,8 @@ final class Graph {
     return unmuted.contains(link);
   }
 
-  private void join(Link link) {
+  /** {@code groups} has each entity's group. */
+  static void join(Map<String, Set<String>> groups, Link link) {
     Set<String> one = groups.computeIfAbsent(link.src(), name -> new HashSet<>(Set.of(name)));
     Set<String> other = groups.computeIfAbsent(link.dst(), name -> new HashSet<>(Set.of(name)));
     if (one != other) {

@@ -110,7 +110,43 @@ final class Investigators {
 
   /** One of each kind. If {@code calm}, an answer that gave up does not count as an answer. */
   List<Question> questions(boolean calm) {
-    return List.of(neighbors(calm), links(calm), reach(calm), search(calm), path(calm), hubs());
+    var all =
+        new ArrayList<>(
+            List.of(neighbors(calm), links(calm), reach(calm), search(calm), path(calm), hubs()));
+    if (world.asksAboutTimes()) {
+      all.addAll(List.of(when(calm), when(calm), history(), history()));
+    }
+    return all;
+  }
+
+  private Question when(boolean calm) {
+    String a = entity();
+    String b = entity();
+    var all = new Filter(null, false);
+    return question(
+        "when " + a + " " + b,
+        (node, freshness) -> node.when(a, b, all.options(1, freshness)),
+        answer -> !calm || answer.complete(),
+        (answer, graph) -> {
+          new GroupsOverTime(all.of(graph).links()).judge(a, b, answer);
+          assertThat(answer.unknown()).isEqualTo(all.unknown(graph, a, b));
+          Stream.ofNullable(answer.link()).forEach(it -> world.happened(Event.CLOSING_LINK, it));
+        });
+  }
+
+  private Question history() {
+    String entity = entity();
+    Filter filter = filter();
+    int maxSize = world.oneOf(List.of(1, 5, 1_000));
+    return question(
+        "history " + entity + " up to " + maxSize + filter,
+        (node, freshness) -> node.history(entity, filter.options(maxSize, freshness)),
+        _ -> true,
+        (answer, graph) -> {
+          new GroupsOverTime(filter.of(graph).links()).judge(entity, maxSize, answer);
+          assertThat(answer.unknown()).isEqualTo(filter.unknown(graph, entity));
+          answer.events().forEach(it -> world.happened(Event.GROWTH_IN_A_HISTORY, it.time()));
+        });
   }
 
   private Question neighbors(boolean calm) {

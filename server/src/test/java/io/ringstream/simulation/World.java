@@ -26,13 +26,16 @@ final class World {
   /** In a million seeds from this one, clients use views. */
   private static final long FIRST_SEED_WITH_VIEWS = 4_000_001;
 
+  /** From this one of those to the next kind, clients also ask when groups grew. */
+  private static final long FIRST_SEED_WITH_TIMES_IN_VIEWS = 4_250_001;
+
   /** In the rest of those, shards are added too. */
   private static final long FIRST_SEED_WITH_VIEWS_THAT_GROWS = 4_500_001;
 
   /** In a million seeds from this one, watches use views, patterns and neighbours. */
   private static final long FIRST_SEED_WITH_INDICATORS = 9_000_001;
 
-  /** In the rest of those, there are watches on groups too. */
+  /** In the rest of those, there are watches on groups too, and clients ask when groups grew. */
   private static final long FIRST_SEED_WITH_GROUP_WATCHES = 9_500_001;
 
   /** In a million seeds from this one, nodes have zones. */
@@ -113,6 +116,13 @@ final class World {
 
   boolean hasGroupWatches() {
     return hasIndicators() && seed >= FIRST_SEED_WITH_GROUP_WATCHES;
+  }
+
+  boolean asksAboutTimes() {
+    return hasGroupWatches()
+        || (hasViews()
+            && seed >= FIRST_SEED_WITH_TIMES_IN_VIEWS
+            && seed < FIRST_SEED_WITH_VIEWS_AND_TAKEOVERS);
   }
 
   boolean hasZones() {

@@ -94,18 +94,29 @@ public record LinkQueryEndpoints(GraphQueries graph) {
             options(call, DEFAULT_CHAIN, MAX_CHAIN));
   }
 
+  public CompletableFuture<Answer.When> when(AdmittedRequest call) {
+    QueryParameters query = call.query();
+    return graph.linkQueries().when(query.entity("a"), query.entity("b"), options(call, 1));
+  }
+
+  public CompletableFuture<Answer.History> history(AdmittedRequest call) {
+    String given = call.query().optional("max_size");
+    int maxSize =
+        given == null ? DEFAULT_ROWS : (int) StrictDecoding.whole("max_size", given, 1, MAX_ROWS);
+    return graph.linkQueries().history(call.query().entity("entity"), options(call, maxSize));
+  }
+
   public CompletableFuture<Answer.Hubs> hubs(AdmittedRequest call) {
     return graph.linkQueries().hubs(options(call, DEFAULT_HUBS, MAX_HUBS));
   }
 
   private static Options options(AdmittedRequest call, int defaultLimit, int maxLimit) {
+    return options(call, call.query().limit(defaultLimit, maxLimit));
+  }
+
+  private static Options options(AdmittedRequest call, int limit) {
     QueryParameters query = call.query();
-    return new Options(
-        query.filter(),
-        query.limit(defaultLimit, maxLimit),
-        query.freshness(),
-        call.sender(),
-        call.replyMemory());
+    return new Options(query.filter(), limit, query.freshness(), call.sender(), call.replyMemory());
   }
 
   private static LinkOrder order(QueryParameters query) {

@@ -49,6 +49,13 @@ public record ViewEndpoints(ClusterApi cluster) {
     return call -> ask(call, graph -> endpoint.apply(new LinkQueryEndpoints(graph), call));
   }
 
+  /** The forest says whether, but only the links say since when. */
+  public CompletableFuture<?> connected(AdmittedRequest call) {
+    return call.query().isOn("when", "true", "false")
+        ? links(LinkQueryEndpoints::when).serve(call)
+        : groups(GroupQueryEndpoints::connected).serve(call);
+  }
+
   /** A body can be read only once, however often the question is tried. */
   public CompletableFuture<?> lookup(AdmittedRequest call) {
     List<String> entities = GroupQueryEndpoints.entitiesIn(call);

@@ -50,6 +50,8 @@ public record Route(
   AdmissionControl.Cost costOf(QueryParameters query) {
     if ("true".equals(query.optional(Revision.ONLY_PARAMETER))) {
       return AdmissionControl.Cost.LIGHT;
+    } else if ("true".equals(query.optional("when"))) {
+      return AdmissionControl.Cost.COSTLY;
     }
     return cost == AdmissionControl.Cost.PLAIN_PATH
             && !(query.filter().equals(LinkFilter.NONE) && query.chainRule().equals(ChainRule.ANY))

@@ -28,6 +28,11 @@ record FrontierExpansion(
     /** The names that are still to be expanded. It only shrinks; empty ends the expansion. */
     List<String> wanted();
 
+    /** Links from this time on are not wanted, and the shards need not read them. It only falls. */
+    default long beforeMillis() {
+      return Long.MAX_VALUE;
+    }
+
     /** A neighbour may come more than once. */
     void found(String name, int shard, Edge edge);
   }
@@ -51,11 +56,20 @@ record FrontierExpansion(
     }
     List<Long> earliest =
         traversal.rule().timeOrdered() ? names.stream().map(arrivals::get).toList() : List.of();
+    long beforeMillis = listener.beforeMillis();
     return context
         .ask(
             shard,
             (scope, budget) ->
-                new Expand(scope, budget, from, names, earliest, others, traversal, everyPair))
+                new Expand(
+                    scope.before(beforeMillis),
+                    budget,
+                    from,
+                    names,
+                    earliest,
+                    others,
+                    traversal,
+                    everyPair))
         .thenCompose(
             reply -> {
               for (Edge edge : reply.edges()) {

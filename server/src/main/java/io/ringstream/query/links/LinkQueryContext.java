@@ -123,6 +123,11 @@ final class LinkQueryContext {
     return endpoint.loop().nowMillis() < limits.workUntilMillis();
   }
 
+  /** Whether the links of what has been found can still be read before it would be refused. */
+  boolean hasTimeToFetch() {
+    return endpoint.loop().nowMillis() < limits.refuseAtMillis() - SLACK_MILLIS / 2;
+  }
+
   /** Completes when the question has no time left. */
   CompletableFuture<?> afterItsTime() {
     return endpoint.loop().pause(limits.workUntilMillis() - endpoint.loop().nowMillis());

@@ -221,6 +221,43 @@ public final class LinkQueryService implements ClusterApi.LinkQueries {
   }
 
   @Override
+  public CompletableFuture<Answer.When> when(String a, String b, Options options) {
+    return answer(
+        List.of(a, b),
+        options,
+        context ->
+            context
+                .unknown()
+                .thenCompose(unknown -> timeQuestions(context, options).when(a, b, unknown)));
+  }
+
+  @Override
+  public CompletableFuture<Answer.History> history(String entity, Options options) {
+    return answer(
+        List.of(entity),
+        options,
+        context ->
+            context
+                .unknown()
+                .thenCompose(
+                    unknown ->
+                        timeQuestions(context, options).history(entity, options.limit(), unknown)));
+  }
+
+  private TimeQuestions timeQuestions(LinkQueryContext context, Options options) {
+    Answer.Entity first = context.snapshot().entities().getFirst();
+    return new TimeQuestions(
+        context,
+        options.memory(),
+        () ->
+            first.size() > MAX_ROWS
+                ? completedFuture(List.of())
+                : contexts
+                    .members(first.entity(), MAX_ROWS, context.snapshot().watermark(), options)
+                    .thenApply(Answer.Members::members));
+  }
+
+  @Override
   public CompletableFuture<Answer.Hubs> hubs(Options options) {
     return answer(List.of(), options, context -> new HubRanking(context, options.limit()).find());
   }

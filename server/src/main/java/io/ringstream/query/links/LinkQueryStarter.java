@@ -3,6 +3,7 @@ package io.ringstream.query.links;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.ringstream.api.Answer;
 import io.ringstream.api.Code;
 import io.ringstream.api.Freshness;
 import io.ringstream.api.LinkFilter;
@@ -99,6 +100,14 @@ public final class LinkQueryStarter {
   /** The groups of some names, at that watermark or a later one. It completes on the query loop. */
   CompletableFuture<QuerySnapshot> lookUp(List<String> names, long watermark, Options options) {
     return onLoop(forest(options).snapshot(names, new Freshness(true, watermark)));
+  }
+
+  /**
+   * A page of an entity's group, at that watermark or a later one. It completes on the query loop.
+   */
+  CompletableFuture<Answer.Members> members(
+      String entity, int limit, long watermark, Options options) {
+    return onLoop(forest(options).members(entity, limit, null, new Freshness(true, watermark)));
   }
 
   /** Runs a question at a new snapshot, and again at a newer one if a cut overtakes it. */

@@ -45,7 +45,17 @@ public final class ScanMessages {
       long watermark,
       long metadataVersion,
       @Nullable Formula where,
-      boolean muted) {}
+      boolean muted) {
+    /** Only its links before that time. */
+    public Scope before(long millis) {
+      if (millis == Long.MAX_VALUE) {
+        return this;
+      }
+      Formula early = new Formula.Before(millis);
+      Formula both = where == null ? early : new Formula.And(List.of(early, where));
+      return new Scope(shard, end, watermark, metadataVersion, both, muted);
+    }
+  }
 
   /**
    * A replica replies with what it has once it has used this much time or memory.

@@ -71,6 +71,20 @@ class QuestionsOverHttpTest extends GatewayFixture {
   }
 
   @Test
+  void questionsAboutTimesHaveDefaultsAndLimits() throws IOException {
+    assertThat(wire.get("/v1/connected?a=a&b=b&when=false").json().has("since")).isFalse();
+    assertThat(wire.get("/v1/connected?a=a&b=b&when=true").json().has("since")).isTrue();
+    wire.get("/v1/history?entity=a");
+    assertInvalid(wire.get("/v1/connected?a=a&b=b&when=yes"), "when");
+    assertInvalid(wire.get("/v1/history?entity=a&max_size=0"), "max_size");
+    assertInvalid(wire.get("/v1/history?entity=a&max_size=10001"), "max_size");
+
+    assertThat(cluster.calls)
+        .containsExactly(
+            call("connected", "a", "b", FRESH), call("when", "a", "b"), call("history", "a", 1000));
+  }
+
+  @Test
   void aBadQueryIsRefusedAndSaysWhere() throws IOException {
     assertInvalid(wire.get("/v1/group"), "entity");
     for (String name : List.of("", "%", "%4", "%zz", "%FF", "%ED%A0%80", "%C0%80", "a&entity=b")) {
