@@ -147,9 +147,9 @@ public record HomeAssignment(
             : all * Math.min(2, nodeCount()) / nodeCount());
   }
 
-  /** For a node with an even share of the homes and the standbys. */
+  /** For an even share of the homes. An even share of the standbys takes as much again. */
   public long memtableBytes() {
-    return memtableNames * NAME_BYTES * (lineup == null ? 1 : 2);
+    return memtableNames * NAME_BYTES ;
   }
 
   /** The most links of a round whose names may all be new. */

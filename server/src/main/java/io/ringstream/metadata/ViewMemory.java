@@ -1,5 +1,7 @@
 package io.ringstream.metadata;
 
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.forest.Stage;
 import io.ringstream.api.View;
 import io.ringstream.platform.config.MemoryBudget;
 
@@ -45,17 +47,35 @@ public record ViewMemory(ClusterMetadata metadata) {
   public long filterCacheBytes(ForestGeneration generation, long fullBytes) {
     long bytes = portion(cachePart(generation), fullBytes, SMALLEST.filterCacheBytes());
     HomeAssignment homes = generation.ring().homes();
-    // Rings with homes are short. On enough nodes they leave two stages' room for the memtables.
+    // Rings with homes are short. On enough nodes they leave two stages' room for the homes' names.
     boolean hasRoom =
         usedPart() == 0 && metadata.membership().workers().size() >= HomeAssignment.MAX_STAGES;
-    return homes == null || hasRoom ? bytes : Math.max(bytes / 4, bytes - homes.memtableBytes());
+    if (homes == null) {
+      return bytes;
+    }
+    long memtableBytes = homes.memtableBytes() * (generation.ring().hasLineup() ? 2 : 1);
+    long room = hasRoom ? Stage.bytesOf(homes.stageCapacity()) : 0;
+    return Math.max(bytes / 4, bytes - Math.max(0, memtableBytes - room));
   }
 
-  /** A memtable of the main forest takes one stage's memory, and those of all views another. */
+  /**
+   * A node's homes of the main forest take one stage's memory. So do its standbys, and the homes of
+   * all views. A node too small for a full-size stage cannot spare that of its filter cache, so its
+   * homes and standbys share one.
+   */
   public int memtableNames(ForestGeneration generation, int fullCapacity) {
-    double part = generation.isOfView() ? partOf(generation) : 1;
+    boolean isSmall =
+        fullCapacity >= SMALLEST_STAGE_BLOCKS
+            && fullCapacity < Stage.capacityOf(MemoryBudget.MAX_STAGE_BYTES);
+    double mainPart = isSmall && hasStandbys(generation) ? 0.5 : 1;
+    double part = generation.isOfView() ? partOf(generation) : mainPart;
     return (int) portion(part, fullCapacity, SMALLEST_STAGE_BLOCKS)
         / HomeAssignment.BLOCKS_PER_NAME;
+  }
+
+  /** Whether its next ring epoch will. A view's replay is short, and its memory is scarce. */
+  public boolean hasStandbys(ForestGeneration generation) {
+    return metadata.featureLevel() >= FeatureLevels.THIRD && !generation.isOfView();
   }
 
   /** The same for the cache of labels, which is at most a third of the size of that of filters. */

@@ -1,5 +1,6 @@
 package io.ringstream.home;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Link;
@@ -45,6 +46,8 @@ class WindowFeederTest {
   private MetadataCache metadataCache;
   private WindowFeeder feeder;
   private Home home;
+private final Home standby = new Home(0, 1_000, (names, _) -> new NameLookupResults(names.length / 2));
+private Attempt attempt;
   private long position;
   private long watermark;
 
@@ -87,6 +90,23 @@ class WindowFeederTest {
     assertThat(feedAndDeliver(chain).joins()).isEqualTo(3);
     assertThat(record("n31").depth()).isEqualTo(NameRecord.MAX_DEPTH);
     assertThat(record("n32").depth()).isZero();
+  }
+
+  @Test
+  void aStandbyHasTheSameRecordsFromTheSameWatermarkOn() {
+    attempt = new Attempt(1, 0, List.of()).with(0, 0, new HomeRoutes(new int[] {0}, new int[] {1}));
+    feedAndDeliver("a", "b", "c", "d", "e", "e");
+    long first = position;
+    feed("hub", "f", "hub", "g", "b", "h");
+    feed("hub", "i", "j", "hub", "j", "k");
+    deliver();
+
+    long[] names = Label.flatten(Stream.of("a b c d e f g h i j k hub".split(" ")).map(fingerprints::of).toList());
+    for (long at : List.of(first, position)) {
+      var lookup = new LookUpAtHome(new RingEpochId(1, 1), names, 0, at, 0, null);
+      assertThat(standby.find(lookup).foundCount()).isEqualTo(at == first ? 5 : 12);
+      assertThat(standby.find(lookup).encode()).isEqualTo(home.find(lookup).encode());
+    }
   }
 
   @Test
@@ -185,7 +205,7 @@ class WindowFeederTest {
     ForestGeneration generation = metadataCache.metadata().forests().serving();
     int retired = generation.directory().retired();
     return feeder.feed(
-        new WindowFeeder.Context(generation.ringEpochId(), retired, watermark, retired, null),
+        new WindowFeeder.Context(generation.ringEpochId(), retired, watermark, retired, attempt),
         bundler.bundle(),
         null);
   }
@@ -204,8 +224,7 @@ class WindowFeederTest {
     loop.runFor(0);
     for (int exchange = 0; exchange < 2; exchange++) {
       for (BindNames bind : network.waiting(BindNames.class).reversed()) {
-        home.bind(bind)
-            .thenAccept(
+        (bind.standbyBinds() == null ? home : standby).bind(bind).thenAccept(
                 states ->
                     network.reply(BindNames.class, bind::equals, new NameStates(states, null)));
       }

@@ -87,16 +87,11 @@ final class HomePlacer {
     better.remove(generation.id());
     unfitSinceMillis.keySet().removeIf(it -> it.generation() == generation.id());
     HomeAssignment homes = sized(metadata, generation, ranking.bestHomes());
-    if (!mayHaveStandbys(metadata, generation)) {
+    if (!new ViewMemory(metadata).hasStandbys(generation)) {
       return homes;
     }
     List<List<Host>> pairs = ranking.bestPairs();
     return homes.with(HomeLineup.first(pairs, generation.base().firstStage())).wanting(pairs);
-  }
-
-  /** A view's replay is short, and its memory is scarce. */
-  private static boolean mayHaveStandbys(ClusterMetadata metadata, ForestGeneration generation) {
-    return metadata.featureLevel() >= FeatureLevels.THIRD && !generation.isOfView();
   }
 
   /** A new controller keeps the last sizes until it has heard from a node. */
@@ -263,7 +258,7 @@ final class HomePlacer {
             || (due.usesGrid() && !homes.usesGrid())
             || due.stageCapacity() < homes.stageCapacity();
     misfitSinceMillis.keySet().removeIf(epoch -> metadata.forests().generation(epoch).isEmpty());
-    if (!mayHaveStandbys(metadata, generation)
+    if (!new ViewMemory(metadata).hasStandbys(generation)
         || !(homes.lineup() == null || sizeDiffers || memoryDiffers)) {
       misfitSinceMillis.remove(generation.ringEpochId());
       return Optional.empty();

@@ -14,6 +14,10 @@ import java.util.List;
  * </pre>
  *
  * <p>The direct memory counts on twelve shard replicas. Each further one takes 2 MiB of the slack.
+ *
+ * <p>At 2g, a generation's memtable takes two stages' memory. One is room that its short ring leaves, and
+ * the standbys' half comes out of the filter cache. That leaves 326 MiB for filters. Five billion
+ * entities on 64 nodes need 298 MiB of them, for two homes and two standbys a node.
  */
 public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
   public static final long MIB = 1 << 20;
@@ -25,7 +29,7 @@ public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
   public static final int MAX_REPLICAS_PER_NODE = 24;
 
   /** On an idle core, a stage of this size loads in a third of a second and retires in two. */
-  private static final long MAX_STAGE_BYTES = 62 * MIB;
+  public static final long MAX_STAGE_BYTES = 62 * MIB;
 
   private static final long MAX_LABEL_CACHE_BYTES = 96 * MIB;
   private static final long MIN_BUILD_BYTES = 16 * MIB;
