@@ -15,6 +15,8 @@ import java.util.Arrays;
  * bind  = entry i32 | address i64 | depth and flags, u8 | set, unless it has the flag SAME_SET
  * set   = label (16 bytes) | the size of the piece with that label, or 0 if a sealed stage has the set, varint
  * </pre>
+ *
+ * From feature level 3 on, binds are {@link BindRecords}.
  */
 final class ClaimCodec {
   static final int CLAIM_BYTES = 17;

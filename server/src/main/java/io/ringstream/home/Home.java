@@ -125,29 +125,11 @@ final class Home {
       memtable.advanceTo(claimedWatermark);
       StandbyBinds.addTo(memtable, standbyBinds);
     }
-    long setHigh = 0;
-    long setLow = 0;
-    long setSize = 0;
-    int binds = 0;
-    for (var in = ByteBuffer.wrap(request.binds()); in.hasRemaining(); binds++) {
-      long entry = eraStart + in.getInt();
-      long address = in.getLong();
-      byte flags = in.get();
-      if ((flags & ClaimCodec.SAME_SET) == 0) {
-        setHigh = in.getLong();
-        setLow = in.getLong();
-        setSize = Varints.get(in);
-      }
-      memtable.bind(
-          entry,
-          address,
-          flags & NameRecord.MAX_DEPTH,
-          (flags & ClaimCodec.GROWN) != 0,
-          setHigh,
-          setLow,
-          setSize);
-    }
-    unbound -= binds;
+    var binds = ByteBuffer.wrap(request.binds());
+    unbound -=
+        request.attempt() == null
+            ? bindAsAtLevelTwo(binds, eraStart)
+            : new BindRecords(binds).bindAll(memtable, eraStart);
     checkState(unbound >= 0, "more names were bound than were won");
     var waiter = new Waiter(eraStart, request.awaited());
     waiters.add(waiter);
@@ -210,6 +192,32 @@ final class Home {
     List<Waiter> failed = List.copyOf(waiters);
     waiters.clear();
     failed.forEach(waiter -> waiter.reply.completeExceptionally(RpcException.unknown(why)));
+  }
+
+  private int bindAsAtLevelTwo(ByteBuffer in, long eraStart) {
+    long setHigh = 0;
+    long setLow = 0;
+    long setSize = 0;
+    int binds = 0;
+    for (; in.hasRemaining(); binds++) {
+      long entry = eraStart + in.getInt();
+      long address = in.getLong();
+      byte flags = in.get();
+      if ((flags & ClaimCodec.SAME_SET) == 0) {
+        setHigh = in.getLong();
+        setLow = in.getLong();
+        setSize = Varints.get(in);
+      }
+      memtable.bind(
+          entry,
+          address,
+          flags & NameRecord.MAX_DEPTH,
+          (flags & ClaimCodec.GROWN) != 0,
+          setHigh,
+          setLow,
+          setSize);
+    }
+    return binds;
   }
 
   private void endRoundIfBound() {

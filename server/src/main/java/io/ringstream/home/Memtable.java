@@ -252,6 +252,14 @@ final class Memtable implements AutoCloseable {
     put(at + STATE, setSize << SIZE_SHIFT | (grown ? GROWN : 0) | depth);
   }
 
+  long high(long entry) {
+    return word(offsetOf(entry));
+  }
+
+  long low(long entry) {
+    return word(offsetOf(entry) + LOW);
+  }
+
   boolean isBound(long entry) {
     return ClaimCodec.isDepth((byte) word(offsetOf(entry) + STATE));
   }

@@ -69,14 +69,29 @@ final class WindowClaims {
 
   /** The records of the names that have been placed since the last call. */
   byte[] takeBinds(int home) {
+    BindRecords out = null;
+    for (int name : claimed[home]) {
+      if (takeIfPlaced(name)) {
+        out =
+            out == null
+                ? new BindRecords(
+                    ByteBuffer.allocate(claimed[home].length * ClaimCodec.MAX_BIND_BYTES))
+                : out;
+        out.put(entries[name], window, name);
+        addForStandby(name);
+      }
+    }
+    return out == null ? new byte[0] : out.toArray();
+  }
+
+  /** The same for feature level 2, which has no standbys. */
+  byte[] takeBindsAsAtLevelTwo(int home) {
     ByteBuffer out = null;
     int lastSet = Window.NONE;
     for (int name : claimed[home]) {
-      if (!unbound[name] || !ClaimCodec.isDepth(window.states[name])) {
+      if (!takeIfPlaced(name)) {
         continue;
       }
-      unbound[name] = false;
-      addForStandby(name);
       out =
           out == null ? ByteBuffer.allocate(claimed[home].length * ClaimCodec.MAX_BIND_BYTES) : out;
       int set = window.setOf[name];
@@ -99,6 +114,12 @@ final class WindowClaims {
     StandbyBinds binds = standbyBinds[standby];
     standbyBinds[standby] = null;
     return binds == null ? null : binds.toArray(watermark);
+  }
+
+  private boolean takeIfPlaced(int name) {
+    boolean isDue = unbound[name] && ClaimCodec.isDepth(window.states[name]);
+    unbound[name] &= !isDue;
+    return isDue;
   }
 
   private void addForStandby(int name) {

@@ -187,7 +187,7 @@ public final class WindowFeeder {
       int[][] pending = new int[router.homes()][];
       Arrays.setAll(pending, home -> claims.pending(home, isLast));
       byte[][] binds = new byte[router.homes()][];
-      Arrays.setAll(binds, claims::takeBinds);
+      Arrays.setAll(binds, attempt == null ? claims::takeBindsAsAtLevelTwo : claims::takeBinds);
       RoundPlan plan = route == null ? null : route.plan();
       GrowthOffers offers =
           steps == 1 && plan != null && plan.sumsGrowths()

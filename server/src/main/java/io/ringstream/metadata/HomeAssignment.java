@@ -149,7 +149,7 @@ public record HomeAssignment(
 
   /** For an even share of the homes. An even share of the standbys takes as much again. */
   public long memtableBytes() {
-    return memtableNames * NAME_BYTES ;
+    return memtableNames * NAME_BYTES;
   }
 
   /** The most links of a round whose names may all be new. */

@@ -1,8 +1,8 @@
 package io.ringstream.metadata;
 
-import io.ringstream.platform.codec.FeatureLevels;
-import io.ringstream.forest.Stage;
 import io.ringstream.api.View;
+import io.ringstream.forest.Stage;
+import io.ringstream.platform.codec.FeatureLevels;
 import io.ringstream.platform.config.MemoryBudget;
 
 /**

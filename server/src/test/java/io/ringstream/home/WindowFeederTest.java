@@ -1,6 +1,5 @@
 package io.ringstream.home;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ringstream.api.Link;
@@ -33,6 +32,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,8 +46,9 @@ class WindowFeederTest {
   private MetadataCache metadataCache;
   private WindowFeeder feeder;
   private Home home;
-private final Home standby = new Home(0, 1_000, (names, _) -> new NameLookupResults(names.length / 2));
-private Attempt attempt;
+  private final Home standby =
+      new Home(0, 1_000, (names, _) -> new NameLookupResults(names.length / 2));
+  private Attempt attempt;
   private long position;
   private long watermark;
 
@@ -101,7 +102,9 @@ private Attempt attempt;
     feed("hub", "i", "j", "hub", "j", "k");
     deliver();
 
-    long[] names = Label.flatten(Stream.of("a b c d e f g h i j k hub".split(" ")).map(fingerprints::of).toList());
+    long[] names =
+        Label.flatten(
+            Stream.of("a b c d e f g h i j k hub".split(" ")).map(fingerprints::of).toList());
     for (long at : List.of(first, position)) {
       var lookup = new LookUpAtHome(new RingEpochId(1, 1), names, 0, at, 0, null);
       assertThat(standby.find(lookup).foundCount()).isEqualTo(at == first ? 5 : 12);
@@ -224,7 +227,9 @@ private Attempt attempt;
     loop.runFor(0);
     for (int exchange = 0; exchange < 2; exchange++) {
       for (BindNames bind : network.waiting(BindNames.class).reversed()) {
-        (bind.standbyBinds() == null ? home : standby).bind(bind).thenAccept(
+        (bind.standbyBinds() == null ? home : standby)
+            .bind(bind)
+            .thenAccept(
                 states ->
                     network.reply(BindNames.class, bind::equals, new NameStates(states, null)));
       }

@@ -15,7 +15,6 @@ import io.ringstream.metadata.HomeLineup;
 import io.ringstream.metadata.ReplicaPlacement;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.metadata.ViewMemory;
-import io.ringstream.platform.codec.FeatureLevels;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

@@ -15,9 +15,9 @@ import java.util.List;
  *
  * <p>The direct memory counts on twelve shard replicas. Each further one takes 2 MiB of the slack.
  *
- * <p>At 2g, a generation's memtable takes two stages' memory. One is room that its short ring leaves, and
- * the standbys' half comes out of the filter cache. That leaves 326 MiB for filters. Five billion
- * entities on 64 nodes need 298 MiB of them, for two homes and two standbys a node.
+ * <p>At 2g, a generation's memtable takes two stages' memory. One is room that its short ring
+ * leaves, and the standbys' half comes out of the filter cache. That leaves 326 MiB for filters.
+ * Five billion entities on 64 nodes need 298 MiB of them, for two homes and two standbys a node.
  */
 public record MemoryBudget(long totalBytes, long heapBytes, long forestBytes) {
   public static final long MIB = 1 << 20;
