@@ -11,6 +11,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 SOURCES = ROOT / "server/src/main/java/io/ringstream"
+RUNS = "io.ringstream.simulation.StalledRoundsTest"
 
 # For each rule: a file, a pattern that occurs once in it, and the text in its place.
 FAULTS = {
@@ -64,9 +65,9 @@ def run(rule: str, seeds: list[str], folder: Path) -> None:
         subprocess.run([java / "javac", "-proc:none", "-cp", path, "-d", folder, planted], check=True)
     options = ["--enable-native-access=ALL-UNNAMED", "-XX:+UseParallelGC", "-XX:MaxRAMPercentage=20"]
     quiet = "-Dorg.slf4j.simpleLogger.defaultLogLevel=off"
-    command = [str(java / "java"), *options, quiet, "-cp", path, "io.ringstream.simulation.Seeds"]
+    command = [str(java / "java"), *options, quiet, "-cp", path, RUNS]
     output = subprocess.run(command + seeds, capture_output=True, text=True, check=False).stdout
-    print(rule, *re.findall(r"\d+ of the seeds .*|[\d,]+ round repeated", output), sep="\n  ")
+    print(rule, *re.findall(r"\d+ of the seeds failed|[\d,]+ round repeated", output), sep="\n  ")
     places = Counter(re.findall(r"^  at .*\((\w+\.java):\d+\)$", output, re.MULTILINE))
     print("  found by", dict(places), flush=True)
 

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -15,11 +16,17 @@ final class Seeds {
   private static final int ENOUGH_FOR_EVERY_EVENT = 500;
   private static final int ENOUGH_FOR_VIEWS = 50;
 
+  private final LongFunction<EventCounts> simulation;
   private final EventCounts histogram = new EventCounts();
   private final TreeMap<Long, AssertionError> failures = new TreeMap<>();
 
   /** The seeds from {@code first} to {@code last}, both included. */
   Seeds(long first, long last) {
+    this(first, last, seed -> Simulation.run(seed, null).histogram());
+  }
+
+  Seeds(long first, long last, LongFunction<EventCounts> simulation) {
+    this.simulation = simulation;
     var next = new AtomicLong(first);
     int cores = Runtime.getRuntime().availableProcessors();
     try (ExecutorService threads = Executors.newFixedThreadPool(cores)) {
@@ -78,7 +85,7 @@ final class Seeds {
 
   private void run(long seed) {
     try {
-      EventCounts seen = Simulation.run(seed, null).histogram();
+      EventCounts seen = simulation.apply(seed);
       synchronized (this) {
         histogram.add(seen);
       }

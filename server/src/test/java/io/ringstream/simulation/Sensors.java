@@ -104,12 +104,12 @@ final class Sensors {
     sendNext(() -> heavyBatchesLeft > 0 && world.chance(0.05) ? heavyLinks() : someLinks());
   }
 
-  /** Sends a few links between the entities that are drawn. */
-  void sendBetween(IntSupplier entity) {
+  /** Sends links between the entities that are drawn. */
+  void sendBetween(IntSupplier entity, int links) {
     sendNext(
         () ->
             Stream.generate(() -> link(entity.getAsInt(), entity.getAsInt(), List.of()))
-                .limit(world.between(1, 4))
+                .limit(links)
                 .toList());
   }
 

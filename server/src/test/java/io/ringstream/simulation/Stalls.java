@@ -54,8 +54,11 @@ final class Stalls {
   private void sendBurst() {
     int first = firstNewName;
     firstNewName += NEW_NAMES_PER_BURST;
+    // Only a round with many links goes over the grid or through hubs.
+    int most = world.oneOf(List.of(4, 4, 40));
     for (int batches = world.between(2, 4); batches > 0; batches--) {
-      sensors.sendBetween(() -> world.chance(0.85) ? newName() : world.between(0, first));
+      sensors.sendBetween(
+          () -> world.chance(0.85) ? newName() : world.between(0, first), world.between(1, most));
     }
   }
 
