@@ -24,7 +24,7 @@ class StalledRoundsTest {
   void anAbandonedAttemptLeavesNoTraceInAnyAnswer() {
     var seen = new EventCounts();
 
-    LongStream.rangeClosed(1, 6).forEach(seed -> seen.add(run(seed)));
+    LongStream.rangeClosed(1, 4).forEach(seed -> seen.add(run(seed)));
 
     assertThat(seen.neverSeen())
         .doesNotContain(

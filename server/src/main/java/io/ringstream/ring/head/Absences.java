@@ -77,7 +77,7 @@ final class Absences {
     endpoint
         .loop()
         .when(
-            endpoint.peers().call(node, new CallRoll(), RollCall.TIMEOUT_MILLIS),
+            endpoint.peers().call(node, new CallRoll(), RoundRollCall.TIMEOUT_MILLIS),
             _ -> replied(node, absence),
             _ -> endpoint.loop().after(ASK_AGAIN_MILLIS, () -> awaitReturn(node, absence)));
   }

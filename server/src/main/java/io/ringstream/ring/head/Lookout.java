@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
-/** Holds a {@link RollCall} while a round or a lookup is overdue, and one at a time. */
+/** Holds a {@link RoundRollCall} while a round or a lookup is overdue, and one at a time. */
 final class Lookout {
   private final LoopRpc endpoint;
   private final Patience patience;
@@ -63,7 +63,7 @@ final class Lookout {
     endpoint
         .loop()
         .when(
-            RollCall.lateAmong(endpoint, head.awaitedNodes(), graceMillis),
+            RoundRollCall.lateAmong(endpoint, head.awaitedNodes(), graceMillis),
             late -> {
               nextCallMillis = now + graceMillis;
               head.late(late);

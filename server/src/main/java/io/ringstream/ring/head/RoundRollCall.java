@@ -1,5 +1,6 @@
 package io.ringstream.ring.head;
 
+import io.ringstream.controller.protocol.CheckNodes;
 import io.ringstream.home.HomeMessages.CallRoll;
 import io.ringstream.platform.loop.LoopRpc;
 import java.util.Collection;
@@ -11,12 +12,17 @@ import java.util.concurrent.CompletableFuture;
  * Asks some nodes at once whether they are there. One stalled node blocks every window of a round,
  * so the head cannot tell from the windows' silence which it is. Nodes are compared with each
  * other: if most do not reply, the head itself may be cut off, and nobody is blamed.
+ *
+ * <p>A node that is left out loses its copies of names until the next era has retired. So one whose
+ * network's thread answers, which is only busy, gets more time than one that is frozen or cut off.
  */
-final class RollCall {
+final class RoundRollCall {
   static final long TIMEOUT_MILLIS = 5_000;
 
   /** A timer that is this late shows that the head was held up, and may have unread replies. */
   private static final long OWN_PAUSE_MILLIS = 20;
+
+  private static final int GRACES_IF_BUSY = 4;
 
   private final LoopRpc endpoint;
   private final long graceMillis;
@@ -24,10 +30,11 @@ final class RollCall {
   private final int majority;
   private final Set<Integer> missing;
   private final CompletableFuture<Set<Integer>> late = new CompletableFuture<>();
+  private final Set<Integer> busy = new TreeSet<>();
   private int present;
   private int open;
 
-  private RollCall(LoopRpc endpoint, Collection<Integer> nodes, long graceMillis) {
+  private RoundRollCall(LoopRpc endpoint, Collection<Integer> nodes, long graceMillis) {
     this.endpoint = endpoint;
     this.graceMillis = graceMillis;
     this.beganMillis = endpoint.loop().nowMillis();
@@ -39,7 +46,7 @@ final class RollCall {
   /** Returns the nodes that cannot be reached, or have not replied that long after most others. */
   static CompletableFuture<Set<Integer>> lateAmong(
       LoopRpc endpoint, Collection<Integer> nodes, long graceMillis) {
-    var call = new RollCall(endpoint, nodes, graceMillis);
+    var call = new RoundRollCall(endpoint, nodes, graceMillis);
     call.missing.forEach(call::ask);
     call.endIfComplete();
     return call.late;
@@ -53,7 +60,7 @@ final class RollCall {
             _ -> {
               missing.remove(node);
               if (++present == majority) {
-                endAfter(Math.max(graceMillis, endpoint.loop().nowMillis() - beganMillis));
+                awaitTheRest(Math.max(graceMillis, endpoint.loop().nowMillis() - beganMillis));
               }
               open--;
               endIfComplete();
@@ -64,7 +71,29 @@ final class RollCall {
             });
   }
 
-  private void endAfter(long millis) {
+  private void awaitTheRest(long millis) {
+    endpoint.loop().after(millis / 2, () -> missing.forEach(this::askIfBusy));
+    after(
+        millis,
+        () -> {
+          if (!busy.containsAll(missing)) {
+            missing.removeAll(busy);
+            end();
+          }
+        });
+    after(GRACES_IF_BUSY * millis, this::end);
+  }
+
+  private void askIfBusy(int node) {
+    endpoint
+        .loop()
+        .when(
+            endpoint.peers().call(node, CheckNodes.NONE, TIMEOUT_MILLIS),
+            _ -> busy.add(node),
+            _ -> {});
+  }
+
+  private void after(long millis, Runnable task) {
     long dueMillis = endpoint.loop().nowMillis() + millis;
     endpoint
         .loop()
@@ -72,9 +101,9 @@ final class RollCall {
             millis,
             () -> {
               if (endpoint.loop().nowMillis() - dueMillis > OWN_PAUSE_MILLIS) {
-                endpoint.loop().after(OWN_PAUSE_MILLIS, this::end);
+                endpoint.loop().after(OWN_PAUSE_MILLIS, task);
               } else {
-                end();
+                task.run();
               }
             });
   }

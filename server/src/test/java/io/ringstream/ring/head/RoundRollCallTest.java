@@ -2,6 +2,7 @@ package io.ringstream.ring.head;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ringstream.controller.protocol.CheckNodes;
 import io.ringstream.home.HomeMessages.CallRoll;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.loop.ManualEventLoop;
@@ -15,7 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Whom a head blames, and after how long. Nodes reply in the order of their numbers. */
-class RollCallTest {
+class RoundRollCallTest {
   private final ManualEventLoop loop = new ManualEventLoop();
   private final ManualRpc network = new ManualRpc();
   private final LoopRpc endpoint = new LoopRpc(network, loop);
@@ -28,6 +29,19 @@ class RollCallTest {
     reply(4);
 
     loop.runFor(99);
+    assertThat(late).isNotDone();
+    loop.runFor(1);
+    assertThat(late).isCompletedWithValue(Set.of(4));
+  }
+
+  @Test
+  void oneThatIsOnlyBusyGetsFourTimesAsLong() {
+    CompletableFuture<Set<Integer>> late = callFive();
+    reply(4);
+    loop.runFor(50);
+    network.reply(CheckNodes.class, _ -> true, Done.DONE);
+
+    loop.runFor(349);
     assertThat(late).isNotDone();
     loop.runFor(1);
     assertThat(late).isCompletedWithValue(Set.of(4));
@@ -91,7 +105,7 @@ class RollCallTest {
   }
 
   private CompletableFuture<Set<Integer>> callFive() {
-    return RollCall.lateAmong(endpoint, List.of(0, 1, 2, 3, 4), 100);
+    return RoundRollCall.lateAmong(endpoint, List.of(0, 1, 2, 3, 4), 100);
   }
 
   private void reply(int nodes) {
