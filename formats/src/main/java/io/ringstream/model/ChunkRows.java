@@ -13,10 +13,11 @@ final class ChunkRows {
   static Chunk select(Chunk chunk, BitSet rows) {
     int[] src = select(chunk.src(), rows, int[]::new);
     int[] dst = select(chunk.dst(), rows, int[]::new);
-    int[] sensor = select(chunk.sensor(), rows, int[]::new);
-    int[] tagSet = select(chunk.tagSet(), rows, int[]::new);
-    int[] kind = select(chunk.kind(), rows, int[]::new);
-    int[] sender = select(chunk.sender(), rows, int[]::new);
+    int[] zeros = new int[src.length];
+    int[] sensor = selectWords(chunk.sensor(), chunk.sensors().size(), rows, zeros);
+    int[] tagSet = selectWords(chunk.tagSet(), chunk.tagSets().size(), rows, zeros);
+    int[] kind = selectWords(chunk.kind(), chunk.kinds().size(), rows, zeros);
+    int[] sender = selectWords(chunk.sender(), chunk.senders().size(), rows, zeros);
     return new Chunk(
         chunk.names().only(renumberUsed(chunk.names().size(), src, dst)),
         src,
@@ -24,9 +25,7 @@ final class ChunkRows {
         select(chunk.timeMillis(), rows, long[]::new),
         chunk.sensors().only(renumberUsed(chunk.sensors().size(), sensor)),
         sensor,
-        renumberUsed(chunk.tagSets().size(), tagSet).stream()
-            .mapToObj(chunk.tagSets()::get)
-            .toList(),
+        only(chunk.tagSets(), renumberUsed(chunk.tagSets().size(), tagSet)),
         tagSet,
         chunk.kinds().only(renumberUsed(chunk.kinds().size(), kind)),
         kind,
@@ -44,23 +43,45 @@ final class ChunkRows {
     StringDictionary.Union kinds = most.kinds().plus(few.kinds());
     StringDictionary.Union senders = most.senders().plus(few.senders());
     var tagSets = new ArrayList<>(most.tagSets());
-    few.tagSets().stream().filter(tags -> !most.tagSets().contains(tags)).forEach(tagSets::add);
-    int[] tagSetNumbers = few.tagSets().stream().mapToInt(tagSets::indexOf).toArray();
+    int[] tagSetNumbers = new int[few.tagSets().size()];
+    for (int set = 0; set < tagSetNumbers.length; set++) {
+      List<String> tags = few.tagSets().get(set);
+      if (!tagSets.contains(tags)) {
+        tagSets.add(tags);
+      }
+      tagSetNumbers[set] = tagSets.indexOf(tags);
+    }
     int size = most.size() + few.size();
+    int[] zeros = new int[size];
     return new Chunk(
         names.words(),
         insertWords(most.src(), few.src(), names.numbers(), rows),
         insertWords(most.dst(), few.dst(), names.numbers(), rows),
         insert(most.timeMillis(), few.timeMillis(), rows, size, long[]::new),
         sensors.words(),
-        insertWords(most.sensor(), few.sensor(), sensors.numbers(), rows),
+        insertWords(most.sensor(), few.sensor(), sensors, rows, zeros),
         List.copyOf(tagSets),
-        insertWords(most.tagSet(), few.tagSet(), tagSetNumbers, rows),
+        tagSets.size() == 1 ? zeros : insertWords(most.tagSet(), few.tagSet(), tagSetNumbers, rows),
         kinds.words(),
-        insertWords(most.kind(), few.kind(), kinds.numbers(), rows),
+        insertWords(most.kind(), few.kind(), kinds, rows, zeros),
         senders.words(),
-        insertWords(most.sender(), few.sender(), senders.numbers(), rows),
+        insertWords(most.sender(), few.sender(), senders, rows, zeros),
         insert(most.receivedMillis(), few.receivedMillis(), rows, size, long[]::new));
+  }
+
+  private static List<List<String>> only(List<List<String>> tagSets, BitSet used) {
+    return used.cardinality() == tagSets.size()
+        ? tagSets
+        : used.stream().mapToObj(tagSets::get).toList();
+  }
+
+  private static int[] selectWords(int[] column, int words, BitSet rows, int[] zeros) {
+    return words == 1 ? zeros : select(column, rows, int[]::new);
+  }
+
+  private static int[] insertWords(
+      int[] most, int[] few, StringDictionary.Union union, BitSet rows, int[] zeros) {
+    return union.words().size() == 1 ? zeros : insertWords(most, few, union.numbers(), rows);
   }
 
   private static <A> A select(A column, BitSet rows, IntFunction<A> newArray) {
@@ -98,14 +119,17 @@ final class ChunkRows {
 
   /** Returns the words that the columns use, and changes the columns to count only those. */
   private static BitSet renumberUsed(int words, int[]... columns) {
+    var used = new BitSet(words);
+    used.set(0, words);
+    if (words == 1 && columns[0].length > 0) {
+      return used;
+    }
     int[] numbers = new int[words];
     for (int[] column : columns) {
       for (int word : column) {
         numbers[word] = 1;
       }
     }
-    var used = new BitSet(words);
-    used.set(0, words);
     int count = 0;
     for (int word = 0; word < words; word++) {
       if (numbers[word] == 0) {

@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * A chunk as it is sent and stored. The gateway packs it once, and the three replicas keep its
@@ -44,6 +45,8 @@ public record PackedChunk(byte[] bytes) {
   private static final int PLAIN_LENGTH_BITS = 24;
   private static final StringDictionary ONLY_EMPTY = new StringDictionary(new byte[0], new int[1]);
   private static final int MANY_TAGS = 255;
+  private static final int COLUMNS_BEFORE_KINDS = 5;
+  private static final int COLUMNS_BEFORE_RECEIVED = 2;
 
   /**
    * A smaller chunk is soon packed again with others, and zstd takes 10 µs however little it gets.
@@ -163,8 +166,19 @@ public record PackedChunk(byte[] bytes) {
 
   /** Throws {@link IllegalArgumentException} if the bytes are no chunk. */
   public Chunk unpack() {
+    return refusingMalformed(() -> isSplit() ? SplitChunk.read(this).unpack() : read());
+  }
+
+  /** Of a chunk that has links. It costs about a third of {@link #unpack}. */
+  public ChunkOutline outline() {
+    return bytes[VERSION_AT] == VERSION
+        ? refusingMalformed(this::readOutline)
+        : ChunkOutline.of(unpack());
+  }
+
+  private static <T> T refusingMalformed(Supplier<T> reading) {
     try {
-      return isSplit() ? SplitChunk.read(this).unpack() : read();
+      return reading.get();
     } catch (IndexOutOfBoundsException
         | BufferUnderflowException
         | NegativeArraySizeException
@@ -181,11 +195,7 @@ public record PackedChunk(byte[] bytes) {
     return of(ChunkRows.select(unpack(), rows));
   }
 
-  private Chunk read() {
-    int version = Byte.toUnsignedInt(bytes[VERSION_AT]);
-    if (version > VERSION) {
-      throw new IllegalArgumentException("a chunk of the unknown version " + version);
-    }
+  private ByteBuffer plain() {
     int plainLength = plainBytes();
     int bodyLength = bytes.length - HEADER_BYTES;
     ByteBuffer plain = ByteBuffer.wrap(bytes, HEADER_BYTES, bodyLength);
@@ -197,24 +207,64 @@ public record PackedChunk(byte[] bytes) {
               .get()
               .decompressByteArray(plain.array(), 0, plainLength, bytes, HEADER_BYTES, bodyLength));
     }
+    return plain;
+  }
+
+  private Chunk read() {
+    int version = Byte.toUnsignedInt(bytes[VERSION_AT]);
+    if (version > VERSION) {
+      throw new IllegalArgumentException("a chunk of the unknown version " + version);
+    }
+    ByteBuffer plain = plain();
     int links = links();
+    int[] zeros = new int[links];
     StringDictionary names = getDictionary(plain);
     StringDictionary sensors = getDictionary(plain);
     List<List<String>> tagSets = getTagSets(plain);
-    int[] src = getColumn(plain, links, names.size());
-    int[] dst = getColumn(plain, links, names.size());
-    int[] sensor = getColumn(plain, links, sensors.size());
-    int[] tagSet = getColumn(plain, links, tagSets.size());
-    long[] times = getTimes(plain, links, earliestMillis());
+    int[] src = getColumn(plain, zeros, names.size());
+    int[] dst = getColumn(plain, zeros, names.size());
+    int[] sensor = getColumn(plain, zeros, sensors.size());
+    int[] tagSet = getColumn(plain, zeros, tagSets.size());
+    long[] times = getTimes(plain, links, earliestMillis(), 1);
     boolean isOld = version == 0;
     StringDictionary kinds = isOld ? ONLY_EMPTY : getDictionary(plain);
     StringDictionary senders = isOld ? ONLY_EMPTY : getDictionary(plain);
-    int[] kind = isOld ? new int[links] : getColumn(plain, links, kinds.size());
-    int[] sender = isOld ? new int[links] : getColumn(plain, links, senders.size());
+    int[] kind = isOld ? zeros : getColumn(plain, zeros, kinds.size());
+    int[] sender = isOld ? zeros : getColumn(plain, zeros, senders.size());
     long[] received = isOld ? new long[links] : getReceived(plain, links);
     return new Chunk(
         names, src, dst, times, sensors, sensor, tagSets, tagSet, kinds, kind, senders, sender,
         received);
+  }
+
+  private ChunkOutline readOutline() {
+    ByteBuffer plain = plain();
+    int links = links();
+    int nameBytes = 0;
+    for (int length : getNumbers(plain, plain.getChar())) {
+      nameBytes += length;
+    }
+    claim(plain, nameBytes);
+    StringDictionary sensors = getDictionary(plain);
+    List<List<String>> tagSets = getTagSets(plain);
+    skipColumns(plain, COLUMNS_BEFORE_KINDS, links);
+    StringDictionary kinds = getDictionary(plain);
+    StringDictionary senders = getDictionary(plain);
+    skipColumns(plain, COLUMNS_BEFORE_RECEIVED, links);
+    long first = 1000 * plain.getLong(plain.position());
+    long last = first;
+    if (plain.get(plain.position() + Long.BYTES) > 0) {
+      for (long received : getReceived(plain, links)) {
+        last = Math.max(last, received);
+      }
+    }
+    return new ChunkOutline(sensors, tagSets, kinds, senders, first, last);
+  }
+
+  private static void skipColumns(ByteBuffer in, int columns, int links) {
+    for (int column = 0; column < columns; column++) {
+      claim(in, in.get() * links);
+    }
   }
 
   private static void putReceived(ByteBuffer out, long[] millis) {
@@ -231,11 +281,7 @@ public record PackedChunk(byte[] bytes) {
   }
 
   private static long[] getReceived(ByteBuffer in, int links) {
-    long[] times = getTimes(in, links, in.getLong());
-    for (int row = 0; row < links; row++) {
-      times[row] *= 1000;
-    }
-    return times;
+    return getTimes(in, links, 1000 * in.getLong(), 1000);
   }
 
   private static void putDictionary(ByteBuffer out, StringDictionary dictionary) {
@@ -315,10 +361,19 @@ public record PackedChunk(byte[] bytes) {
     }
   }
 
-  private static int[] getColumn(ByteBuffer in, int links, int words) {
-    int[] column = getNumbers(in, links);
+  /** Most columns have only one word, and all of those share {@code zeros}. */
+  private static int[] getColumn(ByteBuffer in, int[] zeros, int words) {
+    if (words > 0 && in.get(in.position()) == 0) {
+      in.get();
+      return zeros;
+    }
+    int[] column = getNumbers(in, zeros.length);
+    int signs = 0;
     for (int word : column) {
-      Objects.checkIndex(word, words);
+      signs |= word | (words - 1 - word);
+    }
+    if (signs < 0) {
+      throw new IndexOutOfBoundsException("a word beyond its dictionary");
     }
     return column;
   }
@@ -348,7 +403,7 @@ public record PackedChunk(byte[] bytes) {
     }
   }
 
-  private static long[] getTimes(ByteBuffer in, int count, long earliest) {
+  private static long[] getTimes(ByteBuffer in, int count, long earliest, int unitMillis) {
     long[] times = new long[count];
     Arrays.fill(times, earliest);
     int width = in.get();
@@ -356,7 +411,7 @@ public record PackedChunk(byte[] bytes) {
       int at = claim(in, count);
       byte[] array = in.array();
       for (int i = 0; i < count; i++) {
-        times[i] += (array[at + i] & 0xffL) << (Byte.SIZE * plane);
+        times[i] += ((array[at + i] & 0xffL) * unitMillis) << (Byte.SIZE * plane);
       }
     }
     return times;

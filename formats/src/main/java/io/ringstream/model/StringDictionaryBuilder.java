@@ -10,7 +10,9 @@ final class StringDictionaryBuilder {
   // Seeded, because senders choose the strings and could otherwise make them all collide.
   private static final Hasher64 HASHER = Hashing.komihash5_0(new SecureRandom().nextLong());
 
-  private final int[] slots;
+  /** Each is a word's number plus one, or 0. At two bytes a slot, they fit the fastest cache. */
+  private final char[] slots;
+
   private final int[] slotOfWord;
   private final int[] ends;
   private byte[] bytes = new byte[1024];
@@ -18,7 +20,7 @@ final class StringDictionaryBuilder {
   private int used;
 
   StringDictionaryBuilder(int maxWords) {
-    slots = new int[Integer.highestOneBit(maxWords) * 4];
+    slots = new char[Integer.highestOneBit(maxWords) * 2];
     slotOfWord = new int[maxWords];
     ends = new int[maxWords];
   }
@@ -38,7 +40,7 @@ final class StringDictionaryBuilder {
     used += length;
     ends[size] = used;
     slotOfWord[size] = slot;
-    slots[slot] = ++size;
+    slots[slot] = (char) ++size;
     return size - 1;
   }
 

@@ -1,7 +1,5 @@
 package io.ringstream.model;
 
-import static java.util.Objects.requireNonNull;
-
 import io.ringstream.model.BlockSummary.Column;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -108,11 +106,12 @@ public record BlockSummaries(
         return Optional.empty();
       }
       for (ByteBuffer word : words) {
-        if (numberOf.putIfAbsent(word, distinct.size()) == null) {
+        Integer known = numberOf.putIfAbsent(word, distinct.size());
+        numbers.add(known == null ? distinct.size() : known);
+        if (known == null) {
           distinct.add(word.array());
           textBytes += word.remaining();
         }
-        numbers.add(requireNonNull(numberOf.get(word)));
       }
       count += words.size();
       ends[block] = count;

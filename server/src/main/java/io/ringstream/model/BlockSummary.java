@@ -7,7 +7,6 @@ import com.google.common.primitives.Bytes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.stream.IntStream;
 
@@ -41,18 +40,17 @@ public record BlockSummary(
   }
 
   /** The chunk must have links. */
-  public static BlockSummary of(long from, long to, Chunk links) {
-    LongSummaryStatistics times = Arrays.stream(links.timeMillis()).summaryStatistics();
-    LongSummaryStatistics received = Arrays.stream(links.receivedMillis()).summaryStatistics();
+  public static BlockSummary of(long from, long to, PackedChunk chunk) {
+    ChunkOutline links = chunk.outline();
     // Readers give a link with no recorded arrival the time of the upgrade.
-    boolean isRecorded = received.getMin() > Chunk.NOT_RECORDED;
+    boolean isRecorded = links.firstReceivedMillis() > Chunk.NOT_RECORDED;
     return new BlockSummary(
         from,
         to,
-        times.getMin(),
-        times.getMax(),
-        isRecorded ? received.getMin() : Long.MIN_VALUE,
-        isRecorded ? received.getMax() : Long.MAX_VALUE,
+        chunk.earliestMillis(),
+        chunk.latestMillis(),
+        isRecorded ? links.firstReceivedMillis() : Long.MIN_VALUE,
+        isRecorded ? links.lastReceivedMillis() : Long.MAX_VALUE,
         Map.of(
             Column.SENSOR, wordsOf(links.sensors()),
             Column.KIND, wordsOf(links.kinds()),
@@ -103,11 +101,11 @@ public record BlockSummary(
   }
 
   private static List<ByteBuffer> wordsOf(StringDictionary words) {
-    return IntStream.range(0, words.size())
-        .mapToObj(
-            it ->
-                ByteBuffer.wrap(Arrays.copyOfRange(words.bytes(), words.start(it), words.end(it))))
-        .toList();
+    var each = new ByteBuffer[words.size()];
+    for (int it = 0; it < each.length; it++) {
+      each[it] = ByteBuffer.wrap(Arrays.copyOfRange(words.bytes(), words.start(it), words.end(it)));
+    }
+    return List.of(each);
   }
 
   private static ByteBuffer wordOf(List<String> tags) {

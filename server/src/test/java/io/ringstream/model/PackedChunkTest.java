@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
+import net.jqwik.api.Assume;
 import net.jqwik.api.Combinators;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -26,6 +27,16 @@ class PackedChunkTest {
   @Property(tries = 200)
   void anyLinksComeBackAsTheyWentIn(@ForAll("links") List<Link> links) {
     assertRoundTrip(links);
+  }
+
+  @Property(tries = 200)
+  void anOutlineSaysWhatTheUnpackedChunkDoes(@ForAll("links") List<Link> links) {
+    Assume.that(!links.isEmpty());
+    PackedChunk packed = Chunks.pack(links);
+
+    assertThat(packed.outline())
+        .usingRecursiveComparison()
+        .isEqualTo(ChunkOutline.of(packed.unpack()));
   }
 
   @Example

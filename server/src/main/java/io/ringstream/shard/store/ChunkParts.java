@@ -18,6 +18,26 @@ record ChunkParts(StoredChunk main, StoredChunk side) {
     if (split == null) {
       return new ChunkParts(chunk, StoredChunk.vacant(chunk.span()));
     }
+    Optional<byte[]> others =
+        chunk.isDense()
+            ? SurvivingPositions.encodeAllBut(chunk.links(), split.lateRows())
+            : Optional.empty();
+    return others.isPresent() ? ofDense(chunk, split, others.get()) : ofAny(chunk, split);
+  }
+
+  /** Every replica splits each new chunk, so this way lists only the late links' positions. */
+  private static ChunkParts ofDense(StoredChunk chunk, SplitChunk split, byte[] onTime) {
+    long[] late = new long[split.late().links()];
+    for (int i = 0, row = -1; i < late.length; i++) {
+      row = split.lateRows().nextSetBit(row + 1);
+      late[i] = chunk.from() + row;
+    }
+    return new ChunkParts(
+        new StoredChunk(chunk.from(), chunk.to(), onTime, split.onTime().bytes()),
+        StoredChunk.of(chunk.span(), late, split.late()));
+  }
+
+  private static ChunkParts ofAny(StoredChunk chunk, SplitChunk split) {
     long[] all = chunk.positions();
     long[] onTime = new long[split.onTime().links()];
     long[] late = new long[split.late().links()];
@@ -38,13 +58,22 @@ record ChunkParts(StoredChunk main, StoredChunk side) {
     if (side.links() == 0) {
       return main;
     }
-    long[] onTime = main.positions();
     long[] late = side.positions();
-    if (onTime.length == 0 || Arrays.binarySearch(late, onTime[0]) >= 0) {
+    if (main.links() == 0
+        || Arrays.binarySearch(late, SurvivingPositions.first(main.from(), main.survivors()))
+            >= 0) {
       return side;
     }
-    long[] all = new long[onTime.length + late.length];
     var lateRows = new BitSet();
+    if (main.links() + late.length == main.span().length()) {
+      for (long position : late) {
+        lateRows.set((int) (position - main.from()));
+      }
+      return StoredChunk.dense(
+          main.from(), new SplitChunk(main.chunk(), side.chunk(), lateRows).pack());
+    }
+    long[] onTime = main.positions();
+    long[] all = new long[onTime.length + late.length];
     int from = 0;
     for (int i = 0; i < late.length; i++) {
       int before = -Arrays.binarySearch(onTime, late[i]) - 1;

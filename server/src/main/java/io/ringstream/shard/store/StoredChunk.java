@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * All the surviving links with positions in [from, to). Plain data, which nodes send to each other.
@@ -47,6 +46,11 @@ public record StoredChunk(long from, long to, byte[] survivors, byte[] packed) {
     return chunk().links();
   }
 
+  /** Whether its links follow on from {@code from}, with no position left out between them. */
+  boolean isDense() {
+    return survivors.length == 0;
+  }
+
   /** The position of each row, ascending. */
   public long[] positions() {
     return SurvivingPositions.decode(from, survivors, links());
@@ -62,9 +66,11 @@ public record StoredChunk(long from, long to, byte[] survivors, byte[] packed) {
    * apart.
    */
   public List<StoredChunk> parts() {
-    ChunkParts parts =
-        chunk().isSplit() ? ChunkParts.of(this) : new ChunkParts(this, vacant(span()));
-    return Stream.of(parts.main(), parts.side()).filter(part -> part.links() > 0).toList();
+    if (!chunk().isSplit()) {
+      return links() == 0 ? List.of() : List.of(this);
+    }
+    ChunkParts parts = ChunkParts.of(this);
+    return List.of(parts.main(), parts.side());
   }
 
   /** The same span without some rows, and without the names and tags that only they used. */

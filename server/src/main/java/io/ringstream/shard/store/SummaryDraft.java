@@ -50,7 +50,8 @@ final class SummaryDraft {
   }
 
   void add(StoredChunk chunk) {
-    chunk.parts().forEach(this::addPart);
+    chunk.parts().forEach(this::addBlock);
+    mark(chunk, false);
   }
 
   /**
@@ -67,7 +68,10 @@ final class SummaryDraft {
         mark(part, true);
       }
     }
-    added.forEach(this::addPart);
+    for (StoredChunk part : added) {
+      addBlock(part);
+      mark(part, false);
+    }
     return fits;
   }
 
@@ -78,10 +82,9 @@ final class SummaryDraft {
         vacant == null ? null : vacant.toByteArray());
   }
 
-  private void addPart(StoredChunk part) {
-    var block = BlockSummary.of(part.from(), part.to(), part.chunk().unpack());
+  private void addBlock(StoredChunk part) {
+    var block = BlockSummary.of(part.from(), part.to(), part.chunk());
     blocks.put(BlockId.of(block), block);
-    mark(part, false);
   }
 
   private static boolean isSame(StoredChunk one, StoredChunk other) {
@@ -91,7 +94,13 @@ final class SummaryDraft {
   }
 
   private void mark(StoredChunk part, boolean isVacant) {
-    if (vacant != null) {
+    if (vacant == null) {
+      return;
+    }
+    if (part.isDense()) {
+      int first = (int) (part.from() - span.from());
+      vacant.set(first, first + part.links(), isVacant);
+    } else {
       for (long position : part.positions()) {
         vacant.set((int) (position - span.from()), isVacant);
       }

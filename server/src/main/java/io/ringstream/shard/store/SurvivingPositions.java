@@ -4,6 +4,7 @@ import io.ringstream.model.Varints;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.Optional;
 
 /**
  * Which of a chunk's positions still hold a link, in whichever form is shortest.
@@ -30,6 +31,37 @@ final class SurvivingPositions {
     }
     byte[] runs = asRuns(from, positions);
     return runs.length <= reach / Byte.SIZE ? runs : asBits(from, positions);
+  }
+
+  /**
+   * What {@link #encode} makes of the first {@code count} positions without a few, at a cost that
+   * grows only with those. It is empty if they are too many for the form of runs.
+   */
+  static Optional<byte[]> encodeAllBut(int count, BitSet missing) {
+    int reach = missing.previousClearBit(count - 1) + 1;
+    if (missing.nextSetBit(0) >= reach) {
+      return Optional.of(DENSE);
+    }
+    var out = new ByteArrayOutputStream();
+    out.write(RUNS);
+    for (int next = 0; next < reach; ) {
+      int first = missing.nextClearBit(next);
+      int gap = missing.nextSetBit(first);
+      int end = gap < 0 ? reach : gap;
+      writeVarint(out, first - next);
+      writeVarint(out, end - first);
+      next = end;
+    }
+    return out.size() <= reach / Byte.SIZE ? Optional.of(out.toByteArray()) : Optional.empty();
+  }
+
+  /** The position of the first link, of which there must be one. */
+  static long first(long from, byte[] survivors) {
+    if (survivors.length == 0) {
+      return from;
+    }
+    ByteBuffer in = ByteBuffer.wrap(survivors);
+    return from + (in.get() == RUNS ? Varints.get(in) : BitSet.valueOf(in).nextSetBit(0));
   }
 
   static long[] decode(long from, byte[] survivors, int links) {
