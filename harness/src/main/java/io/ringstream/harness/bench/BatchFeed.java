@@ -12,11 +12,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Bodies of links for a benchmark that does not check answers. Any thread may take the next. */
 final class BatchFeed {
+  private static final int SAMPLED_LINKS = 2_000;
+
   private BatchFeed() {}
 
   /** The two ends of a link. */
@@ -39,6 +43,14 @@ final class BatchFeed {
         }
       }
     };
+  }
+
+  /** Links from all over the workload, and the same ones in every run. */
+  static List<Ends> sampleOf(Workload workload) {
+    return IntStream.range(0, SAMPLED_LINKS)
+        .map(step -> (int) ((long) step * workload.batches() / SAMPLED_LINKS))
+        .mapToObj(batch -> firstLink(Lines.of(workload, workload.batch(batch))))
+        .toList();
   }
 
   static Ends firstLink(ByteBuffer body) {

@@ -108,7 +108,7 @@ final class IndexBench implements Callable<Integer> {
     Figures.print(figures);
 
     var going = new AtomicBoolean(true);
-    List<Ends> loaded = List.copyOf(sample);
+    List<Ends> loaded = stdin ? List.copyOf(sample) : BatchFeed.sampleOf(workload.of(1, links));
     CompletableFuture<Void> steady =
         inParallel(4, _ -> sendWhile(client, feed, rate / 4, going::get));
     try {
@@ -151,8 +151,10 @@ final class IndexBench implements Callable<Integer> {
     inParallel(
             analysts + 1,
             thread -> {
-              RandomGenerator random = new SplittableRandom(1_000L * seconds + thread);
+              var rounds = new SplittableRandom(1_000L * seconds + thread);
               while (System.nanoTime() < untilNanos) {
+                // Whatever the answers were, every run then asks about the same entities.
+                RandomGenerator random = rounds.split();
                 if (thread > 0) {
                   questions.askRound(random);
                 } else {
