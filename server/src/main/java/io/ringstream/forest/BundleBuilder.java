@@ -15,11 +15,21 @@ import java.util.Objects;
  * expensive to create and should be reused. It is not thread-safe.
  */
 public final class BundleBuilder {
+  private static final int WANTED = -1;
+
   private final Bundle bundle;
+
+  /** The fingerprints of the current chunk's names. */
+  private long[] ofNames = {};
+
   private final int[] slots;
   private final char[] parents;
   private NameHasher fingerprints = new NameHasher(new Label(0, 0));
   private int mask;
+
+  /** Keeps the compiler from removing the reads that prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetched;
 
   /** Creates a builder for bundles of at most {@code maxLinks} links. */
   public BundleBuilder(int maxLinks) {
@@ -46,12 +56,12 @@ public final class BundleBuilder {
   /** Adds the given rows of a chunk, whose links are stored at {@code positions}. */
   public void add(Chunk chunk, BitSet rows, long[] positions) {
     int[] labelOfName = new int[chunk.names().size()];
-    Arrays.fill(labelOfName, -1);
+    fingerprintNamesIn(chunk, rows, labelOfName);
     long firstPosition = LinkAddress.position(bundle.firstAddress);
     for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
       int labelsBefore = bundle.labelCount;
-      int src = label(chunk.names(), chunk.src()[row], labelOfName);
-      int dst = label(chunk.names(), chunk.dst()[row], labelOfName);
+      int src = label(chunk.src()[row], labelOfName);
+      int dst = label(chunk.dst()[row], labelOfName);
       int srcRoot = root(src);
       int dstRoot = root(dst);
       if (srcRoot != dstRoot || bundle.labelCount > labelsBefore) {
@@ -71,26 +81,51 @@ public final class BundleBuilder {
     return Integer.highestOneBit(links | 1) * 8;
   }
 
-  private int label(StringDictionary names, int name, int[] labelOfName) {
-    if (labelOfName[name] < 0) {
-      labelOfName[name] = intern(names, name);
+  /** In loops of their own, the hashes overlap in the processor, and so do the slots' misses. */
+  private void fingerprintNamesIn(Chunk chunk, BitSet rows, int[] labelOfName) {
+    if (rows.cardinality() == chunk.size()) {
+      Arrays.fill(labelOfName, WANTED);
+    } else {
+      for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+        labelOfName[chunk.src()[row]] = WANTED;
+        labelOfName[chunk.dst()[row]] = WANTED;
+      }
+    }
+    StringDictionary names = chunk.names();
+    if (ofNames.length < 2 * names.size()) {
+      ofNames = new long[3 * names.size()];
+    }
+    for (int name = 0; name < labelOfName.length; name++) {
+      if (labelOfName[name] == WANTED) {
+        fingerprints.write(names.bytes(), names.start(name), names.end(name), ofNames, 2 * name);
+      }
+    }
+    int sum = 0;
+    for (int name = 0; name < labelOfName.length; name++) {
+      sum += slots[(int) ofNames[2 * name + 1] & mask];
+    }
+    prefetched = sum;
+  }
+
+  private int label(int name, int[] labelOfName) {
+    if (labelOfName[name] == WANTED) {
+      labelOfName[name] = intern(ofNames[2 * name], ofNames[2 * name + 1]);
     }
     return labelOfName[name];
   }
 
-  private int intern(StringDictionary names, int name) {
+  private int intern(long high, long low) {
     int fresh = bundle.labelCount;
     long[] labels = bundle.labels;
-    fingerprints.write(names.bytes(), names.start(name), names.end(name), labels, 2 * fresh);
-
-    int slot = (int) labels[2 * fresh + 1] & mask;
+    int slot = (int) low & mask;
     for (; slots[slot] != 0; slot = (slot + 1) & mask) {
       int known = slots[slot] - 1;
-      if (labels[2 * known] == labels[2 * fresh]
-          && labels[2 * known + 1] == labels[2 * fresh + 1]) {
+      if (labels[2 * known] == high && labels[2 * known + 1] == low) {
         return known;
       }
     }
+    labels[2 * fresh] = high;
+    labels[2 * fresh + 1] = low;
     parents[fresh] = (char) fresh;
     slots[slot] = ++bundle.labelCount;
     return fresh;

@@ -16,9 +16,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -67,7 +67,8 @@ class StoredChunkTest {
 
     assertThat(linksIn(List.of(parts.whole()))).isEqualTo(linksIn(List.of(chunk)));
     assertThat(parts.whole().span()).isEqualTo(chunk.span());
-    assertThat(LongStream.concat(stream(parts.main().positions()), stream(parts.side().positions())))
+    assertThat(
+            LongStream.concat(stream(parts.main().positions()), stream(parts.side().positions())))
         .containsExactlyInAnyOrderElementsOf(LongStream.range(50, 450).boxed().toList());
   }
 
