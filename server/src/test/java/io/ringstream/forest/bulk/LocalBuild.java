@@ -26,6 +26,7 @@ public final class LocalBuild {
   final ListMultimap<Address, ByteBuffer> blocks = ArrayListMultimap.create();
   BuildStep step = BuildStep.FIRST;
   long spilledBytes;
+  PagedFileWriter.Durability durability = PagedFileWriter.Durability.TRANSIENT;
 
   private final BuildSpec spec;
   private final Path folder;
@@ -137,7 +138,7 @@ public final class LocalBuild {
     public PagedFileWriter newBaseFile(ForestFileId.Kind kind) {
       ForestFileId id = fileId(sender, kind);
       return new PagedFileWriter(
-          folder.resolve(id.exportName()), id, "test", PagedFileWriter.Durability.TRANSIENT);
+          folder.resolve(id.exportName()), id, "test", durability);
     }
 
     @Override
