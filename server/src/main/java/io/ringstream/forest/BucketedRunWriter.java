@@ -45,6 +45,17 @@ final class BucketedRunWriter {
 
   /** Appends the record of that label. */
   void add(long high, long low, byte[] record, int from, int length) {
+    announce(high, low, length);
+    putAnnounced(record, from, length);
+  }
+
+  /** Takes the bytes of one or more records that have been announced. */
+  void putAnnounced(byte[] bytes, int from, int length) {
+    records.put(bytes, from, length);
+  }
+
+  /** Counts the next record, whose bytes may come later. */
+  void announce(long high, long low, int length) {
     if (DirectoryPartitioner.key(low) < lastKey) {
       throw new IllegalStateException("the records of a run are out of order");
     }
@@ -53,7 +64,6 @@ final class BucketedRunWriter {
     for (int word = 0; word < filter.length; word++) {
       filter[word] |= BucketedRun.filterBit(high, word);
     }
-    records.put(record, from, length);
     recordBytes += length;
     count++;
   }

@@ -1,5 +1,7 @@
 package io.ringstream.forest;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.ringstream.model.LinkAddress;
 import io.ringstream.model.Varints;
 import java.nio.ByteBuffer;
@@ -62,20 +64,20 @@ final class NameRecordCodec {
     key = DirectoryPartitioner.key(nameLow);
     packed = (int) nameLow << FLAG_BITS | depth << 1 | (LinkAddress.isDst(address) ? END_BIT : 0);
     high = nameHigh;
-    Varints.put(out, opensBucket ? 2 * key + 1 : 2 * (key - lastKey));
+    putVarint(out, opensBucket ? 2 * key + 1 : 2 * (key - lastKey));
     out.putInt(packed).putLong(high);
-    Varints.put(out, nameEra);
-    Varints.put(out, LinkAddress.shard(address));
-    Varints.put(out, LinkAddress.position(address));
+    putVarint(out, nameEra);
+    putVarint(out, LinkAddress.shard(address));
+    putVarint(out, LinkAddress.position(address));
   }
 
   void writeSet(ByteBuffer out, int row, long labelHigh, long labelLow, long size) {
     if (row != NO_ROW) {
-      Varints.put(out, 2L * row + 1);
+      putVarint(out, 2L * row + 1);
     } else if (isOf(labelHigh, labelLow)) {
-      Varints.put(out, 4 * size);
+      putVarint(out, 4 * size);
     } else {
-      Varints.put(out, 4 * size + 2);
+      putVarint(out, 4 * size + 2);
       out.putLong(labelHigh).putLong(labelLow);
     }
   }
@@ -85,11 +87,11 @@ final class NameRecordCodec {
    * must have resolved the set, or have one that is no row.
    */
   void writeCopy(ByteBuffer out, boolean opensBucket, NameRecordCodec other, int row) {
-    Varints.put(out, opensBucket ? 2 * other.key + 1 : 2 * (other.key - key));
+    putVarint(out, opensBucket ? 2 * other.key + 1 : 2 * (other.key - key));
     key = other.key;
     out.put(other.skimmed, other.bodyFrom, other.bodyTo - other.bodyFrom);
     long setField = row == NO_ROW ? other.set : 2L * row + 1;
-    Varints.put(out, setField);
+    putVarint(out, setField);
     if (hasLabel(setField)) {
       out.putLong(other.setHigh).putLong(other.setLow);
     }
@@ -221,6 +223,16 @@ final class NameRecordCodec {
   /** The first byte is the lowest. */
   private static long wordAt(ByteBuffer in, int at) {
     return Long.reverseBytes(in.getLong(at));
+  }
+
+  /** Without a branch on its length. The buffer must go on for a word, which it overwrites. */
+  private static void putVarint(ByteBuffer out, long number) {
+    checkArgument(number >>> (7 * Long.BYTES) == 0, "a varint overflows its word");
+    int moreBytes = (Long.SIZE - 1 - Long.numberOfLeadingZeros(number | 1)) / 7;
+    long flags = VARINT_FLAGS & ((1L << (Byte.SIZE * moreBytes)) - 1);
+    int at = out.position();
+    out.putLong(at, Long.reverseBytes(Long.expand(number, ~VARINT_FLAGS) | flags));
+    out.position(at + moreBytes + 1);
   }
 
   private static long varintOf(long word) {

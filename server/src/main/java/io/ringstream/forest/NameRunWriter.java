@@ -3,6 +3,7 @@ package io.ringstream.forest;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.ringstream.forest.NameRecordCodec.SetRows;
+import io.ringstream.forest.file.PagedFile;
 import io.ringstream.forest.file.PagedFileWriter;
 import io.ringstream.model.Label;
 import java.nio.ByteBuffer;
@@ -20,7 +21,8 @@ public final class NameRunWriter {
   private final int partitions;
   private final BucketedRunWriter run;
   private final NameRecordCodec codec = new NameRecordCodec();
-  private final ByteBuffer record = ByteBuffer.allocate(NameRecordCodec.MAX_BYTES);
+  private final ByteBuffer records =
+      ByteBuffer.allocate(PagedFile.PAYLOAD_BYTES + NameRecordCodec.MAX_BYTES + Long.BYTES);
   private final int maxRows;
 
   /** A hash table of the rows. Each slot has a row's number plus one. */
@@ -66,18 +68,21 @@ public final class NameRunWriter {
       long setLow,
       long setSize) {
     checkArgument(depth >= 0 && depth <= NameRecord.MAX_DEPTH, "a name has depth %s", depth);
-    codec.writeName(record.clear(), run.opensBucket(low), high, low, era, address, depth);
-    codec.writeSet(record, rowOf(setHigh, setLow, setSize), setHigh, setLow, setSize);
-    run.add(high, low, record.array(), 0, record.position());
+    int start = records.position();
+    codec.writeName(records, run.opensBucket(low), high, low, era, address, depth);
+    codec.writeSet(records, rowOf(setHigh, setLow, setSize), setHigh, setLow, setSize);
+    endRecord(high, low, start);
   }
 
   /** Adds a record of another run, whose set has that row here. */
   void addCopy(NameRecordCodec other, int row) {
-    codec.writeCopy(record.clear(), run.opensBucket(other.low()), other, row);
-    run.add(other.high(), other.low(), record.array(), 0, record.position());
+    int start = records.position();
+    codec.writeCopy(records, run.opensBucket(other.low()), other, row);
+    endRecord(other.high(), other.low(), start);
   }
 
   public void commit() {
+    flush();
     long recordsEnd = run.endOffset();
     PagedFileWriter.Section table = file.section(PagedFileWriter.align(recordsEnd));
     for (int word = 0; word < rows * SetRows.WORDS; word++) {
@@ -111,5 +116,17 @@ public final class NameRunWriter {
     rowWords[at + 2] = size;
     slots[slot] = ++rows;
     return rows - 1;
+  }
+
+  private void endRecord(long high, long low, int start) {
+    run.announce(high, low, records.position() - start);
+    if (records.position() >= PagedFile.PAYLOAD_BYTES) {
+      flush();
+    }
+  }
+
+  private void flush() {
+    run.putAnnounced(records.array(), 0, records.position());
+    records.clear();
   }
 }
