@@ -21,7 +21,9 @@ import java.util.Arrays;
 public final class PagedFileWriter implements AutoCloseable {
   private static final int BUFFER_PAGES = 64;
 
-  /** A large file is synced as it grows, so that no single sync holds the thread for long. */
+  /**
+   * A large file goes to the disk as it grows, so that no single sync holds the thread for long.
+   */
   private static final long SYNC_EVERY_BYTES = 4 << 20;
 
   private final Path path;
@@ -72,7 +74,7 @@ public final class PagedFileWriter implements AutoCloseable {
       writtenBytes += length;
       unsyncedBytes += length;
       if (durability != Durability.TRANSIENT && unsyncedBytes >= SYNC_EVERY_BYTES) {
-        FileIo.sync(channel, false);
+        FileIo.writeBehind(channel, temporary);
         unsyncedBytes = 0;
       }
     } catch (IOException failure) {

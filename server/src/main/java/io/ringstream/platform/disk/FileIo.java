@@ -1,10 +1,12 @@
 package io.ringstream.platform.disk;
 
+import io.ringstream.platform.os.PageCache;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +37,22 @@ public final class FileIo {
     SyncGuard.beforeSync();
     try (var _ = DiskCalls.beginSyncOf(channel.size())) {
       channel.force(metadataToo);
+    }
+  }
+
+  /**
+   * Like a sync, it keeps what a growing file has waiting for the disk small. But where it can, it
+   * lets the disk work on the newest bytes while the caller goes on, so a real sync must follow.
+   * That one reports any failure of these writes.
+   */
+  public static void writeBehind(FileChannel channel, Path path) throws IOException {
+    SyncGuard.beforeSync();
+    boolean hasBegun;
+    try (var _ = DiskCalls.beginSyncOf(channel.size())) {
+      hasBegun = PageCache.writeBehind(path);
+    }
+    if (!hasBegun) {
+      sync(channel, false);
     }
   }
 

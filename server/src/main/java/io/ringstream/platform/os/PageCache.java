@@ -13,6 +13,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.FileSystems;
 import java.nio.file.Path;
+import java.util.Objects;
 
 /**
  * Gives access to one file's pages in Linux's page cache, without ever waiting for the disk. One
@@ -29,6 +30,7 @@ public final class PageCache implements AutoCloseable {
   private static final int WILL_NEED = 3;
   private static final int DONT_NEED = 4;
   private static final int NO_WAIT = 0x8;
+  private static final int WAIT_BEFORE_AND_WRITE = 0x3;
 
   /** An {@code iovec}, which is an address and a length, and then the buffer that it describes. */
   private static final int IOVEC_BYTES = 16;
@@ -53,6 +55,10 @@ public final class PageCache implements AutoCloseable {
     static final MethodHandle ADVISE =
         LinuxSyscalls.link(
             "posix_fadvise", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+    static final MethodHandle SYNC_RANGE =
+        LinuxSyscalls.link(
+            "sync_file_range",
+            FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
     static final MethodHandle CLOSE =
         LinuxSyscalls.link("close", FunctionDescriptor.ofVoid(JAVA_INT));
   }
@@ -77,6 +83,19 @@ public final class PageCache implements AutoCloseable {
   public static void evict(Path file, long offset, long bytes) {
     try (var cache = new PageCache(file)) {
       cache.advise(offset, bytes, DONT_NEED);
+    }
+  }
+
+  /**
+   * Waits for the pages of the file that are on their way to the disk, and starts to write all
+   * other changed ones. That makes nothing durable. Returns false if it could not be done.
+   */
+  public static boolean writeBehind(Path file) {
+    try (var cache = new PageCache(file)) {
+      return cache.descriptor != NO_FILE
+          && Objects.equals(
+              LinuxSyscalls.call(Libc.SYNC_RANGE, cache.descriptor, 0L, 0L, WAIT_BEFORE_AND_WRITE),
+              0);
     }
   }
 

@@ -137,8 +137,7 @@ public final class LocalBuild {
     @Override
     public PagedFileWriter newBaseFile(ForestFileId.Kind kind) {
       ForestFileId id = fileId(sender, kind);
-      return new PagedFileWriter(
-          folder.resolve(id.exportName()), id, "test", durability);
+      return new PagedFileWriter(folder.resolve(id.exportName()), id, "test", durability);
     }
 
     @Override
