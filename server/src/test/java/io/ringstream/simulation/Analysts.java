@@ -146,14 +146,14 @@ final class Analysts {
     return Stream.of(names).distinct().filter(name -> graph.groupOf(name).isEmpty()).toList();
   }
 
-  private Question group(String entity) {
+  Question group(String entity) {
     return question(
         "group " + entity,
         (node, freshness) -> node.group(entity, freshness),
         (answer, graph) -> judgeGroup(graph.groupOf(entity), answer.group(), answer.size()));
   }
 
-  private Question path(String a, String b) {
+  Question path(String a, String b) {
     int limit = world.oneOf(List.of(1, 3, 1_000));
     return question(
         "path " + a + " " + b + " of " + limit,
@@ -180,7 +180,7 @@ final class Analysts {
         });
   }
 
-  private Question members(String entity) {
+  Question members(String entity) {
     int limit = world.between(1 + fleet.shape().entities() / 12, fleet.shape().entities());
     return (freshness, answered, refused) ->
         new Listing(entity, limit, freshness, answered, refused).turn(null);

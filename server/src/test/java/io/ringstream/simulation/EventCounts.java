@@ -107,6 +107,13 @@ final class EventCounts {
     JOBS_TOOK_EFFECT_TOGETHER,
     MUTE_DONE,
     MUTE_LIFTED,
+    SMALL_JOB_FORGETS_NAMES,
+    SMALL_JOB_FORGETS_HOURS,
+    SMALL_JOB_STRUCK_WHILE_ORIENTING,
+    SMALL_JOB_STRUCK_WHILE_WEIGHING,
+    SMALL_JOB_STRUCK_WHILE_SETTLING,
+    SMALL_JOB_STRUCK_WHILE_SCATTERING,
+    SMALL_JOB_STRUCK_WHILE_WRITING,
     VIEW_ANSWER,
     VIEW_REFRESHED,
     VIEW_REFRESH_REFUSED,
@@ -138,9 +145,20 @@ final class EventCounts {
     return event.name().startsWith("VIEW_");
   }
 
+  /** So are those of the seeds with small jobs. */
+  List<Event> neverSeenOfSmallJobs() {
+    return Stream.of(Event.values())
+        .filter(event -> isOfSmallJobs(event) && counts[event.ordinal()] == 0)
+        .toList();
+  }
+
+  private static boolean isOfSmallJobs(Event event) {
+    return event.name().startsWith("SMALL_JOB_");
+  }
+
   List<Event> neverSeen() {
     return Stream.of(Event.values())
-        .filter(event -> !isOfViews(event))
+        .filter(event -> !isOfViews(event) && !isOfSmallJobs(event))
         .filter(event -> counts[event.ordinal()] == 0)
         .toList();
   }

@@ -33,6 +33,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -51,6 +52,7 @@ final class Network {
   private final Map<Integer, Long> relayMicros = new HashMap<>();
   private final Map<Integer, Long> slownessMicros = new HashMap<>();
   private final Set<List<?>> buildStepsSeen = new HashSet<>();
+  private BiConsumer<Integer, RunTask> taskWatcher = (_, _) -> {};
   private final SetMultimap<List<?>, RingEpochId> ringEpochsByEra = HashMultimap.create();
   private final SetMultimap<RingEpochId, Attempt> repeats = HashMultimap.create();
   private final SetMultimap<RingEpochId, Long> headsSeen = HashMultimap.create();
@@ -119,6 +121,11 @@ final class Network {
 
   void unblock(Barrier barrier) {
     barriers.remove(barrier);
+  }
+
+  /** The watcher is given each request for a build's task, and the node that it goes to. */
+  void watchTasks(BiConsumer<Integer, RunTask> watcher) {
+    taskWatcher = watcher;
   }
 
   /** For so long, some of a node's requests are held up by about that much, and overtaken. */
@@ -278,6 +285,9 @@ final class Network {
         && buildStepsSeen.add(List.of(task.id().generation(), task.id().step()))) {
       world.happened(
           task.step().round() > 0 ? Event.BUILD_ROUND_STEP : Event.BUILD_STEP, task.id());
+    }
+    if (request instanceof RunTask task) {
+      taskWatcher.accept(to, task);
     }
     if (request instanceof FeedWindow window) {
       RingEpochId epoch = window.read().ringEpoch();

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -69,6 +70,17 @@ final class Operators {
         id,
         kind == Job.Kind.TAGGING ? world.oneOf(Sensors.TAGS) : null,
         oracle.highestSeen());
+  }
+
+  /** Returns false if it knows of no mute to lift. */
+  boolean liftAMute() {
+    Optional<Job> mute =
+        byScope.values().stream()
+            .filter(job -> job.kind() == Job.Kind.MUTE && job.state() == Job.State.DONE)
+            .filter(job -> !withdrawn.contains(job.id()))
+            .findFirst();
+    mute.ifPresent(this::withdraw);
+    return mute.isPresent();
   }
 
   /** Reads every job, and says whether all have come that far. */

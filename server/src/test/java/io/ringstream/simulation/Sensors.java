@@ -30,6 +30,10 @@ final class Sensors {
   static final List<String> NAMES = List.of("zeek", "suricata", "dns");
   static final List<String> TAGS = List.of("incident", "noise", "hold");
 
+  // Where there are small jobs, most links come from a few entities, and links span hours.
+  static final int BUSY_ENTITIES = 8;
+  static final int MINUTES_OF_SMALL_JOBS = 600;
+
   private static final int WINDOW = 64;
   private static final int LATE_ONE_IN = 29;
   private static final ThreadLocal<ChunkBuilder> BUILDER =
@@ -263,12 +267,15 @@ final class Sensors {
     int src = world.between(0, entities - 1);
     int dst =
         world.chance(0.5) ? (src + world.between(0, 2)) % entities : world.between(0, entities - 1);
-    return link(src, dst, tags);
+    return link(world.hasSmallJobs() && world.chance(0.7) ? src % BUSY_ENTITIES : src, dst, tags);
   }
 
   private Link link(int src, int dst, List<String> tags) {
     Instant time = EPOCH.plusMillis(world.nowMicros() / MILLI - world.between(0, 3_000));
     time = (src + dst) % LATE_ONE_IN == 0 ? time.minus(Duration.ofDays(1 + src % 3)) : time;
+    if (world.hasSmallJobs()) {
+      time = time.minus(Duration.ofMinutes(world.between(0, MINUTES_OF_SMALL_JOBS)));
+    }
     Instant received = EPOCH.plusSeconds(world.nowMicros() / MILLI / 1_000);
     return new Link(
         name(src),

@@ -67,7 +67,7 @@ record Shape(
         Duration.ofSeconds(world.oneOf(List.of(2, 10))),
         world.oneOf(List.of(20L, 200L, 1_000L)),
         world.oneOf(List.of(0.0, 0.0002, 0.002)),
-        capacity % 2 == 0);
+        capacity % 2 == 0 || (world.hasSmallJobs() && capacity % 4 == 1));
   }
 
   private static int founders(World world, int nodes) {

@@ -143,6 +143,9 @@ final class Simulation {
                 roll -> tell(met, roll, true),
                 refusal -> tell(met, refusal, false)));
     settle();
+    if (world.hasSmallJobs()) {
+      runSmallJobs();
+    }
     if (world.hasZones()) {
       restartInGoodOrder(world.oneOf(fleet.hosts()));
       goOnWithoutAZone(zoneFaults.anyZone());
@@ -171,6 +174,17 @@ final class Simulation {
     operators.judge(Sets.union(holds.findings().cancelled(), policies.judge(holds.auditLog())));
     operators.judgeTags(holds.auditLog(), holds.findings().holdsByCut());
     judgeDisks();
+  }
+
+  private void runSmallJobs() {
+    var jobs = new SmallJobs(world, fleet, oracle, operators, analysts);
+    for (int job = 0; job < SmallJobs.JOBS; job++) {
+      IntStream.range(0, world.between(0, 8)).forEach(_ -> sensors.sendNext());
+      settle();
+      jobs.order(job);
+      settle();
+      demandAnswers(jobs.census());
+    }
   }
 
   /** Every cut has been reported purged. */

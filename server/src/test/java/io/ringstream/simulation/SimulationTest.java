@@ -64,6 +64,19 @@ class SimulationTest {
   }
 
   @Test
+  void soItIsWhenSmallJobsStartFromTheTableOfPairsAndEachStepIsStruck() {
+    var seen = new EventCounts();
+    for (int run = 0; run < MAX_SEEDS && !seen.neverSeenOfSmallJobs().isEmpty(); run += 8) {
+      long first = World.FIRST_SEED_WITH_SMALL_JOBS + run;
+      var seeds = new Seeds(first, first + 7);
+      assertThat(seeds.failures()).isEmpty();
+      seen.add(seeds.histogram());
+    }
+
+    assertThat(seen.neverSeenOfSmallJobs()).isEmpty();
+  }
+
+  @Test
   void aSeedReplaysItsRunExactlyWhetherOrNotAnyoneListens() {
     long trace = Simulation.run(3, null).trace();
     assertThat(Simulation.run(3, _ -> {}).trace()).isEqualTo(trace);

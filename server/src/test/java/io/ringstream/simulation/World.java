@@ -38,6 +38,9 @@ final class World {
   /** In the rest of those, there are watches on groups too, and clients ask when groups grew. */
   private static final long FIRST_SEED_WITH_GROUP_WATCHES = 9_500_001;
 
+  /** In a million seeds from this one, jobs select names and hours, and each ends in a census. */
+  static final long FIRST_SEED_WITH_SMALL_JOBS = 6_000_001;
+
   /** In a million seeds from this one, nodes have zones. */
   private static final long FIRST_SEED_WITH_ZONES = 7_000_001;
 
@@ -123,6 +126,10 @@ final class World {
         || (hasViews()
             && seed >= FIRST_SEED_WITH_TIMES_IN_VIEWS
             && seed < FIRST_SEED_WITH_VIEWS_AND_TAKEOVERS);
+  }
+
+  boolean hasSmallJobs() {
+    return seed >= FIRST_SEED_WITH_SMALL_JOBS && seed < FIRST_SEED_WITH_SMALL_JOBS + 1_000_000;
   }
 
   boolean hasZones() {
