@@ -1,6 +1,7 @@
 package io.ringstream.forest.bulk;
 
 import io.ringstream.forest.DirectoryPartitioner;
+import io.ringstream.forest.pairs.AnchorNumbers;
 import io.ringstream.forest.pairs.TableSource;
 import io.ringstream.platform.codec.Since;
 import java.util.List;
@@ -57,6 +58,24 @@ public record BuildSpec(
 
   int offersPerBatch() {
     return verticesIn(8, VertexBatch.BYTES_PER_VERTEX + Integer.BYTES);
+  }
+
+  /** How many anchors a pass over the table can number. Each has a set or a tally beside that. */
+  int numberedAnchors() {
+    long bytesEach = AnchorNumbers.BYTES_PER_ANCHOR + Integer.BYTES;
+    // No link brings two, and fresh memory costs page faults.
+    long fitting = Math.min(eighthsOfMemory(5) / bytesEach, links());
+    return Math.clamp(fitting, 1, AnchorNumbers.MAX_CAPACITY);
+  }
+
+  /** How many sets of such anchors can count their satellites at a time. */
+  int tallies() {
+    return verticesIn(1, TableLabels.BYTES_PER_TALLY);
+  }
+
+  /** All that have ever been stored. */
+  long links() {
+    return positions.stream().mapToLong(position -> position).sum();
   }
 
   /** A power of two, for a cache on the heap. It should fit the processor's. */

@@ -107,7 +107,7 @@ public record BuildStep(int number, Kind kind, int round, int rounds, TaskSummar
   public boolean isReadLater(BuildSpec spec, Input sent) {
     boolean isBeforeCore = kind.compareTo(Kind.CORE) < 0;
     return switch (sent.channel()) {
-      case NAMES, HOOKS, CORE_ROWS, ENTRIES, ANCHORS -> true;
+      case NAMES, HOOKS, CORE_ROWS, ENTRIES, ANCHORS, TALLIES -> true;
       case WEIGHTS ->
           isBeforeCore || (nextLabelRound() > 0 && sent.step() < hookStep(spec, nextLabelRound()));
       case VERTICES -> isBeforeCore || sent.step() <= hookStep(spec, nextLabelRound());
@@ -171,6 +171,9 @@ public record BuildStep(int number, Kind kind, int round, int rounds, TaskSummar
   private List<Input> inputsAboutNames(BuildSpec spec) {
     boolean afterScatter = kind == Kind.WRITE && scatters(spec);
     var inputs = new ArrayList<>(changesOfTable(spec));
+    if (spec.table() != null) {
+      inputs.add(new Input(settleStep(spec) - 1, Channel.TALLIES));
+    }
     int core = settleStep(spec) + STEPS_PER_ROUND * rounds + 1;
     if (kind == Kind.WRITE) {
       inputs.add(new Input(core, Channel.CORE_ROWS));

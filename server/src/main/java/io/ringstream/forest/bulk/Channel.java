@@ -44,6 +44,9 @@ public enum Channel {
   /** ticket | the group's label, as a vertex | the group's size */
   LABELS(4),
 
+  /** For each numbered anchor in turn, the tally of its set, as half a word. */
+  TALLIES(3),
+
   /** The rows of the tree that the last round made, in order. */
   CORE_ROWS(3),
 

@@ -31,7 +31,7 @@ final class MemberSorter {
   private boolean isReading;
 
   /** It takes that many eighths of the task's memory. */
-  MemberSorter(TaskContext context, int eighths) {
+  MemberSorter(TaskContext context, double eighths) {
     var keys =
         new RecordSorter.Keys(KEY_WORDS, NameTask.sizeKey(MAX_GROUP_SIZE), NameTask.sizeKey(1));
     singles = context.newSorter(single.length, keys, 0.6 * eighths);

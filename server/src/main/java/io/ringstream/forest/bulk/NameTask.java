@@ -1,6 +1,7 @@
 package io.ringstream.forest.bulk;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import io.ringstream.forest.pairs.PairBlock;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +22,12 @@ abstract class NameTask extends PartitionTask {
 
   final @Nullable TableRows table;
 
-  private final @Nullable SatelliteLabels satelliteLabels;
-  private final Replies labels =
-      new Replies(context, Channel.LABELS, context.spec.weightsPerBatch());
+  // A task has one of these.
+  private final @Nullable TableLabels tableLabels;
+  private final @Nullable Replies labels;
+
   private final int maxSmallGroup =
       Math.clamp(context.spec.memoryBytes() / 1024, 2, MAX_SMALL_GROUP);
-
-  private boolean hasTableEnded;
 
   // The current name.
   long low;
@@ -40,20 +40,19 @@ abstract class NameTask extends PartitionTask {
   long groupHigh;
   long groupSize;
 
-  /** It takes three eighths of the task's memory, or six with a table. */
+  /** It takes three eighths of the task's memory, or over seven with a table. */
   NameTask(TaskContext context, boolean writesTable) {
     super(context);
     if (context.spec.table() == null) {
       hooks = collectSorted(Channel.HOOKS, 1);
       table = null;
-      satelliteLabels = null;
-      collect(Channel.LABELS, labels::add);
+      tableLabels = null;
+      labels = collectReplies(Channel.LABELS, context.spec.weightsPerBatch());
     } else {
-      hooks = collectSorted(Channel.HOOKS, 0.25);
+      hooks = collectSorted(Channel.HOOKS, 0.3);
       table = new TableRows(this, 0.5, writesTable);
-      var others = new SatelliteLabels(context, table);
-      satelliteLabels = others;
-      collect(Channel.LABELS, (block, length) -> labels.add(block, others.takeOwn(block, length)));
+      tableLabels = new TableLabels(this, table);
+      labels = null;
     }
   }
 
@@ -66,7 +65,7 @@ abstract class NameTask extends PartitionTask {
 
   @Override
   final boolean advance() {
-    if (satelliteLabels != null && takeSatellites(satelliteLabels)) {
+    if (tableLabels != null && takeSatellites(tableLabels)) {
       return true;
     }
     if (!hasStreamed()) {
@@ -82,11 +81,13 @@ abstract class NameTask extends PartitionTask {
 
   @Override
   final void prefetch(long[] records, int from, int to) {
-    labels.prefetch(records, from + 3, to, Channel.NAMES.width);
+    if (labels != null) {
+      labels.prefetch(records, from + 3, to, Channel.NAMES.width);
+    }
   }
 
   /** Returns false if no satellite is left before the streamed name. */
-  private boolean takeSatellites(SatelliteLabels satellites) {
+  private boolean takeSatellites(TableLabels satellites) {
     for (; satellites.hasSatellite(); satellites.advance()) {
       low = satellites.low();
       high = satellites.high();
@@ -97,17 +98,21 @@ abstract class NameTask extends PartitionTask {
       treeLink = nameLink;
       isLeaf = true;
       hasHook = false;
-      groupLow = satellites.groupLow();
-      groupHigh = satellites.groupHigh();
-      groupSize = satellites.groupSize();
+      satellites.findGroupOfSatellite();
+      takeGroup(satellites);
       takeName();
     }
-    if (hasTableEnded) {
+    if (!satellites.readBlock()) {
       return false;
     }
-    hasTableEnded = !satellites.readBlock();
     spend(PairBlock.MAX_ENTRIES);
     return true;
+  }
+
+  private void takeGroup(TableLabels found) {
+    groupLow = found.groupLow;
+    groupHigh = found.groupHigh;
+    groupSize = found.groupSize;
   }
 
   private boolean isBeforeStreamed() {
@@ -125,9 +130,14 @@ abstract class NameTask extends PartitionTask {
     isLeaf = LinkEnd.isLeaf(nameLink);
     hasHook = !isLeaf && hooks.isAt(low, high);
     treeLink = isLeaf ? nameLink : hasHook ? hooks.get(2) : LinkEnd.NONE;
-    groupLow = labels.get(streamed(3), 1);
-    groupHigh = labels.get(streamed(3), 2);
-    groupSize = labels.get(streamed(3), 3);
+    if (labels != null) {
+      groupLow = labels.get(streamed(3), 1);
+      groupHigh = labels.get(streamed(3), 2);
+      groupSize = labels.get(streamed(3), 3);
+    } else {
+      requireNonNull(tableLabels).findGroupOfAnchor(streamed(3));
+      takeGroup(tableLabels);
+    }
     advanceStream();
   }
 

@@ -2,7 +2,9 @@ package io.ringstream.forest.bulk;
 
 import io.ringstream.forest.file.ForestFileId.Kind;
 import io.ringstream.forest.pairs.AnchorFile;
+import io.ringstream.forest.pairs.AnchorNumbers;
 import io.ringstream.forest.pairs.EarlierEntries;
+import io.ringstream.forest.pairs.NumberSet;
 import io.ringstream.forest.pairs.PairBlock;
 import io.ringstream.forest.pairs.PairFile;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * One partition of this build's table of pairs: the earlier table's entries that are not forgotten,
  * merged with those that the first steps have sent. Any replica of the partition gets the same.
  *
- * <p>The entries' other ends are numbered in batches. Every pass over the table numbers them alike,
- * so a ticket that one task has sent means the same to the next.
+ * <p>Every pass gives the anchors the same numbers, so what one task has found out about a number
+ * means the same to the next.
  */
 final class TableRows {
   // What an entry is to its row.
@@ -20,16 +22,12 @@ final class TableRows {
   static final byte STARTS_SATELLITE = 1;
   static final byte STARTS_ANCHOR = 2;
 
-  /** The tickets of these batches differ from those that settling gives the anchors' own names. */
-  private static final int FIRST_BATCH = 1 << 23;
-
-  /** The entries that were read last. Their anchors are all in the current batch. */
+  /** The entries that were read last. */
   final PairBlock block = new PairBlock();
 
   final byte[] roles = new byte[PairBlock.MAX_ENTRIES];
 
-  /** When this is full, the user must start the next batch before it reads on. */
-  final VertexBatch batch;
+  final AnchorNumbers numbers;
 
   private final TaskContext context;
   private final RecordSorter sent;
@@ -37,7 +35,7 @@ final class TableRows {
   private final boolean writes;
   private int earlierAt;
   private boolean hasEarlierEnded;
-  private boolean wasFull;
+  private final long[] unnumbered = new long[PairBlock.MAX_ENTRIES];
 
   // The row of the latest entry.
   private boolean hasRow;
@@ -61,45 +59,38 @@ final class TableRows {
   /**
    * It has the task collect the channels {@code ENTRIES} and {@code ANCHORS}.
    *
-   * @param eighths of the task's memory, for those. The anchors' numbers take nearly three more.
+   * @param eighths of the task's memory, for those. The anchors' numbers take over four more.
    * @param writes whether it also writes what is read to the base's files
    */
   TableRows(PartitionTask task, double eighths, boolean writes) {
     this.context = task.context;
     this.writes = writes;
-    batch = new VertexBatch(context, context.spec.weightsPerBatch(), FIRST_BATCH);
+    numbers = new AnchorNumbers(context.spec.numberedAnchors(), context::newMemory);
     sent = task.collectSorted(Channel.ENTRIES, 4, 0.75 * eighths);
     anchors = new Anchors(task, 0.25 * eighths);
   }
 
-  static boolean isOwnTicket(long ticket) {
-    return VertexBatch.batchOf(ticket) >= FIRST_BATCH;
-  }
-
-  /** Fills the block, perhaps with nothing. Returns false if the table had ended before. */
+  /** Fills the block, perhaps with nothing. Returns false once there is nothing more to do. */
   boolean read() {
     EarlierEntries old = earlier();
-    if (wasFull) {
-      old.clearNewNumbers();
-    }
     if (earlierAt == old.block.size && !hasEarlierEnded) {
       earlierAt = 0;
       hasEarlierEnded = !old.readBlock();
     }
     block.size = 0;
-    block.firstNewAnchor = batch.size();
-    block.newAnchorCount = 0;
-    boolean hasMore = hasFresh || !hasEarlierEnded;
-    while (block.size < PairBlock.MAX_ENTRIES
-        && batch.room() > 0
-        && (hasEarlierEnded ? hasFresh : earlierAt < old.block.size)) {
-      mergeNext(old);
+    if (hasEarlierEnded && !hasFresh) {
+      return writes && pairFile().addSomeAnchors();
     }
-    wasFull = batch.room() == 0;
+    while (block.size < PairBlock.MAX_ENTRIES
+        && (hasEarlierEnded ? hasFresh : earlierAt < old.block.size)) {
+      mergeNext(old.block);
+    }
+    numberAnchors();
+    findRoles();
     if (writes && block.size > 0) {
       pairFile().add(block);
     }
-    return hasMore;
+    return true;
   }
 
   /** Takes, in order, every name that is some entry's other end, and none that is in no link. */
@@ -113,19 +104,19 @@ final class TableRows {
     anchorFile().commit();
   }
 
-  private void mergeNext(EarlierEntries old) {
-    PairBlock from = old.block;
-    int at = earlierAt;
+  private void mergeNext(PairBlock old) {
     int order = !hasFresh ? -1 : hasEarlierEnded ? 1 : compareWithFresh(old);
-    if (order < 0 || (order == 0 && from.hour[at] > freshHour)) {
-      put(
-          from.low[at],
-          from.high[at],
-          numberOf(old, from.anchor[at]),
-          from.witness[at],
-          from.hour[at]);
+    int at = block.size++;
+    if (order < 0 || (order == 0 && old.hour[earlierAt] > freshHour)) {
+      block.set(at, old, earlierAt);
     } else {
-      put(freshLow, freshHigh, numberOf(freshOtherLow, freshOtherHigh), freshWitness, freshHour);
+      block.low[at] = freshLow;
+      block.high[at] = freshHigh;
+      block.anchor[at] = order == 0 ? old.anchor[earlierAt] : AnchorNumbers.NONE;
+      block.otherLow[at] = freshOtherLow;
+      block.otherHigh[at] = freshOtherHigh;
+      block.witness[at] = freshWitness;
+      block.hour[at] = freshHour;
     }
     if (order <= 0) {
       earlierAt++;
@@ -135,53 +126,48 @@ final class TableRows {
     }
   }
 
-  private int compareWithFresh(EarlierEntries old) {
-    PairBlock from = old.block;
-    if (from.low[earlierAt] != freshLow) {
-      return Long.compareUnsigned(from.low[earlierAt], freshLow);
+  private int compareWithFresh(PairBlock old) {
+    if (old.low[earlierAt] != freshLow) {
+      return Long.compareUnsigned(old.low[earlierAt], freshLow);
     }
-    if (from.high[earlierAt] != freshHigh) {
-      return Long.compareUnsigned(from.high[earlierAt], freshHigh);
+    if (old.high[earlierAt] != freshHigh) {
+      return Long.compareUnsigned(old.high[earlierAt], freshHigh);
     }
-    int anchor = from.anchor[earlierAt];
-    return old.lowOf(anchor) != freshOtherLow
-        ? Long.compareUnsigned(old.lowOf(anchor), freshOtherLow)
-        : Long.compareUnsigned(old.highOf(anchor), freshOtherHigh);
+    long otherLow = numbers.otherLow(old, earlierAt);
+    return otherLow != freshOtherLow
+        ? Long.compareUnsigned(otherLow, freshOtherLow)
+        : Long.compareUnsigned(numbers.otherHigh(old, earlierAt), freshOtherHigh);
   }
 
-  private void put(long low, long high, int anchor, long witness, long hour) {
-    int at = block.size++;
-    block.low[at] = low;
-    block.high[at] = high;
-    block.anchor[at] = anchor;
-    block.witness[at] = witness;
-    block.hour[at] = hour;
-    if (low == rowLow && high == rowHigh && hasRow) {
-      roles[at] = CONTINUES;
-    } else {
-      roles[at] = anchors.contains(low, high) ? STARTS_ANCHOR : STARTS_SATELLITE;
-      hasRow = true;
-      rowLow = low;
-      rowHigh = high;
+  private void numberAnchors() {
+    int count = 0;
+    for (int at = 0; at < block.size; at++) {
+      if (block.anchor[at] == AnchorNumbers.NONE) {
+        unnumbered[count++] = block.otherHigh[at];
+      }
+    }
+    numbers.prefetch(unnumbered, count);
+    for (int at = 0; count > 0; at++) {
+      if (block.anchor[at] == AnchorNumbers.NONE) {
+        block.anchor[at] = numbers.add(block.otherLow[at], block.otherHigh[at]);
+        count--;
+      }
     }
   }
 
-  private int numberOf(EarlierEntries old, int anchor) {
-    int number = old.newNumberOf(anchor);
-    if (number == EarlierEntries.NO_NUMBER) {
-      number = numberOf(old.lowOf(anchor), old.highOf(anchor));
-      old.noteNewNumber(anchor, number);
+  private void findRoles() {
+    for (int at = 0; at < block.size; at++) {
+      long low = block.low[at];
+      long high = block.high[at];
+      if (low == rowLow && high == rowHigh && hasRow) {
+        roles[at] = CONTINUES;
+      } else {
+        roles[at] = anchors.contains(low, high) ? STARTS_ANCHOR : STARTS_SATELLITE;
+        hasRow = true;
+        rowLow = low;
+        rowHigh = high;
+      }
     }
-    return number;
-  }
-
-  private int numberOf(long low, long high) {
-    int number = batch.add(low, high);
-    if (number == block.firstNewAnchor + block.newAnchorCount) {
-      block.newAnchors[2 * block.newAnchorCount] = low;
-      block.newAnchors[2 * block.newAnchorCount++ + 1] = high;
-    }
-    return number;
   }
 
   /** Several shards may have sent one pair. */
@@ -209,8 +195,7 @@ final class TableRows {
   private EarlierEntries earlier() {
     if (earlier == null) {
       earlier =
-          new EarlierEntries(
-              context.tableSource(), () -> context.openEarlier(Kind.PAIRS), context::newMemory);
+          new EarlierEntries(context.tableSource(), () -> context.openEarlier(Kind.PAIRS), numbers);
       advanceFresh();
     }
     return earlier;
@@ -218,7 +203,8 @@ final class TableRows {
 
   private PairFile.Writer pairFile() {
     if (pairFile == null) {
-      pairFile = new PairFile.Writer(context.newBaseFile(Kind.PAIRS));
+      var used = new NumberSet(numbers.capacity, context::newMemory);
+      pairFile = new PairFile.Writer(context.newBaseFile(Kind.PAIRS), numbers, used);
     }
     return pairFile;
   }

@@ -36,16 +36,12 @@ final class VertexBatch {
   private long firstTicket;
 
   VertexBatch(TaskContext context, int capacity) {
-    this(context, capacity, 0);
-  }
-
-  VertexBatch(TaskContext context, int capacity, int firstBatch) {
     this.context = context;
     this.capacity = capacity;
     rows = context.newMemory((long) capacity * ROW_LONGS * Long.BYTES);
     slots = context.newMemory((long) capacity * SLOTS_PER_VERTEX * Integer.BYTES);
     slotCount = Math.min(FIRST_SLOTS, capacity * SLOTS_PER_VERTEX);
-    firstTicket = (((long) context.task << NUMBER_BITS) + firstBatch) << NUMBER_BITS;
+    firstTicket = (long) context.task << (2 * NUMBER_BITS);
   }
 
   static int taskOf(long ticket) {

@@ -10,19 +10,23 @@ final class WeightSender {
 
   private final TaskContext context;
   private final VertexBatch batch;
-  private final WeightBatch weights;
+  private final Weights weights;
+  private final RecordSender sender;
   private final RecordSender tickets;
 
   /** The arguments of the latest calls, held back so that their misses in the batch overlap. */
   private final long[] held;
 
   private int heldEnd;
+  private int nextToSend;
+  private long sent;
 
   WeightSender(TaskContext context, Channel ticketChannel) {
     this.context = context;
     batch = new VertexBatch(context, context.spec.weightsPerBatch());
     held = new long[Math.clamp(batch.room() / 4, 1, TaskContext.RECORDS_PER_PREFETCH) * HELD_WIDTH];
-    weights = new WeightBatch(context, batch);
+    weights = new Weights(batch);
+    sender = context.newSender(Channel.WEIGHTS);
     tickets = context.newSender(ticketChannel);
   }
 
@@ -59,18 +63,35 @@ final class WeightSender {
   /** Sends a slice of the batch, and returns whether more is left. */
   boolean sendSome() {
     addHeld();
-    return weights.sendSome();
+    int end = Math.min(batch.size(), nextToSend + PartitionTask.RECORDS_PER_SLICE);
+    for (int number = nextToSend; number < end; number++) {
+      long low = batch.low(number);
+      sender.send(
+          context.home(low),
+          low,
+          batch.high(number),
+          batch.ticket(number),
+          weights.count(number),
+          weights.smallestLow(number),
+          weights.smallestHigh(number));
+    }
+    sent += end - nextToSend;
+    nextToSend = end < batch.size() ? end : 0;
+    if (nextToSend == 0) {
+      batch.startNextBatch();
+    }
+    return nextToSend > 0;
   }
 
   long sent() {
-    return weights.sent();
+    return sent;
   }
 
   private void addHeld() {
     batch.prefetch(held, 4, heldEnd, HELD_WIDTH);
     for (int at = 0; at < heldEnd; at += HELD_WIDTH) {
-      int number =
-          weights.add(held[at + 3], held[at + 4], held[at + 5], held[at + 6], held[at + 7]);
+      int number = batch.add(held[at + 3], held[at + 4]);
+      weights.add(number, held[at + 5], held[at + 6], held[at + 7]);
       tickets.send(context.task, held[at], held[at + 1], held[at + 2], batch.ticket(number));
     }
     heldEnd = 0;

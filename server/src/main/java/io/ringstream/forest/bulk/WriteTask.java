@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a partition's files: first its names and hooks, and then its members and groups. */
 final class WriteTask extends NameTask {
-  private final MemberSorter members = new MemberSorter(context, table == null ? 5 : 2);
+  private final MemberSorter members = new MemberSorter(context, table == null ? 5 : 0.8);
   private final AddressPacking packing =
       AddressPacking.of(context.spec.shards(), Collections.max(context.spec.positions()));
   private final long expectedNames;

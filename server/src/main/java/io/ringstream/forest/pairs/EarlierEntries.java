@@ -1,54 +1,40 @@
 package io.ringstream.forest.pairs;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
-
 import io.ringstream.forest.file.PagedFile;
 import io.ringstream.model.Label;
-import java.lang.foreign.MemorySegment;
+import java.util.HashSet;
 import java.util.Set;
-import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Goes through a partition of the earlier table block by block, without the entries that a build
- * forgets. Its user may note a new number for each anchor, so that no entry costs a hash lookup.
+ * forgets. It first restores that table's numbers of the anchors, as far as there is room.
  */
 public final class EarlierEntries {
-  /** The new number of an anchor for which none has been noted. */
-  public static final int NO_NUMBER = -1;
+  private static final int FILTER_WORDS = 512;
 
-  private static final int FORGOTTEN = -2;
-  private static final int FILTER_WORDS = 1024;
-
-  /** The entries that were read last. All of them may have been forgotten. */
+  /** The entries that were read last. There may be none, though more follow. */
   public final PairBlock block = new PairBlock();
 
   private final PairFile.@Nullable Reader reader;
+  private final AnchorNumbers numbers;
   private final int forgottenHours;
   private final Set<Label> forgottenNames;
+  private final Set<Integer> forgottenNumbers = new HashSet<>();
 
-  /** A bit for each forgotten name, which spares nearly all others the set. */
+  /** A bit for each forgotten name and number, which spares nearly all others the sets. */
   private final long[] filter = new long[FILTER_WORDS];
 
-  // By the file's numbers of the anchors.
-  private final int numbers;
-  private final MemorySegment fingerprints;
-  private final MemorySegment newNumbers;
+  private int restored;
 
-  private final int[] states = new int[PairBlock.MAX_ENTRIES];
-
-  /** It opens the file only if the source has a table, and takes 20 bytes for each number there. */
-  public EarlierEntries(
-      TableSource source, Supplier<PagedFile> file, LongFunction<MemorySegment> newMemory) {
+  /** It opens the file only if the source has a table. */
+  public EarlierEntries(TableSource source, Supplier<PagedFile> file, AnchorNumbers numbers) {
+    this.numbers = numbers;
     forgottenHours = source.forgottenHours();
     forgottenNames = Set.copyOf(source.forgottenNames());
-    forgottenNames.forEach(name -> filter[wordOf(name.low())] |= 1L << name.low());
+    forgottenNames.forEach(name -> addToFilter(name.low()));
     reader = source.hasTable() ? new PairFile.Reader(file.get()) : null;
-    numbers = reader == null ? 0 : reader.numbers;
-    fingerprints = newMemory.apply(2L * Long.BYTES * numbers);
-    newNumbers = newMemory.apply((long) Integer.BYTES * numbers);
   }
 
   /** Returns false if there is no further block. */
@@ -56,69 +42,62 @@ public final class EarlierEntries {
     if (reader == null) {
       return false;
     }
+    int count = Math.min(reader.numbers, numbers.capacity) - restored;
+    if (count > 0) {
+      restoreNumbers(reader, Math.min(count, PairBlock.MAX_ENTRIES));
+      return true;
+    }
     reader.read(block);
-    boolean hasBlock = block.size > 0;
-    for (int i = 0; i < block.newAnchorCount; i++) {
-      long low = block.newAnchors[2 * i];
-      long high = block.newAnchors[2 * i + 1];
-      int anchor = block.firstNewAnchor + i;
-      fingerprints.setAtIndex(JAVA_LONG_UNALIGNED, 2L * anchor, low);
-      fingerprints.setAtIndex(JAVA_LONG_UNALIGNED, 2L * anchor + 1, high);
-      noteNewNumber(anchor, isForgotten(low, high) ? FORGOTTEN : NO_NUMBER);
-    }
-    dropForgotten();
-    return hasBlock;
-  }
-
-  public long lowOf(int anchor) {
-    return fingerprints.getAtIndex(JAVA_LONG_UNALIGNED, 2L * anchor);
-  }
-
-  public long highOf(int anchor) {
-    return fingerprints.getAtIndex(JAVA_LONG_UNALIGNED, 2L * anchor + 1);
-  }
-
-  public int newNumberOf(int anchor) {
-    return newNumbers.getAtIndex(JAVA_INT_UNALIGNED, anchor);
-  }
-
-  public void noteNewNumber(int anchor, int number) {
-    newNumbers.setAtIndex(JAVA_INT_UNALIGNED, anchor, number);
-  }
-
-  public void clearNewNumbers() {
-    for (int anchor = 0; anchor < numbers; anchor++) {
-      noteNewNumber(anchor, Math.min(newNumberOf(anchor), NO_NUMBER));
-    }
-  }
-
-  private void dropForgotten() {
-    // In a loop of its own, so that the misses overlap.
-    for (int i = 0; i < block.size; i++) {
-      states[i] = newNumberOf(block.anchor[i]);
-    }
-    int kept = 0;
-    for (int i = 0; i < block.size; i++) {
-      long low = block.low[i];
-      long high = block.high[i];
-      long hour = block.hour[i];
-      block.low[kept] = low;
-      block.high[kept] = high;
-      block.hour[kept] = hour;
-      block.anchor[kept] = block.anchor[i];
-      block.witness[kept] = block.witness[i];
-      if (states[i] != FORGOTTEN && !isForgotten(low, high)) {
-        kept += hour >= forgottenHours ? 1 : 0;
+    int read = block.size;
+    block.size = 0;
+    for (int at = 0; at < read; at++) {
+      if (block.anchor[at] >= numbers.capacity) {
+        // The earlier build had more memory.
+        reader.readAnchors(block.anchor[at], 1, block.otherLow, block.otherHigh, at);
+        block.anchor[at] = AnchorNumbers.NONE;
+      }
+      if (!hasForgottenName(at)) {
+        if (at > block.size) {
+          block.set(block.size, block, at);
+        }
+        block.size += block.hour[at] >= forgottenHours ? 1 : 0;
       }
     }
-    block.size = kept;
+    return read > 0;
+  }
+
+  private void restoreNumbers(PairFile.Reader from, int count) {
+    from.readAnchors(restored, count, block.otherLow, block.otherHigh, 0);
+    numbers.restore(restored, block.otherLow, block.otherHigh, count);
+    for (int at = 0; at < count; at++, restored++) {
+      if (isForgotten(block.otherLow[at], block.otherHigh[at])) {
+        forgottenNumbers.add(restored);
+        addToFilter(restored);
+      }
+    }
+  }
+
+  private boolean hasForgottenName(int at) {
+    int anchor = block.anchor[at];
+    return isForgotten(block.low[at], block.high[at])
+        || (anchor == AnchorNumbers.NONE
+            ? isForgotten(block.otherLow[at], block.otherHigh[at])
+            : passesFilter(anchor) && forgottenNumbers.contains(anchor));
   }
 
   private boolean isForgotten(long low, long high) {
-    return (filter[wordOf(low)] & 1L << low) != 0 && forgottenNames.contains(new Label(high, low));
+    return passesFilter(low) && forgottenNames.contains(new Label(high, low));
   }
 
-  private static int wordOf(long low) {
-    return (int) (low >>> 6) & (FILTER_WORDS - 1);
+  private void addToFilter(long key) {
+    filter[wordOf(key)] |= 1L << key;
+  }
+
+  private boolean passesFilter(long key) {
+    return (filter[wordOf(key)] & (1L << key)) != 0;
+  }
+
+  private static int wordOf(long key) {
+    return (int) (key >>> 6) & (FILTER_WORDS - 1);
   }
 }

@@ -2,7 +2,6 @@ package io.ringstream.forest.pairs;
 
 /**
  * Some consecutive entries of a {@link PairFile}, as columns. A row may go on in the next block.
- * Whoever fills a block also says which anchor each number stands for.
  */
 public final class PairBlock {
   public static final int MAX_ENTRIES = 512;
@@ -11,16 +10,27 @@ public final class PairBlock {
   public final long[] low = new long[MAX_ENTRIES];
   public final long[] high = new long[MAX_ENTRIES];
 
-  /** The number of the other name. */
+  /** The other name's number, or {@link AnchorNumbers#NONE}. */
   public final int[] anchor = new int[MAX_ENTRIES];
+
+  // The other name, only if it has no number.
+  public final long[] otherLow = new long[MAX_ENTRIES];
+  public final long[] otherHigh = new long[MAX_ENTRIES];
 
   public final long[] witness = new long[MAX_ENTRIES];
   public final long[] hour = new long[MAX_ENTRIES];
   public int size;
 
-  /** The anchors that no earlier block has had, low half first. Their numbers are consecutive. */
-  public final long[] newAnchors = new long[2 * MAX_ENTRIES];
-
-  public int firstNewAnchor;
-  public int newAnchorCount;
+  /** Copies an entry of that block, which may be this one, to a place here. */
+  public void set(int at, PairBlock from, int entry) {
+    low[at] = from.low[entry];
+    high[at] = from.high[entry];
+    anchor[at] = from.anchor[entry];
+    witness[at] = from.witness[entry];
+    hour[at] = from.hour[entry];
+    if (anchor[at] == AnchorNumbers.NONE) {
+      otherLow[at] = from.otherLow[entry];
+      otherHigh[at] = from.otherHigh[entry];
+    }
+  }
 }

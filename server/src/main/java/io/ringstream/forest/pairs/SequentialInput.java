@@ -14,8 +14,13 @@ final class SequentialInput {
   private long bufferOffset = PagedFile.PAYLOAD_BYTES;
 
   SequentialInput(PagedFile file) {
+    this(file, file.field(0));
+  }
+
+  /** It stops at that offset. */
+  SequentialInput(PagedFile file, long end) {
     this.file = file;
-    end = file.field(0);
+    this.end = end;
     int bytes = (int) Math.min(end, BUFFER_PAGES * PagedFile.PAYLOAD_BYTES);
     buffer = ByteBuffer.allocate(bytes).order(ByteOrder.LITTLE_ENDIAN).limit(0);
   }

@@ -29,6 +29,11 @@ final class SequentialOutput {
     return buffer;
   }
 
+  /** That of the next record. */
+  long offset() {
+    return section.offset() + buffer.position();
+  }
+
   void commit(long... laterFields) {
     flush();
     long end = section.offset();

@@ -2,12 +2,18 @@ package io.ringstream.forest.bulk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import io.ringstream.directory.ForestFolders;
 import io.ringstream.forest.ForestTotals;
 import io.ringstream.forest.bulk.TestGraph.Ends;
 import io.ringstream.forest.bulk.TestGraph.Shape;
 import io.ringstream.forest.pairs.TableSource;
+import io.ringstream.model.Label;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +109,30 @@ class BaseFromTableTest {
     assertThat(kinds).contains(BuildStep.Kind.WEIGH, BuildStep.Kind.WRITE);
     assertThat(second.totals()).isEqualTo(first);
     assertThat(first.largest()).isEqualTo(20_001);
+  }
+
+  @Test
+  void aCutAnchorLeavesNoFingerprintInAnyFile() throws IOException {
+    var graph = new TestGraph(Shape.HUB, 40, 1, new Random(1));
+    BuildSpec spec = graph.spec(1, 1 << 20);
+    Label hub = graph.fingerprint(0);
+    build(0, graph, spec, TableSource.NOTHING, _ -> true).run();
+    build(1, graph, spec, new TableSource(0, List.of(hub), 0), _ -> false).run();
+
+    assertThat(filesWith(hub, folder(0))).contains("0.0-1.pairs", "0.0-1.anchors");
+    assertThat(filesWith(hub, folder(1))).isEmpty();
+  }
+
+  private static List<String> filesWith(Label name, Path folder) throws IOException {
+    var found = new ArrayList<String>();
+    for (Path file : ForestFolders.list(folder)) {
+      byte[] bytes = Files.readAllBytes(file);
+      if (LongStream.of(name.high(), Long.reverseBytes(name.high()))
+          .anyMatch(half -> Bytes.indexOf(bytes, Longs.toByteArray(half)) >= 0)) {
+        found.add(file.getFileName().toString());
+      }
+    }
+    return found;
   }
 
   private static boolean hasAny(Ends link, List<Integer> names) {

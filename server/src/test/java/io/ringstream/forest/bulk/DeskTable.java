@@ -3,13 +3,16 @@ package io.ringstream.forest.bulk;
 import io.ringstream.forest.file.ForestFileId;
 import io.ringstream.forest.file.PagedFileWriter;
 import io.ringstream.forest.pairs.AnchorFile;
+import io.ringstream.forest.pairs.AnchorNumbers;
+import io.ringstream.forest.pairs.NumberSet;
 import io.ringstream.forest.pairs.PairBlock;
 import io.ringstream.forest.pairs.PairFile;
-import java.math.BigInteger;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.SplittableRandom;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
 /**
@@ -29,8 +32,6 @@ final class DeskTable {
   // A name is its kind (2 bits), site (11) and number (15), or a serial number above those.
   private static final int FIRST_SERIAL = 1 << 28;
   private static final int SPREAD = 0x9e3779b9;
-  private static final int UNSPREAD =
-      BigInteger.valueOf(SPREAD).modInverse(BigInteger.TWO.pow(Integer.SIZE)).intValue();
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final BitSet anchors = new BitSet();
@@ -69,16 +70,18 @@ final class DeskTable {
         .sorted()
         .forEach(spread -> file.add(low((int) spread), high((int) spread)));
     file.commit();
-    writePairs(new PairFile.Writer(open(folder, ForestFileId.Kind.PAIRS)));
+    writePairs(open(folder, ForestFileId.Kind.PAIRS));
     System.out.printf(
         "%d entities, %d anchors, %d entries%n",
         names.cardinality(), anchors.cardinality(), entries.length);
     return names.cardinality();
   }
 
-  private void writePairs(PairFile.Writer file) {
+  private void writePairs(PagedFileWriter output) {
+    LongFunction<MemorySegment> heap = bytes -> MemorySegment.ofArray(new byte[(int) bytes]);
+    var numbers = new AnchorNumbers(anchors.cardinality(), heap);
+    var file = new PairFile.Writer(output, numbers, new NumberSet(numbers.capacity, heap));
     var block = new PairBlock();
-    int[] numbersPlusOne = new int[anchors.length()];
     for (int index = 0; index < entries.length; index++) {
       if (index > 0 && entries[index] == entries[index - 1]) {
         continue;
@@ -86,25 +89,21 @@ final class DeskTable {
       if (block.size == PairBlock.MAX_ENTRIES) {
         file.add(block);
         block.size = 0;
-        block.firstNewAnchor += block.newAnchorCount;
-        block.newAnchorCount = 0;
       }
       int row = (int) ((entries[index] ^ Long.MIN_VALUE) >>> Integer.SIZE);
       int anchor = (int) entries[index];
-      if (numbersPlusOne[anchor * UNSPREAD] == 0) {
-        block.newAnchors[2 * block.newAnchorCount] = low(anchor);
-        block.newAnchors[2 * block.newAnchorCount + 1] = high(anchor);
-        numbersPlusOne[anchor * UNSPREAD] = block.firstNewAnchor + ++block.newAnchorCount;
-      }
       int at = block.size++;
       block.low[at] = low(row);
       block.high[at] = high(row);
-      block.anchor[at] = numbersPlusOne[anchor * UNSPREAD] - 1;
+      block.anchor[at] = numbers.add(low(anchor), high(anchor));
       block.witness[at] = LinkEnd.source(0, Math.floorMod(index * 1_000_000_007L, LINKS));
       block.hour[at] = random.nextInt(HOURS);
     }
     file.add(block);
-  
+    boolean hasMore;
+    do {
+      hasMore = file.addSomeAnchors();
+    } while (hasMore);
     file.commit();
   }
 

@@ -26,7 +26,7 @@ final class TableBenchmark {
     int divisor = Integer.parseInt(args[1]);
     ForestFolders.create(root.resolve("0"));
     long entities = new DeskTable(divisor).writeTo(root.resolve("0"));
-    // The first build numbers the anchors in batches that fit its memory, and warms the JVM.
+    // The first build keeps the numbers that fit its memory, and warms the JVM.
     for (int generation = 1; generation <= 2; generation++) {
       var source = new TableSource(generation - 1, List.of(), 0);
       var spec = new BuildSpec(List.of(DeskTable.LINKS), 1, MEMORY_BYTES / divisor, source);
@@ -41,7 +41,9 @@ final class TableBenchmark {
       DurableFiles.deleteTree(root.resolve(Integer.toString(generation - 1)));
     }
     ForestFolders.list(root.resolve("2"))
-        .forEach(file -> System.out.printf("%s %d MB; ", file.getFileName(), file.toFile().length() >> 20));
+        .forEach(
+            file ->
+                System.out.printf("%s %d MB; ", file.getFileName(), file.toFile().length() >> 20));
     DurableFiles.deleteTree(root);
   }
 
@@ -63,9 +65,11 @@ final class TableBenchmark {
       }
     } while (build.advance());
     costs.forEach(
-        (kind, cost) -> System.out.printf("%s %.1f s (CPU %.1f); ", kind, cost[0] / 1e9, cost[1] / 1e9));
+        (kind, cost) ->
+            System.out.printf("%s %.1f s (CPU %.1f); ", kind, cost[0] / 1e9, cost[1] / 1e9));
     System.out.printf(
-        "%d MB spilled; in all %.1f s%n", build.spilledBytes >> 20, (System.nanoTime() - begin) / 1e9);
+        "%d MB spilled; in all %.1f s%n",
+        build.spilledBytes >> 20, (System.nanoTime() - begin) / 1e9);
     return build.totals();
   }
 }
