@@ -2360,6 +2360,7 @@ paths:
           in: query
           required: true
           description: An export's `cursor`, or the `next` of the page before.
+          example: v2ZleHBv
           schema: {type: string}
         - name: limit
           in: query

@@ -255,4 +255,6 @@ result was measured alone, *tests* if failures were reproduced, *simulated* if t
 
 | Decision | Stands | Evidence |
 |---|---|---|
+| [Watches on groups poll, and keep a mark in each](watches-on-groups.md) | Yes | Tests, and single runs |
+| [Since when, and how a group grew](when-and-history.md) | Yes | Tests, and single runs |
 | [An export is a build without a generation](exports.md) | Yes | Tests, and single runs |

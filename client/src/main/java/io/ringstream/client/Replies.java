@@ -12,9 +12,11 @@ import io.ringstream.api.Code;
 import io.ringstream.api.DryRun;
 import io.ringstream.api.Job;
 import io.ringstream.api.Json;
+import io.ringstream.api.NewLinks;
 import io.ringstream.api.Receipt;
 import io.ringstream.api.Refusal;
 import io.ringstream.api.Status;
+import io.ringstream.api.Watch;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
@@ -90,6 +92,7 @@ final class Replies {
       case Job job -> Objects.requireNonNullElse(job.watermark(), job.scope());
       case Jobs.Listing all -> all.jobs().stream().mapToLong(Replies::watermarkOf).max().orElse(0);
       case Alert.Page page -> page.alerts().stream().mapToLong(Alert::watermark).max().orElse(0);
+      case NewLinks page -> Objects.requireNonNullElse(page.watermark(), 0L);
       default -> 0;
     };
   }
@@ -101,6 +104,7 @@ final class Replies {
       case Answer _ -> hasWatermark && members.path("stale").isBoolean();
       case ViewScope.Reply _ -> hasWatermark && members.path("view_now").isTextual();
       case Job _ -> members.hasNonNull("state") && members.path("scope").isIntegralNumber();
+      case Watch.Definition it -> members.has("a") || it.groupOf() != null || it.minSize() != null;
       default -> hasFirstComponent(result, members);
     };
   }
