@@ -21,6 +21,11 @@ final class NodeJvm {
           "-XX:FreqInlineSize=120",
           "-XX:InlineSmallCode=1000",
           "-XX:MaxInlineLevel=9",
+          // Further passes over loops take an eighth of its time, and make no loop here faster.
+          "-XX:LoopOptsCount=6",
+          "-XX:LoopMaxUnroll=4",
+          "-XX:-LoopUnswitching",
+          "-XX:-PartialPeelLoop",
           "-XX:CompileCommand=quiet",
           "-XX:CompileCommand=dontinline,io.netty.channel.*::fire*",
           "-XX:CompileCommand=dontinline,io.netty.channel.*::doReadBytes",
