@@ -6,6 +6,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A loop on a real thread. */
@@ -15,13 +16,16 @@ public final class ThreadEventLoop implements EventLoop {
 
   private final String name;
   private final ScheduledExecutorService thread;
-  private final @Nullable BackgroundPacer pacer;
+
+  /** Starts to time a task, and its result says how many nanoseconds to rest afterwards. */
+  private final @Nullable Supplier<LongSupplier> pacer;
 
   public ThreadEventLoop(String name) {
     this(name, Thread.ofPlatform().name(name).factory(), null);
   }
 
-  private ThreadEventLoop(String name, ThreadFactory threads, @Nullable BackgroundPacer pacer) {
+  private ThreadEventLoop(
+      String name, ThreadFactory threads, @Nullable Supplier<LongSupplier> pacer) {
     this.pacer = pacer;
     this.name = name;
     this.thread =
@@ -40,12 +44,15 @@ public final class ThreadEventLoop implements EventLoop {
     return EventLoops.named(
         name ->
             switch (name) {
-              case EventLoops.SCAN, EventLoops.QUERY, EventLoops.COMPILER, EventLoops.BUILD ->
-                  deferring(name, pacer);
+              case EventLoops.SCAN, EventLoops.COMPILER, EventLoops.BUILD ->
+                  deferring(name, pacer::startTask);
+              case EventLoops.QUERY -> deferring(name, new OptionalWorkPacer(cores)::startTask);
               case EventLoops.INDEX -> new BackgroundEventLoop(deferring(name), pacer);
               case EventLoops.RING, EventLoops.FEED, EventLoops.DIRECTORY, EventLoops.HOME ->
                   preferred(name);
-              default -> new ThreadEventLoop(name, Thread.ofPlatform().name(name).factory(), pacer);
+              default ->
+                  new ThreadEventLoop(
+                      name, Thread.ofPlatform().name(name).factory(), pacer::startTask);
             },
         cores);
   }
@@ -55,7 +62,7 @@ public final class ThreadEventLoop implements EventLoop {
     return deferring(name, null);
   }
 
-  private static ThreadEventLoop deferring(String name, @Nullable BackgroundPacer pacer) {
+  private static ThreadEventLoop deferring(String name, @Nullable Supplier<LongSupplier> pacer) {
     return new ThreadEventLoop(name, ThreadPriorities.low(Thread.ofPlatform().name(name)), pacer);
   }
 
@@ -75,7 +82,7 @@ public final class ThreadEventLoop implements EventLoop {
 
   @Override
   public LongSupplier startBackgroundStep() {
-    LongSupplier sleepNanos = pacer == null ? () -> 0 : pacer.startTask();
+    LongSupplier sleepNanos = pacer == null ? () -> 0 : pacer.get();
     return () -> TimeUnit.NANOSECONDS.toMillis(sleepNanos.getAsLong());
   }
 

@@ -7,12 +7,12 @@ import java.util.function.LongSupplier;
 
 /**
  * How much of a node the searches for shorter chains may take. Such a search only improves an
- * answer, so it owes the same rest as the node's background work: none on an idle core, and twenty
- * times its own time on a full one. It runs at full speed, and the rest is taken afterwards, by
- * refusing further searches. Only its loop may call. See journal/path-budget.md.
+ * answer, so it owes a rest: none on an idle core, and forty times its own time on a busy one. It
+ * runs at full speed, and the rest is taken afterwards, by refusing further searches. Only its loop
+ * may call. See journal/path-budget.md.
  */
 public final class ShorteningAllowance {
-  /** What one search owes that has had all its time on a full core. */
+  /** What a search owes for 0.8 s of a busy core, which is about all that it can get of one. */
   private static final long MAX_OWED_MILLIS = 32_000;
 
   /** Refusals go on until this is left, or every search would be stopped after its first step. */
