@@ -5,12 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.ringstream.controller.protocol.ControllerMessages.AddStage;
 import io.ringstream.controller.protocol.ControllerMessages.WatermarkResponse;
 import io.ringstream.home.Attempt;
-import io.ringstream.home.GridRoute;
 import io.ringstream.home.HomeGrid;
 import io.ringstream.home.HomeMessages.EnterAttempt;
 import io.ringstream.home.HomeRoutes;
 import io.ringstream.home.RoundRouter;
-import io.ringstream.home.RoundRouter.Way;
 import io.ringstream.home.Straggler;
 import io.ringstream.home.WindowOutcome;
 import io.ringstream.metadata.ForestGeneration;
@@ -27,18 +25,13 @@ import io.ringstream.ring.head.Round.Range;
 import io.ringstream.ring.protocol.RingContext;
 import io.ringstream.ring.protocol.RingSender;
 import io.ringstream.ring.protocol.TakeoverMessages.ResumePoint;
-import io.ringstream.shard.protocol.ShardMessages.FeedRow;
-import io.ringstream.shard.protocol.ShardMessages.FeedWindow;
-import io.ringstream.shard.protocol.ShardMessages.RowResponse;
 import io.ringstream.shard.protocol.ShardMessages.WindowResponse;
-import io.ringstream.shard.read.RowFeedService;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,10 +42,8 @@ import org.slf4j.LoggerFactory;
  * back. If a node fails or is late, it abandons the attempt and repeats the round without that
  * node. Only if it cannot do without does the ring epoch end.
  */
-final class RoundRunner implements Lookout.Head {
+final class RoundRunner implements Lookout.Head, WindowDispatcher.Head {
   private static final Logger LOG = LoggerFactory.getLogger(RoundRunner.class);
-  private static final long RETRY_MILLIS = 20;
-  private static final int REFUSALS_BEFORE_AVOIDED = 6;
   private static final long ENTER_TIMEOUT_MILLIS = 20_000;
 
   /**
@@ -60,14 +51,6 @@ final class RoundRunner implements Lookout.Head {
    * without a pause.
    */
   private static final long MIN_EPOCH_MILLIS = 500;
-
-  /** In a larger round, a row's bytes would delay its hubs more than the grid's requests do. */
-  private static final long HUB_LINKS_PER_HOME = 8_192;
-
-  /** A smaller grid has so few requests that hubs pay only in very small rounds. */
-  private static final int MANY_HOMES = 24;
-
-  private static final long HUB_LINKS_PER_HOME_OF_FEW = 256;
 
   private final RingContext context;
   private final RingEpochId ringEpoch;
@@ -83,7 +66,7 @@ final class RoundRunner implements Lookout.Head {
   private final long startMillis;
   private final SlowHomeDetector slowHomes = new SlowHomeDetector();
   private final @Nullable RoundRouter router;
-  private final long maxHubLinks;
+  private final WindowDispatcher windows;
   private final SumPolicy sums = new SumPolicy();
 
   private List<Integer> avoided;
@@ -95,13 +78,6 @@ final class RoundRunner implements Lookout.Head {
   private long lastNewNames;
   private long lastPullMillis;
   private boolean closed;
-
-  /** A request for a window, to the replica on that node. */
-  private record Order(Round round, Range range, int refusals, int source) {
-    FeedWindow request(@Nullable GridRoute route) {
-      return round.request(range, route);
-    }
-  }
 
   RoundRunner(
       RingContext context,
@@ -124,9 +100,7 @@ final class RoundRunner implements Lookout.Head {
     this.lookout = new Lookout(context.endpoint(), patience, this);
     this.startMillis = context.loop().nowMillis();
     this.router = homes.usesGrid() ? new RoundRouter(new HomeGrid(gridRoutes)) : null;
-    long linksPerHome =
-        homes.nodeCount() < MANY_HOMES ? HUB_LINKS_PER_HOME_OF_FEW : HUB_LINKS_PER_HOME;
-    this.maxHubLinks = Math.min(homes.roundLinks() / 2, homes.nodeCount() * linksPerHome);
+    this.windows = new WindowDispatcher(context, homes, absences, this);
     this.avoided = homes.avoided();
     this.log = new RoundLog(generation.id(), startMillis);
   }
@@ -221,11 +195,15 @@ final class RoundRunner implements Lookout.Head {
 
   @Override
   public Collection<Integer> awaitedNodes() {
-    return Stream.concat(
-            copies.nodesInService().stream(),
-            planner.roundUnderWay().stream().flatMap(it -> it.feeders().stream()))
-        .filter(node -> mayLeaveOut())
-        .toList();
+    List<Integer> nodes =
+        Stream.concat(
+                copies.nodesInService().stream(),
+                planner.roundUnderWay().stream().flatMap(it -> it.feeders().stream()))
+            .toList();
+    // The homes of a view have no standbys, so it is mostly useless to know which is late.
+    return mayLeaveOut() && nodes.stream().anyMatch(node -> copies.canDoWithout(Set.of(node)))
+        ? nodes
+        : List.of();
   }
 
   @Override
@@ -287,7 +265,13 @@ final class RoundRunner implements Lookout.Head {
     return true;
   }
 
-  private boolean isUnderWay(Round round) {
+  @Override
+  public boolean isUnfit(int node) {
+    return avoided.contains(node) || absences.isOut(node);
+  }
+
+  @Override
+  public boolean isUnderWay(Round round) {
     return !closed && planner.roundUnderWay().filter(round::equals).isPresent();
   }
 
@@ -320,143 +304,28 @@ final class RoundRunner implements Lookout.Head {
     if (round.awaitsHomes()) {
       tellHomesOf(round);
     }
-    List<Order> orders = round.ranges().stream().map(range -> order(round, range, 0)).toList();
-    if (router != null
-        && !orders.isEmpty()
-        && planner.pace().gainsFrom(router.grid(), round)
-        && orders.stream().map(Order::source).noneMatch(absences::isSilent)) {
-      feedByRows(router, round, orders);
-    } else {
-      orders.forEach(this::feedDirectly);
-    }
-  }
-
-  /** The leader is the first to have new links, and failing that the replicas take turns. */
-  private Order order(Round round, Range range, int refusals) {
-    int shard = range.shard();
-    List<Integer> all =
-        context.metadataCache().metadata().placements().placement(shard).holders().stream()
-            .sorted(
-                Comparator.comparing((Integer node) -> node != round.leaderOf(shard))
-                    .thenComparing(context.metadataCache().readiness().bestFirstIn(shard)))
-            .toList();
-    List<Integer> answering = preferring(all, node -> !absences.isSilent(node));
-    List<Integer> replicas =
-        preferring(answering, node -> !isUnfit(node) || refusals >= REFUSALS_BEFORE_AVOIDED);
-    int source = replicas.get((range.turn() + refusals) % replicas.size());
-    return new Order(round, range, refusals, source);
-  }
-
-  private static List<Integer> preferring(List<Integer> nodes, Predicate<Integer> isFit) {
-    List<Integer> fit = nodes.stream().filter(isFit).toList();
-    return fit.isEmpty() ? nodes : fit;
-  }
-
-  private boolean isUnfit(int node) {
-    return avoided.contains(node) || absences.isOut(node);
-  }
-
-  private void feedApart(Round round, Range range, int refusals) {
-    if (isUnderWay(round)) {
-      round.leavePlan();
-      feedDirectly(order(round, range, refusals));
-    }
-  }
-
-  private void feedDirectly(Order order) {
-    if (absences.isSilent(order.source())) {
-      retry(order);
-      return;
-    }
-    var request = new FeedRow(List.of(order.source()), List.of(order.request(null)));
-    await(
-        List.of(order),
-        order.source(),
-        new RowFeedService(context.endpoint().peers()).feed(request));
-  }
-
-  private void feedByRows(RoundRouter routes, Round round, List<Order> orders) {
-    Way way = wayOf(round);
     // If most homes hear of the round anyway, telling the others costs little.
     var steps =
         new RoundRouter.Steps(
             planner.pace().bindsTwice() ? 3 : 2,
-            lastNewNames >= routes.grid().homes(),
+            router != null && lastNewNames >= router.grid().homes(),
             sums.sumsGrowths());
-    if (way != Way.GRID_WITHOUT_PLAN && steps.countsClaims()) {
-      round.followPlan();
-    }
-    for (RoundRouter.Row row :
-        routes.route(
-            round.number(),
-            way,
-            steps,
-            orders.stream().map(Order::source).toList(),
-            node -> node == context.endpoint().self() || isUnfit(node))) {
-      List<Order> own =
-          orders.stream().filter(it -> row.routes().containsKey(it.source())).toList();
-      var request =
-          new FeedRow(
-              own.stream().map(Order::source).toList(),
-              own.stream().map(order -> order.request(row.routes().get(order.source()))).toList());
-      await(
-          own,
-          row.leader(),
-          context.endpoint().peers().call(row.leader(), request, FeedWindow.TIMEOUT_MILLIS));
+    if (router != null
+        && !round.ranges().isEmpty()
+        && planner.pace().gainsFrom(router.grid(), round)) {
+      windows.feedByRows(round, router, steps);
+    } else {
+      windows.feedDirectly(round);
     }
   }
 
-  private Way wayOf(Round round) {
-    if (context.metadataCache().metadata().featureLevel() < FeatureLevels.THIRD) {
-      return Way.GRID_WITHOUT_PLAN;
+  @Override
+  public Optional<Range> windowEnded(Round round, Range range, WindowResponse reply) {
+    Optional<Range> rest = planner.windowEnded(range, reply, context.loop().nowMillis());
+    if (rest.isEmpty()) {
+      goOnWith(round);
     }
-    return round.size() <= maxHubLinks ? Way.HUBS : Way.GRID;
-  }
-
-  private void await(List<Order> orders, int node, CompletableFuture<RowResponse> response) {
-    Round round = orders.getFirst().round();
-    round.feeders().add(node);
-    orders.forEach(order -> round.feeders().add(order.source()));
-    context
-        .loop()
-        .when(
-            response,
-            row -> {
-              if (row.windows().isEmpty()) {
-                fail(round, row.suspect());
-              }
-              for (int i = 0; i < row.windows().size() && isUnderWay(round); i++) {
-                WindowResponse reply = row.windows().get(i).response();
-                if (reply == null) {
-                  retry(orders.get(i));
-                } else {
-                  accept(orders.get(i), reply);
-                }
-              }
-            },
-            failure -> {
-              if (RowFeedService.isDeclined(failure)) {
-                orders.forEach(this::retry);
-              } else {
-                fail(round, node);
-              }
-            });
-  }
-
-  private void retry(Order declined) {
-    int refusals = declined.refusals();
-    context
-        .loop()
-        .after(
-            RETRY_MILLIS * Math.min(refusals, 10),
-            () -> feedApart(declined.round(), declined.range(), refusals + 1));
-  }
-
-  private void accept(Order order, WindowResponse reply) {
-    planner
-        .windowEnded(order.range(), reply, context.loop().nowMillis())
-        .ifPresent(rest -> feedApart(order.round(), rest, order.refusals()));
-    goOnWith(order.round());
+    return rest;
   }
 
   private void goOnWith(Round round) {
@@ -506,7 +375,8 @@ final class RoundRunner implements Lookout.Head {
     }
   }
 
-  private void fail(Round round, int suspect) {
+  @Override
+  public void fail(Round round, int suspect) {
     boolean mayRepeat = suspect != RpcException.NOBODY && !patience.isExhausted();
     if (!isUnderWay(round) || (mayRepeat && doWithout(Set.of(suspect)))) {
       return;
