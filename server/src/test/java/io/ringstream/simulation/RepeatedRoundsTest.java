@@ -10,20 +10,24 @@ import com.google.common.jimfs.Jimfs;
 import io.ringstream.api.Freshness;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.MetadataCache;
+import io.ringstream.node.PlannedStop;
+import io.ringstream.service.Author;
 import io.ringstream.shard.protocol.ShardMessages.FeedWindow;
 import io.ringstream.simulation.EventCounts.Event;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A home is lost in the middle of a scan. The times are simulated. */
+/** A home is lost or moved in the middle of a scan. The times are simulated. */
 class RepeatedRoundsTest {
   private final FileSystem disks = Jimfs.newFileSystem(Configuration.unix());
   private final World world = new World(1_000_019, null);
@@ -49,7 +53,7 @@ class RepeatedRoundsTest {
   @ParameterizedTest
   @CsvSource({"7,KILLED", "7,FROZEN", "7,CUT_OFF", "32,FROZEN"})
   void itCostsARoundAndNoRingEpoch(int nodes, Loss loss) throws IOException {
-    ForestGeneration before = scanOn(nodes);
+    ForestGeneration before = scanOn(nodes, nodes);
     Host home =
         requireNonNull(before.ring().homes()).nodesByPartition().reversed().stream()
             .filter(node -> !fleet.network().headAndLeader().contains(node))
@@ -64,17 +68,49 @@ class RepeatedRoundsTest {
     world.runFor(8 * SECOND);
 
     assertThat(world.histogram().hasAnyOf(List.of(Event.ROUND_REPEATED))).isTrue();
-    assertThat(serving().ringEpoch()).isEqualTo(before.ringEpoch());
+    assertThatAnswersWentOnSince(before);
+  }
+
+  @Test
+  void aRollingRestartCostsNoRingEpoch() throws IOException {
+    ForestGeneration before = scanOn(5, 5);
+    longestGapMicros = 0;
+    for (Host host : fleet.hosts()) {
+      gateway = fleet.hosts().get((host.id() + 2) % fleet.hosts().size());
+      CompletableFuture<PlannedStop.Outcome> outcome = new ZoneFaults(world, fleet).restart(host);
+      assertThat(world.runUntil(() -> !host.isUp(), 10 * SECOND)).isTrue();
+      assertThat(outcome).isCompletedWithValue(PlannedStop.Outcome.HANDED_OVER);
+      assertThat(world.runUntil(host::isUp, 30 * SECOND)).isTrue();
+      world.runFor(5 * SECOND);
+    }
+
+    assertThat(world.histogram().hasAnyOf(List.of(Event.JOINED_COPY_SERVES))).isTrue();
+    assertThatAnswersWentOnSince(before);
+  }
+
+  @Test
+  void aNewNodeGetsHomesWithoutOne() throws IOException {
+    ForestGeneration before = scanOn(5, 4);
+    longestGapMicros = 0;
+    fleet.ask(gateway, node -> node.nodes().admit(4, Author.cluster("operator")), _ -> {}, _ -> {});
+    world.runFor(40 * SECOND);
+
+    assertThat(requireNonNull(serving().ring().homes()).nodesByPartition()).contains(4);
+    assertThatAnswersWentOnSince(before);
+  }
+
+  private void assertThatAnswersWentOnSince(ForestGeneration before) throws IOException {
+    assertThat(serving().ringEpochId()).isEqualTo(before.ringEpochId());
     assertThat(Math.max(longestGapMicros, world.nowMicros() - lastAnswerMicros))
         .as("microseconds without a fresh answer")
         .isLessThan(500 * MILLI);
     assertThatEveryNameCountsOnce();
   }
 
-  private ForestGeneration scanOn(int nodes) throws IOException {
+  private ForestGeneration scanOn(int nodes, int founders) throws IOException {
     var shape =
         new Shape(
-            nodes, nodes, 30_000, 0, 10_000, Duration.ofMinutes(2), Duration.ofHours(1), 20, 0);
+            nodes, founders, 30_000, 0, 10_000, Duration.ofMinutes(2), Duration.ofHours(1), 20, 0);
     fleet = new Fleet(world, shape, disks.getPath("/"));
     fleet.calm();
     world.runFor(30 * SECOND);
