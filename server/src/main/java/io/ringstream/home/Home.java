@@ -28,7 +28,11 @@ final class Home {
   final RoundEnds rounds = new RoundEnds();
   private final NameRuns runs;
   private final List<Waiter> waiters = new ArrayList<>();
-  private int erasOnDisk;
+  
+/** It has missed the names of all earlier eras. */
+private final int firstEra;
+
+private int erasOnDisk;
 
   /** The latest attempt that it has heard of. */
   private long attempt;
@@ -47,7 +51,8 @@ final class Home {
   }
 
   Home(int firstEra, int memtableNames, NameRuns runs) {
-    this.erasOnDisk = firstEra;
+    this.firstEra = firstEra;
+this.erasOnDisk = firstEra;
     this.claimedEra = firstEra;
     this.memtable = new Memtable(firstEra, memtableNames);
     this.runs = runs;
@@ -83,7 +88,8 @@ final class Home {
 
   /** If it declines, it has reserved nothing. */
   NameStates claim(ClaimNames request) {
-    enterRound(request.era(), request.watermark());
+    requirePartIn(request.era());
+enterRound(request.era(), request.watermark());
     var in = ByteBuffer.wrap(request.claims());
     int names = in.remaining() / ClaimCodec.CLAIM_BYTES;
     long[] fingerprints = new long[2 * names];
@@ -117,7 +123,8 @@ final class Home {
 
   /** Returns the states of the awaited names. */
   CompletableFuture<byte[]> bind(BindNames request) {
-    checkState(request.era() >= claimedEra, "a bind came after era %s had ended", request.era());
+    requirePartIn(request.era());
+checkState(request.era() >= claimedEra, "a bind came after era %s had ended", request.era());
     long eraStart = memtable.begin(request.era());
     byte[] standbyBinds = request.standbyBinds();
     if (standbyBinds != null) {
@@ -223,6 +230,12 @@ final class Home {
   private void endRoundIfBound() {
     if (unbound == 0) {
       rounds.allBound();
+    }
+  }
+
+  private void requirePartIn(int era) {
+    if (era < firstEra) {
+      throw RpcException.declined("this home began after that era did");
     }
   }
 

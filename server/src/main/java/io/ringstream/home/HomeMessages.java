@@ -278,7 +278,7 @@ public final class HomeMessages {
    * Has a node that is outside the head's lineup of that version start an empty home, in place of
    * any that it has.
    *
-   * @param era it joins the lineup no earlier than at the start of this one
+   * @param era the first of which no round has ended. The home takes part in no earlier one.
    */
   public record OpenHome(RingEpochId ringEpoch, long incarnation, long lineup, int era)
       implements RpcRequest<Done> {}

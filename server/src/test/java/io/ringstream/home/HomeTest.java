@@ -1,5 +1,7 @@
 package io.ringstream.home;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.ringstream.platform.rpc.RpcException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
@@ -20,6 +22,14 @@ class HomeTest {
   @AfterEach
   void close() {
     home.memtable.close();
+  }
+
+  @Test
+  void aHomeThatBeganInTheMiddleOfAnEraDecidesNoClaimOfIt() {
+    var late = new Home(1, 100, (names, _) -> new NameLookupResults(names.length / 2));
+
+    assertThatThrownBy(() -> late.claim(new ClaimNames(EPOCH, 0, 1, new byte[ClaimCodec.CLAIM_BYTES], null)))
+        .isInstanceOf(RpcException.class);
   }
 
   @Test

@@ -134,7 +134,7 @@ final class HomeCopies {
     hasNews |= leftOut.remove(node);
   }
 
-  /** The hosts that cannot join until they have been {@link #opened}. */
+  /** The hosts that cannot join until they have been {@link #opened}. Letters go to nodes, so a node that has restarted must first have left the lineup. */
   List<Host> unopened() {
     if (safe.version() < lineup.version()) {
       return List.of();
@@ -142,7 +142,8 @@ final class HomeCopies {
     return wanted.stream()
         .flatMap(List::stream)
         .distinct()
-        .filter(host -> !leftOut.contains(host.node()) && !mayJoin(host))
+        .filter(host -> !leftOut.contains(host.node()) && !opened.contains(host))
+.filter(host -> hosts.stream().noneMatch(it -> it.node() == host.node()))
         .toList();
   }
 

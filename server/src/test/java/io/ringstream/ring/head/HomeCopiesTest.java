@@ -68,12 +68,24 @@ class HomeCopiesTest {
     assertThat(copies.unopened()).containsExactly(restarted);
   }
 
+  @Test
+  void itIsNotOpenedWhileLettersForTheLostOneWouldReachIt() {
+    copies.leaveOut(1);
+    copies.update(homes.wanting(List.of(List.of(new Host(0, 2)))));
+
+    assertThat(advance(0, false, 0)).containsExactly(0);
+    assertThat(copies.unopened()).isEmpty();
+  }
+
   private void want(int... nodes) {
     copies.update(homes.wanting(List.of(hosts(nodes))));
   }
 
   private List<Integer> advance(int era, boolean isEmpty, int retired) {
-    IntStream.range(0, 3).forEach(_ -> copies.advance(era, isEmpty, retired));
+    for (int step = 0; step < 3; step++) {
+copies.advance(era, isEmpty, retired);
+copies.builderHas(copies.lineup());
+}
     return copies.lineup().partitions().getFirst().stream().map(HomeLineup.Copy::node).toList();
   }
 
