@@ -107,6 +107,7 @@ The price is that aging stops until somebody mends the hold. The status says so 
 Other renamings are refused meanwhile, since `realm remove` would otherwise lift the refusal and leave the links unprotected.
 
 The check goes by the settings, and not by the stored links. A revocation cannot be refused, and a restore brings neither the spellings nor, by default, the tokens. Either would lift the refusal, so both leave a hold that keeps everything.
+An independent test found two holes in that. A hold that had an address at one site was not checked at the next, by a rule that was meant for watches. And a revocation left its hold only if it hid every miss, not one of two.
 A mark on the hold itself would have needed new fields in the metadata, the backup and the restore.
 
 ## What it costs

@@ -119,7 +119,9 @@ class FollowedNamesIT {
     run(cluster, "token create zeek --role sensor --site oslo");
     cluster.client().save(line("account:ann", "host:oslo/10.0.0.7"));
     run(cluster, "backup --to " + dir.resolve("backup"));
+    run(cluster, "token create later --role sensor --site rome");
     run(cluster, "token revoke zeek");
+    run(cluster, "hold set db --where dst=='host:10.0.0.7'||dst=='host:rome/10.0.0.7'");
     LocalCluster restored = clusters.start(ClusterSpec.ofNodes(1));
     run(restored, "restore --from " + dir.resolve("backup"));
 

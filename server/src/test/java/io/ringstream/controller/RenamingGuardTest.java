@@ -462,6 +462,19 @@ class RenamingGuardTest extends WatchCoordinatorFixture {
   }
 
   @Test
+  void holdThatWasMendedForOneSiteStillAnswersForTheNext() {
+    use(new Spelling("other", Spelling.Kind.SITE, "oslo"), 1);
+    hold("src in ['host:10.0.0.7', 'host:oslo/10.0.0.7']");
+    requireCutAccepted();
+
+    use(new Spelling("other", Spelling.Kind.SITE, "rome"), 2);
+
+    assertThatThrownBy(this::requireCutAccepted).hasMessageContaining("host:rome/10.0.0.7");
+    hold("src == 'host:10.0.0.7' || src.endsWith('/10.0.0.7')");
+    requireCutAccepted();
+  }
+
+  @Test
   void statusSaysWhoseRequestsStateTooManySites() {
     for (int site = 0; site <= Spellings.MAX_USES_OF_A_SENDER; site++) {
       use(new Spelling("zeek", Spelling.Kind.SITE, "s" + site), 0);

@@ -22,7 +22,7 @@ public final class HoldCheck {
       "Set it again so that it compares names only with fixed texts, or tag its links and hold the tag";
 
   private static final String REMEDY =
-      "Write both names, as in [src, dst].exists(e, e in ['OLD', 'NEW']), and a name such as account:root@* as e.startsWith('account:root@'). Or tag the stored links, and hold the tag.";
+      "Write both names, as in [src, dst].exists(e, e in ['OLD', 'NEW']), an address at any site as e.endsWith('/10.0.0.7'), and account:root@* as e.startsWith('account:root@'). Or tag the stored links, and hold the tag.";
 
   private static final String STAND_IN = "until-holds-are-mended";
   private static final String KEEP_ALL =
@@ -50,6 +50,10 @@ public final class HoldCheck {
         new StoredHold(
             KEEP_ALL, KEEP_ALL.length(), AuditEntryBuilder.CLUSTER, nowMillis, List.of()));
     return holds;
+  }
+
+  boolean renameAlike(ClusterMetadata one, ClusterMetadata other) {
+    return source.inForce(one).equals(source.inForce(other));
   }
 
   Optional<String> problem(ClusterMetadata metadata) {

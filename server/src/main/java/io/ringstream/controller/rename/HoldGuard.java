@@ -81,7 +81,7 @@ public final class HoldGuard {
   public void keepProtecting(
       ClusterMetadata before, NextControllerState pendingState, long nowMillis) {
     ClusterMetadata after = pendingState.metadata();
-    if (check.problem(before).isPresent() && check.problem(after).isEmpty()) {
+    if (!check.renameAlike(before, after) && check.problem(before).isPresent()) {
       pendingState.reviseUrgently(after.withHolds(HoldCheck.withStandIn(after, nowMillis)));
     }
   }

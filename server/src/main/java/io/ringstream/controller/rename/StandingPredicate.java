@@ -112,8 +112,9 @@ record StandingPredicate(String kind, String id, String text, long setMillis) {
           Stream.concat(tests.wholeNames().stream(), tests.fragments().stream().flatMap(examples))
               .distinct()
               .toList();
-      SortedMap<String, List<String>> renamed =
-          renaming.newNames(picked(tests, tried), tests.wholeNames());
+      // A hold that has an address at one site may still be meant for the next.
+      List<String> placed = predicate.kind().equals(HOLD) ? List.of() : tests.wholeNames();
+      SortedMap<String, List<String>> renamed = renaming.newNames(picked(tests, tried), placed);
       missed(tests, predicate.kind().equals(MUTE) ? mutes : tests, renamed)
           .ifPresent(names -> misses.add("the " + predicate.kind() + " " + predicate.id() + names));
     }
