@@ -78,7 +78,7 @@ public record WatchEndpoints(ClusterApi cluster) {
     boolean isOnGroups = isOnGroups(body);
     boolean eachNeighbor = body.isOn("each_neighbor");
     if (body.has("view") && !body.has("b") && !isOnGroups) {
-      throw StrictDecoding.invalid("view", "needs targets in 'b', or 'group_of' or 'min_size'");
+      throw StrictDecoding.invalid("view", "needs targets in 'b'");
     } else if (eachNeighbor && body.has("b")) {
       throw StrictDecoding.invalid("each_neighbor", "is only for a watch without targets");
     } else if (body.has("max_alerts") && !eachNeighbor) {
