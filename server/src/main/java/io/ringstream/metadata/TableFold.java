@@ -11,11 +11,15 @@ import org.jspecify.annotations.Nullable;
  */
 public record TableFold(@Nullable Earlier earlier) {
   /** The base of the generation that served when the build began. */
-  public record Earlier(long generation, long[] positions, long links) {}
+  public record Earlier(long generation, long[] positions, long links, long entities) {}
 
   /** The position in that shard from which the build reads every link. */
   public long firstNew(int shard) {
     return earlier == null ? 0 : ShardPositions.of(earlier.positions, shard);
+  }
+
+  public long earlierEntities() {
+    return earlier == null ? 0 : earlier.entities;
   }
 
   public long earlierLinks() {

@@ -2,11 +2,13 @@ package io.ringstream.controller.build;
 
 import io.ringstream.controller.protocol.BuildMessages.RunningTask;
 import io.ringstream.forest.bulk.BuildStep;
+import io.ringstream.forest.bulk.ShardPart;
 import io.ringstream.metadata.BuildProgress;
 import io.ringstream.metadata.JobMatchCounts;
 import io.ringstream.metadata.JobStep;
 import java.util.HashSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * What a build has read so far, and how much of its work is left. The unit of work is the reading
@@ -15,6 +17,10 @@ import java.util.List;
 final class BuildEstimate {
   /** The later steps together take as long for this many bytes as it takes to read one link. */
   private static final int SENT_BYTES_PER_LINK = 12;
+
+  // With an earlier table of pairs, most of its links are skipped, and all its entities rewritten.
+  private static final int FOLDED_POSITIONS_PER_LINK = 8;
+  private static final int LINKS_PER_FOLDED_ENTITY = 5;
 
   // The shares of the later steps' work at which each part begins.
   private static final double JOINING = 0.45;
@@ -37,15 +43,16 @@ final class BuildEstimate {
     this.plan = plan;
     plan.results(0)
         .forEach(
-            (task, result) -> add(plan.part(task).length(), result.counts(), result.sentBytes()));
+            (task, result) ->
+                add(
+                    workOfReading(task, plan.part(task).to()),
+                    result.counts(),
+                    result.sentBytes()));
     var counted = new HashSet<>(plan.results(0).keySet());
     for (RunningTask task : running) {
       int number = task.id().task();
       if (task.id().equals(plan.idOf(0, number)) && counted.add(number)) {
-        add(
-            task.read().position() - plan.part(number).from(),
-            task.read().counts(),
-            task.sentBytes());
+        add(workOfReading(number, task.read().position()), task.read().counts(), task.sentBytes());
       }
     }
   }
@@ -65,13 +72,24 @@ final class BuildEstimate {
   }
 
   private long positions() {
-    return plan.spec().positions().stream().mapToLong(position -> position).sum();
+    return IntStream.range(0, plan.tasksOf(BuildStep.FIRST))
+        .mapToLong(task -> workOfReading(task, plan.part(task).to()))
+        .sum();
+  }
+
+  private long workOfReading(int task, long reached) {
+    ShardPart part = plan.part(task);
+    long read = reached - part.from();
+    long folded =
+        Math.clamp(plan.fold().firstNew(part.shard()) - part.from(), 0, Math.max(0, read));
+    return read - folded + folded / FOLDED_POSITIONS_PER_LINK;
   }
 
   BuildProgress progress() {
     long positions = positions();
     double later =
-        (double) sentBytes / SENT_BYTES_PER_LINK * positions / Math.max(1, positionsRead);
+        (double) sentBytes / SENT_BYTES_PER_LINK * positions / Math.max(1, positionsRead)
+            + LINKS_PER_FOLDED_ENTITY * plan.fold().earlierEntities();
     long done = positionsRead + Math.round(later * shareOfLaterWork());
     return new BuildProgress(jobStep(), done, positions + Math.round(later) - done);
   }

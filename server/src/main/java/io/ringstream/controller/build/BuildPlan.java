@@ -85,6 +85,11 @@ final class BuildPlan {
     return spec;
   }
 
+  /** A build without a table of pairs reads like one that starts with none. */
+  TableFold fold() {
+    return fold == null ? new TableFold(null) : fold;
+  }
+
   int tasksOf(BuildStep step) {
     return step.tasks(spec) * (step.number() == 0 ? splits + 1 : 1);
   }
@@ -172,8 +177,7 @@ final class BuildPlan {
     return Optional.of(
         new ForestBase(
             spec.positions().stream().mapToLong(position -> position).toArray(),
-            (fold == null ? 0 : fold.earlierLinks())
-                + read.stream().mapToLong(TaskResult::links).sum(),
+            fold().earlierLinks() + read.stream().mapToLong(TaskResult::links).sum(),
             JobMatchCounts.sum(read.stream().map(TaskResult::counts).toList()),
             TaskSummary.totals(last.summaries()),
             last.digest(),

@@ -69,7 +69,9 @@ public record FoldPlanner(@Nullable Duration foldEvery) {
           next.directory().withBase(ForestBase.unbuilt(positions, new TableFold(null))));
     }
     ForestBase base = requireNonNull(served.base());
-    var earlier = new TableFold.Earlier(serving.id(), base.positions(), base.links());
+    var earlier =
+        new TableFold.Earlier(
+            serving.id(), base.positions(), base.links(), base.totals().entities());
     return next.begunAt(LongStream.of(positions).sum())
         .with(
             next.directory()
