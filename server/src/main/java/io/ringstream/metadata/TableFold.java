@@ -1,5 +1,7 @@
 package io.ringstream.metadata;
 
+import io.ringstream.platform.codec.FeatureLevels;
+import io.ringstream.platform.codec.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record TableFold(@Nullable Earlier earlier) {
   /** The base of the generation that served when the build began. */
-  public record Earlier(long generation, long[] positions, long links, long entities) {}
+  public record Earlier(
+      long generation, long[] positions, long links, @Since(FeatureLevels.THIRD) long entities) {}
 
   /** The position in that shard from which the build reads every link. */
   public long firstNew(int shard) {
