@@ -12,6 +12,7 @@ import io.ringstream.controller.protocol.ControllerMessages.Heartbeat;
 import io.ringstream.controller.protocol.ControllerMessages.HeartbeatResponse;
 import io.ringstream.controller.protocol.ControllerMessages.Incarnation;
 import io.ringstream.controller.protocol.ControllerMessages.MetadataResponse;
+import io.ringstream.controller.protocol.NewLeader;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.state.ControllerStateMachine;
 import io.ringstream.controller.state.NextControllerState;
@@ -300,6 +301,11 @@ public final class ControllerReplica {
               calendar,
               migration,
               watches);
+      NewLeader.announce(
+          endpoint.peers(),
+          activeController.rounds().state().metadata(),
+          ClusterMetadata.CONTROLLER_GROUP,
+          leading.get().log());
     }
   }
 

@@ -98,6 +98,11 @@ public final class BatchRouter implements ClusterApi.Links {
         });
   }
 
+  /** See {@link LeaderClient#turnTo}. Only the main loop may call. */
+  public void turnTo(int shard, int leader) {
+    Optional.ofNullable(leaders.get(shard)).ifPresent(client -> client.turnTo(leader));
+  }
+
   /** Returns 0 if the batch should leave at once. */
   private long periodFor(Batch batch) {
     long bytes = batch.bytes();

@@ -37,6 +37,7 @@ import io.ringstream.controller.protocol.ControllerMessages.IssueFence;
 import io.ringstream.controller.protocol.ControllerMessages.Jobs;
 import io.ringstream.controller.protocol.ControllerMessages.ReadRevision;
 import io.ringstream.controller.protocol.ControllerMessages.ReadUsage;
+import io.ringstream.controller.protocol.NewLeader;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.controller.protocol.WatchMessages.Watches;
 import io.ringstream.controller.rename.HoldCheck;
@@ -66,6 +67,7 @@ import io.ringstream.platform.loop.EventLoops;
 import io.ringstream.platform.loop.FatalExit;
 import io.ringstream.platform.loop.LoopRpc;
 import io.ringstream.platform.metrics.Metric;
+import io.ringstream.platform.rpc.RpcRequest;
 import io.ringstream.query.base.BaseReadService;
 import io.ringstream.query.groups.GroupQueryService;
 import io.ringstream.query.links.LinkQueryService;
@@ -248,6 +250,7 @@ public final class Node implements ClusterApi {
             (export, task, wake) -> new ShardFiles(exporting, export, task, wake));
     this.dispatch =
         new BatchRouter(main, metadataCache, new SplittableRandom(random.nextLong()), clock);
+    main.answer(NewLeader.class, this::turnTo);
     this.refusedBatches = new RefusedBatchTable(main, metadataCache::ready);
     var servingHead = new QuestionGatherer(main, metadataCache);
     this.groupQueries =
@@ -339,6 +342,15 @@ public final class Node implements ClusterApi {
     DataFolderIds.serve(main, config.self(), config.data());
     startBackups(main);
     controller.startHeartbeats(this::nodeReport, clock);
+  }
+
+  private RpcRequest.Done turnTo(NewLeader notice) {
+    if (notice.group() == ClusterMetadata.CONTROLLER_GROUP) {
+      controller.turnTo(notice.node());
+    } else {
+      dispatch.turnTo(notice.group(), notice.node());
+    }
+    return RpcRequest.Done.DONE;
   }
 
   private void startBackups(LoopRpc main) {

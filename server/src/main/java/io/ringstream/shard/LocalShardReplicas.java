@@ -3,6 +3,7 @@ package io.ringstream.shard;
 import io.ringstream.controller.MinAppendInterval;
 import io.ringstream.controller.client.ControllerClient;
 import io.ringstream.controller.protocol.ControllerMessages.ReadFloor;
+import io.ringstream.controller.protocol.NewLeader;
 import io.ringstream.controller.protocol.NodeReport;
 import io.ringstream.forest.ForestMemoryLimits;
 import io.ringstream.metadata.ClusterMetadata;
@@ -553,6 +554,7 @@ public final class LocalShardReplicas {
               epochOf(shard, replica, leading.get()).flatMap(ShardEpoch::firstGap).orElse(null),
               new ShardLeader.Limits(
                   MinAppendInterval.SHARD_MILLIS, dedup, tableBytes, memoryPool));
+      NewLeader.announce(main.peers(), metadataCache.metadata(), shard, leading.get().log());
     }
     return Optional.ofNullable(replica.shardLeader);
   }

@@ -9,6 +9,8 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
+import io.ringstream.api.Answer;
+import io.ringstream.api.Freshness;
 import io.ringstream.api.Job;
 import io.ringstream.api.Link;
 import io.ringstream.api.Status;
@@ -39,6 +41,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,6 +83,29 @@ class LargeClusterTest {
 
       assertThatNodesAreReserved();
     }
+  }
+
+  @Test
+  void aFrozenBuilderAndThenAFrozenHeadAreReplacedWithinTheRingEpoch() throws IOException {
+    sendFor(SECOND);
+    long ringEpoch = metadata().forests().serving().ringEpoch();
+
+    for (ToIntFunction<ForestGeneration> role :
+        List.<ToIntFunction<ForestGeneration>>of(
+            ForestGeneration::builder, ForestGeneration::head)) {
+      int frozen = role.applyAsInt(metadata().forests().serving());
+      fleet.hosts().get(frozen).life().pause(4 * SECOND);
+      var summary = new AtomicReference<Answer.Summary>();
+      Host asked = fleet.hosts().get(homes().getFirst());
+      fleet.ask(asked, node -> node.questions().summary(Freshness.FRESH), summary::set, _ -> {});
+
+      assertThat(world.runUntil(() -> summary.get() != null, 1_200 * MILLI)).isTrue();
+      assertThat(summary.get().largest()).isEqualTo(sent + 1);
+      sendFor(SECOND);
+      world.runFor(10 * SECOND);
+      assertThat(role.applyAsInt(metadata().forests().serving())).isNotEqualTo(frozen);
+    }
+    assertThat(metadata().forests().serving().ringEpoch()).isEqualTo(ringEpoch);
   }
 
   @Test

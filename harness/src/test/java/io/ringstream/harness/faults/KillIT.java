@@ -24,6 +24,7 @@ class KillIT {
         drill.bringBack(victim);
       }
       assertThat(drill.nodes.logged(Drill.REBUILT_FROM_SHARDS)).isZero();
+      assertThat(drill.nodes.logged("begins term")).as("takeovers").isPositive();
       drill.finish();
     }
   }

@@ -256,6 +256,11 @@ public final class ControllerClient {
     return witness;
   }
 
+  /** See {@link LeaderClient#turnTo}. Only the main loop may call. */
+  public void turnTo(int leader) {
+    search.turnTo(leader);
+  }
+
   public int leader() {
     return search.likely();
   }

@@ -26,6 +26,9 @@ import org.slf4j.LoggerFactory;
 final class RingTakeovers {
   private static final Logger LOG = LoggerFactory.getLogger(RingTakeovers.class);
 
+  /** A follower gives up on its leader as soon. A false alarm costs about one round. */
+  private static final long SILENT_MILLIS = 800;
+
   // If this many terms within this time have not cured a ring, it starts again.
   private static final int MAX_RECENT_TERMS = 6;
   private static final long RECENT_MILLIS = 10_000;
@@ -44,7 +47,7 @@ final class RingTakeovers {
   }
 
   boolean isSilent(StageAssignment role) {
-    return liveness.isSilentFor(role.host(), NodeLiveness.QUIET_MILLIS);
+    return liveness.isSilentFor(role.host(), SILENT_MILLIS);
   }
 
   /** Whether the head is known to have finished the last takeover. */

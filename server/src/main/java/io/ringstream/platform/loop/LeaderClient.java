@@ -3,6 +3,7 @@ package io.ringstream.platform.loop;
 import io.ringstream.api.Refusal;
 import io.ringstream.platform.rpc.RpcException;
 import io.ringstream.platform.rpc.RpcRequest;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,7 @@ public final class LeaderClient {
 
   private final LoopRpc endpoint;
   private final Supplier<List<Integer>> members;
+  private final Set<Search<?>> underWay = new LinkedHashSet<>();
   private int likely = RpcException.NOBODY;
   private int turn;
 
@@ -31,6 +33,13 @@ public final class LeaderClient {
    */
   public int likely() {
     return likely;
+  }
+
+  /** Leaves the tries that wait for another node, if they may be repeated, and tries this one. */
+  public void turnTo(int leader) {
+    likely = leader;
+    turn = Math.max(0, members.get().indexOf(leader));
+    List.copyOf(underWay).stream().filter(it -> it.asked != leader).forEach(Search::tryAgain);
   }
 
   /** Keeps trying for {@code timeoutMillis}. The request must be idempotent. */
@@ -60,6 +69,10 @@ public final class LeaderClient {
     private final long deadlineMillis;
     private boolean inDoubt;
     private int tries;
+    private int asked;
+
+    /** Only the latest try counts. */
+    private int latestTry;
 
     Search(Attempt<R> attempt, boolean repeatable, long deadlineMillis) {
       this.attempt = attempt;
@@ -74,15 +87,38 @@ public final class LeaderClient {
               ? likely
               : candidates.get(Math.floorMod(turn++, candidates.size()));
       long leftMillis = Math.max(1, deadlineMillis - endpoint.loop().nowMillis());
+      int thisTry = ++latestTry;
+      asked = node;
+      if (repeatable) {
+        underWay.add(this);
+      }
       endpoint
           .loop()
           .when(
               attempt.on(node, leftMillis),
               reply -> {
-                likely = node;
-                result.complete(reply);
+                if (end(thisTry)) {
+                  likely = node;
+                  result.complete(reply);
+                }
               },
-              failure -> failed(node, failure));
+              failure -> {
+                if (end(thisTry)) {
+                  failed(node, failure);
+                }
+              });
+    }
+
+    void tryAgain() {
+      inDoubt = true;
+      tryNext();
+    }
+
+    private boolean end(int someTry) {
+      if (someTry == latestTry) {
+        underWay.remove(this);
+      }
+      return someTry == latestTry;
     }
 
     private void failed(int node, Throwable failure) {

@@ -35,6 +35,7 @@ public final class QuestionGatherer {
 
   private final LoopRpc endpoint;
   private final MetadataCache metadataCache;
+  private final HeadCalls head;
   private List<Waiting> waiting = new ArrayList<>();
   private long nextSendMillis = Long.MIN_VALUE;
   private long crowdedUntilMillis = Long.MIN_VALUE;
@@ -45,6 +46,7 @@ public final class QuestionGatherer {
   public QuestionGatherer(LoopRpc endpoint, MetadataCache metadataCache) {
     this.endpoint = endpoint;
     this.metadataCache = metadataCache;
+    this.head = new HeadCalls(endpoint, metadataCache);
     endpoint.serve(PassQuestion.class, pass -> gather(pass.question()));
   }
 
@@ -54,7 +56,7 @@ public final class QuestionGatherer {
     CompletableFuture<LookupResponse> reply =
         homes != null && endpoint.loop().nowMillis() < crowdedUntilMillis && isPlain(question)
             ? endpoint.call(gatherer(homes), new PassQuestion(question), timeoutMillis)
-            : endpoint.call(serving.head(), question, timeoutMillis);
+            : head.call(question, timeoutMillis);
     return reply.whenComplete(
         (answer, failure) -> {
           if (failure == null && answer.crowded()) {
@@ -97,13 +99,10 @@ public final class QuestionGatherer {
     nextSendMillis = endpoint.loop().nowMillis() + SEND_EVERY_MILLIS;
     List<LookupRequest> questions = sent.stream().map(Waiting::question).toList();
     long longestMillis = questions.stream().mapToLong(LookupRequest::timeoutMillis).max().orElse(0);
-    int head = metadataCache.metadata().forests().serving().head();
     endpoint
         .loop()
         .when(
-            endpoint
-                .peers()
-                .call(head, new GatheredQuestions(questions), longestMillis + REPLY_MILLIS),
+            head.call(new GatheredQuestions(questions), longestMillis + REPLY_MILLIS),
             all -> {
               for (int i = 0; i < sent.size(); i++) {
                 complete(sent.get(i).reply(), all.answers().get(i));

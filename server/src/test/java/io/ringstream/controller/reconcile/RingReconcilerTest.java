@@ -13,6 +13,7 @@ import io.ringstream.metadata.ClusterMetadata;
 import io.ringstream.metadata.ForestGeneration;
 import io.ringstream.metadata.RingEpochId;
 import io.ringstream.metadata.SlowNode;
+import io.ringstream.metadata.StageAssignment;
 import io.ringstream.metadata.TestMetadata;
 import io.ringstream.watch.WatchState;
 import java.time.Duration;
@@ -74,6 +75,73 @@ class RingReconcilerTest {
     beat();
     reconciler.reconcile(pendingState);
     assertThat(pendingState.metadata().forests().serving().ringEpochId()).isNotEqualTo(epoch);
+  }
+
+  @Test
+  void aLostStageAndALostHeadEachCostATerm() {
+    putHeadOn(4);
+    long ringEpoch = serving().ringEpoch();
+
+    lose(3, 0);
+    assertThat(serving().builder()).isNotIn(3, 4);
+    lose(4, 1);
+
+    assertThat(serving().head()).isNotIn(3, 4);
+    assertThat(serving().ring().term()).isEqualTo(2);
+    assertThat(serving().ringEpoch()).isEqualTo(ringEpoch);
+  }
+
+  @Test
+  void aHeadThatIsLostTogetherWithAStageCostsARingEpoch() {
+    putHeadOn(3);
+    long ringEpoch = serving().ringEpoch();
+
+    lose(3, 0);
+
+    assertThat(serving().ringEpoch()).isEqualTo(ringEpoch + 1);
+  }
+
+  @Test
+  void whatAReplacedHeadReportsChangesNothing() {
+    putHeadOn(4);
+    lose(4, 0);
+    ForestGeneration before = serving();
+
+    lose(3, 0);
+    reconciler.broken(pendingState, new ReportRingFailure(before.ringEpochId(), 3, -1, 0, false));
+
+    assertThat(serving()).isSameAs(before);
+  }
+
+  @Test
+  void aRingThatNoTermCuresStartsAgain() {
+    putHeadOn(4);
+    long ringEpoch = serving().ringEpoch();
+
+    for (int term = 0; term <= 6; term++) {
+      assertThat(serving().ringEpoch()).isEqualTo(ringEpoch);
+      lose(0, term);
+    }
+
+    assertThat(serving().ringEpoch()).isEqualTo(ringEpoch + 1);
+    assertThat(serving().ring().term()).isZero();
+  }
+
+  private void putHeadOn(int node) {
+    beat();
+    pendingState.revise(
+        pendingState
+            .metadata()
+            .with(serving().with(serving().ring().withHead(new StageAssignment(node, 1)))));
+  }
+
+  private void lose(int suspect, long term) {
+    reconciler.broken(
+        pendingState, new ReportRingFailure(serving().ringEpochId(), suspect, -1, term, true));
+  }
+
+  private ForestGeneration serving() {
+    return pendingState.metadata().forests().serving();
   }
 
   private void beat() {
